@@ -1,0 +1,1 @@
+"""Kestrel: live and exact counts of ad impressions and clicks."""

@@ -1,0 +1,58 @@
+"""Errors that cross process boundaries. Each maps to an HTTP status and names its cause."""
+
+
+class KestrelError(Exception):
+    """The message says what went wrong and what to do about it."""
+
+    status = 500
+    title = "Internal error"
+
+
+class Invalid(KestrelError):
+    status = 422
+    title = "Invalid request"
+
+
+class NotFound(KestrelError):
+    status = 404
+    title = "Not found"
+
+
+class Conflict(KestrelError):
+    status = 409
+    title = "Conflict"
+
+
+class Expired(KestrelError):
+    status = 410
+    title = "Older than retention"
+
+
+class Overloaded(KestrelError):
+    """Nothing was written."""
+
+    status = 429
+    title = "Overloaded"
+
+
+class Unavailable(KestrelError):
+    status = 503
+    title = "Unavailable"
+
+
+class NotLeader(Unavailable):
+    """The node does not lead the partition, or is not ready to. Nothing was written."""
+
+
+class Unreachable(Unavailable):
+    """The request never left this process."""
+
+
+class Unconfirmed(Unavailable):
+    """The request may or may not have taken effect."""
+
+
+class Damaged(KestrelError):
+    """Stored bytes failed their checksum."""
+
+    title = "Damaged data"

@@ -1,0 +1,34 @@
+"""Every limit that a user can meet. `docs/limits.md` lists them."""
+
+KIB = 1024
+MIB = 1024 * KIB
+
+# Requests
+BODY_BYTES = 16 * MIB
+BODY_BYTES_UNZIPPED = 64 * MIB
+HEADER_BYTES = 16 * KIB
+EVENT_BYTES = 64 * KIB
+EVENT_NESTING = 64
+EVENTS_IN_BODY = 1_000_000
+NAME_BYTES = 128
+RULE_VALUES = 100_000
+
+# One gateway
+CONNECTIONS = 16_000
+STREAMS = 12_000
+IDLE_CONNECTION_S = 120.0
+SLOW_REQUEST_S = 30.0
+
+# Answers
+WINDOWS_IN_ANSWER = 10_080
+ROWS_IN_ANSWER = 5_000_000
+STALE_AFTER_MS = 3000
+
+# One partition refuses events past these, and late events past half of them.
+UNCOMMITTED_BYTES = 32 * MIB
+UNARCHIVED_BYTES = 2048 * MIB
+CLOSING_LAG_MS = 600_000
+
+# One node
+FREE_DISK_BYTES = 256 * MIB
+FREE_MEMORY_BYTES = 256 * MIB

@@ -1,0 +1,69 @@
+"""What a log holds, and what the protocol needs from whoever stores it."""
+
+from typing import Protocol
+
+from msgspec import Struct
+
+
+class Entry(Struct, frozen=True, array_like=True, gc=False):
+    """Consecutive records that share one log time. Positions start at 1."""
+
+    position: int
+    count: int
+    time: int
+    events: bool
+    """True: `payload` is `count` event rows. False: it is one control record, or empty for a clock tick."""
+    payload: bytes | memoryview
+
+    @property
+    def last(self) -> int:
+        return self.position + self.count - 1
+
+
+class Snapshot(Struct, frozen=True, array_like=True):
+    """Stands in for the records up to `base`. The state may reflect later committed records too."""
+
+    base: int
+    time: int
+    state: bytes
+
+
+class Log(Protocol):
+    """One replica's copy. Changes show at once, and become durable later, in the order they were made."""
+
+    @property
+    def term(self) -> int:
+        """The records are a prefix of this term's log. 0 on a blank disk."""
+
+    @property
+    def base(self) -> int:
+        """The snapshot's base, or 0."""
+
+    @property
+    def last(self) -> int:
+        """The last position held, or `base`."""
+
+    @property
+    def last_time(self) -> int:
+        """The log time of the last entry, or else of the snapshot, or 0."""
+
+    @property
+    def synced(self) -> int:
+        """The last durable position. It is 0 from an `adopt` until that itself is durable."""
+
+    @property
+    def damaged(self) -> bool:
+        """Whether records may have been cut off by damage, rather than by a torn last write."""
+
+    def append(self, entry: Entry) -> None: ...
+
+    def adopt(self, term: int, keep: int) -> None:
+        """Drop the entries after position `keep` (`base` <= `keep`), and set the term, atomically."""
+
+    def read(self, position: int, max_bytes: int) -> list[Entry]:
+        """The entries from the one that starts at `position` (> `base`): at least one if any. Raises `Damaged`."""
+
+    def snapshot(self) -> Snapshot | None: ...
+
+    def checkpoint(self, snapshot: Snapshot) -> None:
+        """Replace the snapshot and drop the entries up to its base. If that is past `last`, the log restarts there."""

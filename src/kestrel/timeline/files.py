@@ -1,0 +1,32 @@
+"""The immutable files that a partition's timeline refers to."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+
+class FileRef(Struct, frozen=True, array_like=True, gc=False):
+    name: str
+    """Unique for ever, and a relative path: `<partition>/<anything>`."""
+    kind: Literal["archive", "index", "block"]
+    """Raw records as Parquet; a look-up aid for the archive with the same stem; or counts."""
+    size: int
+    checksum: bytes
+    rows: int
+    start: int
+    end: int
+    """Its rows lie in the minutes [start, end)."""
+    first: int = 0
+    last: int = 0
+    """Archives: its records lie in the positions [first, last]."""
+    epoch: int = 0
+    """Blocks: a row is visible while its minute is exact under this epoch. Visible rows add up."""
+    level: int = 0
+    """How often its contents have been compacted."""
+    version: int = 0
+    """The position of the record that published it. Set by the timeline."""
+    holders: tuple[str, ...] = ()
+    """The nodes that have a synced copy."""
+
+    def overlaps(self, start: int, end: int) -> bool:
+        return self.start < end and start < self.end

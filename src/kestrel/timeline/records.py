@@ -1,0 +1,93 @@
+"""Control records: everything besides events and ticks that can change an answer.
+
+A record states what it was computed from. The timeline ignores one whose basis has changed.
+"""
+
+import msgspec
+from msgspec import Struct
+
+from kestrel.counting.epoch import Epoch
+from kestrel.timeline.files import FileRef
+
+
+class _Record(Struct, frozen=True, tag=True):
+    pass
+
+
+class Cutover(_Record, frozen=True):
+    """The slow path archived the positions (after, through], counted the late ones, and closed what had closed."""
+
+    after: int
+    through: int
+    through_time: int
+    exact_until: int
+    switched: int
+    """`Timeline.switched` when it was counted."""
+    files: tuple[FileRef, ...] = ()
+    digest: int = 0
+    """Of the counts of the windows that it closes, to compare with the fast path's."""
+    amended: dict[str, tuple[int, int]] = {}
+    """For each advertiser whose exact counts change, a range of minutes that covers the change."""
+
+
+class BeginEpoch(_Record, frozen=True):
+    epoch: Epoch
+    replay_from: int | None
+
+
+class Staged(_Record, frozen=True):
+    """A replay task counted the records in positions (after, through] and minutes [start, end)."""
+
+    epoch: int
+    after: int
+    through: int
+    start: int
+    end: int
+    files: tuple[FileRef, ...] = ()
+    events: int = 0
+
+
+class Activate(_Record, frozen=True):
+    """The epoch governs from the first minute that no event can have reached."""
+
+    epoch: int
+
+
+class Switch(_Record, frozen=True):
+    """Every replayed window changes to the epoch at once."""
+
+    epoch: int
+
+
+class Cancel(_Record, frozen=True):
+    epoch: int
+
+
+class Rewrite(_Record, frozen=True):
+    """Compaction: the same contents in other files."""
+
+    removed: tuple[str, ...]
+    added: tuple[FileRef, ...]
+
+
+class Placed(_Record, frozen=True):
+    holders: dict[str, tuple[str, ...]]
+
+
+class Expire(_Record, frozen=True):
+    floor: int
+
+
+class Book(_Record, frozen=True):
+    """Sets one entry of an advertiser's books (rates, an invoice), if the books have not changed since `seen`."""
+
+    advertiser: str
+    seen: int
+    key: str
+    value: bytes
+
+
+Record = Cutover | BeginEpoch | Staged | Activate | Switch | Cancel | Rewrite | Placed | Expire | Book
+
+encode_record = msgspec.msgpack.Encoder().encode
+decode_record = msgspec.msgpack.Decoder(Record).decode

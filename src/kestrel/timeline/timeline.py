@@ -1,0 +1,263 @@
+"""The one structure that decides where each window's answer comes from. A pure function of a log prefix."""
+
+from bisect import bisect_right
+
+import msgspec
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from kestrel.counting.epoch import Epoch
+from kestrel.errors import Damaged
+from kestrel.log.entry import Entry, Snapshot
+from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
+from kestrel.timeline import records
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.records import Record
+from kestrel.timeline.spans import Span, overwrite
+
+FORMAT = 1
+
+
+class Closing(Struct, frozen=True, array_like=True):
+    """The windows before `until` count the records up to `through`, and no later ones until they are amended."""
+
+    until: int
+    through: int
+
+
+class Replay(Struct):
+    """The unfinished epoch. It recounts in rounds, each over the positions archived since the round before."""
+
+    epoch: Epoch
+    start: int
+    governs: int | None = None
+    """Set on activation: the replay ends before this minute, and live counting takes over."""
+    counted: int = 0
+    """Finished rounds have covered the positions up to here."""
+    rounds: int = 0
+    through: int = 0
+    """Where the round under way ends."""
+    done: list[tuple[int, int]] = []
+    """The ranges of minutes that the round under way has covered."""
+    events: int = 0
+
+    def gaps(self) -> list[tuple[int, int]]:
+        """The ranges of minutes that the round still has to cover."""
+        edges = [self.start, *(edge for done in sorted(self.done) for edge in done), END_OF_TIME]
+        return [(start, end) for start, end in zip(edges[::2], edges[1::2], strict=True) if start < end]
+
+
+class Books(Struct):
+    version: int = 0
+    entries: dict[str, bytes] = {}
+
+
+class Timeline(Struct):
+    """Below `exact_until` a window is the sum of its visible block rows. From there on it is the fast path's."""
+
+    settings: Settings
+    format: int = FORMAT
+    position: int = 0
+    time: int = 0
+    floor: int = 0
+    """Minutes before this have expired."""
+    exact_until: int = 0
+    closings: list[Closing] = []
+    """Windows that have closed and are not yet exact."""
+    archived: int = 0
+    """Every event up to this position is in the archive, and counted if it was late."""
+    archived_time: int = 0
+    spans: list[Span] = []
+    """Covers [0, exact_until)."""
+    schedule: list[tuple[int, Epoch]] = field(default_factory=lambda: [(0, Epoch(1))])
+    last_epoch: int = 1
+    """The newest epoch begun here. It is finished or cancelled unless `replay` holds it."""
+    switched: int = 0
+    """The position of the last `Switch`."""
+    replay: Replay | None = None
+    replayed_events: int = 0
+    """How many events the last finished replay read."""
+    files: dict[str, FileRef] = {}
+    books: dict[str, Books] = {}
+
+    @classmethod
+    def restore(cls, snapshot: Snapshot) -> "Timeline":
+        timeline = msgspec.msgpack.decode(snapshot.state, type=cls)
+        if timeline.format != FORMAT:
+            raise Damaged(f"checkpoint format {timeline.format} is unknown to this release; upgrade the node")
+        return timeline
+
+    def snapshot(self) -> Snapshot:
+        return Snapshot(self.archived, self.archived_time, msgspec.msgpack.encode(self))
+
+    @property
+    def closed_until(self) -> int:
+        return self.closings[-1].until if self.closings else self.exact_until
+
+    def epoch_of(self, minute: int) -> Epoch:
+        return self.schedule[bisect_right(self.schedule, minute, key=lambda item: item[0]) - 1][1]
+
+    def span_of(self, minute: int) -> Span:
+        return self.spans[bisect_right(self.spans, minute, key=lambda span: span.start) - 1]
+
+    def provisional_version(self, minute: int) -> int:
+        """A closed window keeps the position that closed it; an open one follows the log."""
+        return next((closing.through + 1 for closing in self.closings if minute < closing.until), self.position)
+
+    def select(self, kind: str, start: int = 0, end: int = END_OF_TIME) -> list[FileRef]:
+        return [file for file in self.files.values() if file.kind == kind and file.overlaps(start, end)]
+
+    def apply(self, entry: Entry) -> Record | None:
+        """Advance by one committed entry. Returns its control record, if that took effect."""
+        if entry.position != self.position + 1:
+            raise ValueError(f"entry {entry.position} does not follow position {self.position}")
+        closed_until = self.settings.closed_until(entry.time)
+        if closed_until > self.closed_until:
+            self.closings.append(Closing(closed_until, self.position))
+        self.position, self.time = entry.last, entry.time
+        if entry.events or not entry.payload:
+            return None
+        record: Record = records.decode_record(entry.payload)
+        return record if self._apply(record) else None
+
+    def _apply(self, record: Record) -> bool:
+        match record:
+            case records.Cutover():
+                return self._cut_over(record)
+            case records.BeginEpoch():
+                return self._begin(record)
+            case records.Rewrite():
+                return self._rewrite(record)
+            case records.Placed():
+                for name in self.files.keys() & record.holders.keys():
+                    self.files[name] = replace(self.files[name], holders=record.holders[name])
+                return True
+            case records.Expire():
+                return self._expire(record.floor)
+            case records.Book():
+                return self._book(record)
+        if self.replay is None or self.replay.epoch.number != record.epoch:
+            return False
+        match record:
+            case records.Staged():
+                return self._stage(self.replay, record)
+            case records.Activate():
+                return self._activate(self.replay)
+            case records.Switch():
+                return self._switch(self.replay)
+            case records.Cancel():
+                return self._cancel(self.replay)
+
+    def _cut_over(self, record: records.Cutover) -> bool:
+        if record.after != self.archived or record.switched != self.switched:
+            return False
+        if not record.after <= record.through < self.position:
+            return False
+        closing = self.closings[0] if self.closings else None
+        if closing and record.through > closing.through:
+            return False
+        if record.exact_until != self.exact_until:
+            if closing != Closing(record.exact_until, record.through):
+                return False
+            del self.closings[0]
+            self._mark(self.exact_until, record.exact_until, record.through, "close")
+            self.exact_until = record.exact_until
+        self.archived, self.archived_time = record.through, record.through_time
+        self._add(record.files)
+        return True
+
+    def _begin(self, record: records.BeginEpoch) -> bool:
+        if self.replay or record.epoch.number <= self.last_epoch:
+            return False
+        self.last_epoch, self.replayed_events = record.epoch.number, 0
+        start = END_OF_TIME if record.replay_from is None else max(record.replay_from, self.floor)
+        self.replay = Replay(record.epoch, start)
+        return True
+
+    def _stage(self, replay: Replay, record: records.Staged) -> bool:
+        if record.after != replay.counted or not record.after <= record.through <= self.archived:
+            return False
+        if replay.done and record.through != replay.through:
+            return False
+        if not any(start <= record.start < record.end <= end for start, end in replay.gaps()):
+            return False
+        replay.through = record.through
+        replay.done.append((record.start, record.end))
+        replay.events += record.events
+        self._add(record.files)
+        if not replay.gaps():
+            replay.counted, replay.done = replay.through, []
+            replay.rounds += 1
+        return True
+
+    def _activate(self, replay: Replay) -> bool:
+        if replay.governs is not None:
+            return False
+        replay.governs = self.settings.first_unreached(self.time)
+        self._govern(replay.governs, replay.epoch)
+        if replay.start >= replay.governs:
+            self.replay = None
+        return True
+
+    def _switch(self, replay: Replay) -> bool:
+        if replay.governs is None or self.exact_until < replay.governs or replay.counted != self.archived:
+            return False
+        self._govern(replay.start, replay.epoch)
+        self._mark(replay.start, replay.governs, self.archived, "epoch")
+        self.replay, self.replayed_events, self.switched = None, replay.events, self.position
+        self._drop([f for f in self.select("block") if f.epoch != replay.epoch.number and f.start >= replay.start])
+        return True
+
+    def _cancel(self, replay: Replay) -> bool:
+        if replay.governs is not None:
+            return False
+        self.replay = None
+        self._drop([file for file in self.select("block") if file.epoch == replay.epoch.number])
+        return True
+
+    def _rewrite(self, record: records.Rewrite) -> bool:
+        if not record.removed or not self.files.keys() >= set(record.removed):
+            return False
+        self._drop([self.files[name] for name in record.removed])
+        self._add(record.added)
+        return True
+
+    def _expire(self, floor: int) -> bool:
+        if self.replay and self.replay.start < floor:
+            return False
+        # An event that is not yet archived was accepted after `archived_time`, so it lies above this limit.
+        if not self.floor < floor <= self.expirable():
+            return False
+        self.floor = floor
+        # Records just below the floor still decide which ones above it are duplicates.
+        self._drop([file for file in self.files.values() if file.end + self.settings.dedup_minutes <= floor])
+        self.spans = [span for span in self.spans if span.end > floor]
+        while len(self.schedule) > 1 and self.schedule[1][0] <= floor:
+            self.schedule[:2] = [(0, self.schedule[1][1])]
+        return True
+
+    def expirable(self) -> int:
+        """The highest floor that retention allows."""
+        return min(self.exact_until, (self.archived_time - self.settings.retention_ms) // MINUTE_MS)
+
+    def _book(self, record: records.Book) -> bool:
+        books = self.books.get(record.advertiser, Books())
+        if books.version != record.seen:
+            return False
+        books.version = self.position
+        books.entries[record.key] = record.value
+        self.books[record.advertiser] = books
+        return True
+
+    def _govern(self, start: int, epoch: Epoch) -> None:
+        self.schedule = [*(item for item in self.schedule if item[0] < start), (start, epoch)]
+
+    def _mark(self, start: int, end: int, through: int, cause: str) -> None:
+        self.spans = overwrite(self.spans, Span(start, end, self.position, through, cause))
+
+    def _add(self, files: tuple[FileRef, ...]) -> None:
+        self.files.update((file.name, replace(file, version=self.position)) for file in files)
+
+    def _drop(self, files: list[FileRef]) -> None:
+        for file in files:
+            del self.files[file.name]
