@@ -1,0 +1,1 @@
+"""The `kestrel` command: one module for each subcommand."""

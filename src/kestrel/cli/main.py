@@ -1,0 +1,87 @@
+"""Picks the subcommand and imports only its module, so that every command starts quickly.
+
+A command's module has a docstring (its help, with an example), `add_arguments(parser)` and `run(args) -> int`.
+"""
+
+import argparse
+import importlib
+import os
+import signal
+import sys
+from collections.abc import Sequence
+
+from kestrel.errors import KestrelError
+
+COMMANDS = {
+    "demo": ("kestrel.cli.demo", "run a local cluster with live traffic, a bot attack and its replay"),
+    "up": ("kestrel.launch.up", "start and supervise a cluster on this machine"),
+    "node": ("kestrel.launch.node", "run one node of a cluster that spans machines"),
+    "machine": ("kestrel.launch.machine", "run and supervise all the nodes of one machine"),
+    "cluster": ("kestrel.launch.admin", "change a running cluster"),
+    "status": ("kestrel.cli.status", "show nodes, partitions, lag and background work"),
+    "token": ("kestrel.cli.token", "print a new token"),
+    "send": ("kestrel.cli.send", "send the events in a file"),
+    "import": ("kestrel.cli.load", "load history from files, and wait until it is counted"),
+    "counts": ("kestrel.cli.counts", "show or follow an advertiser's counts"),
+    "export": ("kestrel.cli.export", "write counts as CSV, JSON or Parquet"),
+    "replay": ("kestrel.cli.replay", "recount history under new fraud rules"),
+    "audit": ("kestrel.cli.audit", "recount the raw log and compare it with the exact counts"),
+    "invoice": ("kestrel.cli.invoice", "set rates; issue, list, show and verify invoices"),
+    "bench": ("kestrel.bench.command", "measure freshness and throughput under the standard load"),
+}
+
+
+class _ShowVersion(argparse.Action):
+    def __call__(self, parser: argparse.ArgumentParser, *_: object, **__: object) -> None:
+        from importlib.metadata import version
+
+        print("kestrel", version("kestrel-counts"))
+        parser.exit()
+
+
+def _parser(chosen: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="kestrel",
+        description="Live and exact counts of ad impressions and clicks.",
+        epilog="New here? Try `kestrel demo`. `kestrel COMMAND --help` shows a command's options and an example.",
+    )
+    parser.add_argument("--version", action=_ShowVersion, nargs=0, help="show the version and exit")
+    commands = parser.add_subparsers(title="commands", metavar="COMMAND")
+    for name, (module_name, summary) in COMMANDS.items():
+        command = commands.add_parser(name, help=summary, formatter_class=argparse.RawDescriptionHelpFormatter)
+        if name == chosen:
+            module = importlib.import_module(module_name)
+            command.description = module.__doc__
+            command.set_defaults(run_command=module.run)
+            module.add_arguments(command)
+    return parser
+
+
+def _fail(message: str, status: int) -> int:
+    print(f"kestrel: {message}", file=sys.stderr)
+    return status
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    arguments = list(sys.argv[1:] if argv is None else argv)
+    # NumPy would otherwise start a thread for each core on import, in every process.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    try:
+        parser = _parser(arguments[0] if arguments else None)
+        args = parser.parse_args(arguments)
+        if "run_command" not in args:
+            parser.print_help()
+            return 2
+        status: int = args.run_command(args)
+        sys.stdout.flush()
+        return status
+    except KeyboardInterrupt:
+        return _fail("interrupted", 128 + signal.SIGINT)
+    except BrokenPipeError:
+        # The reader (`head`, say) has left. Python flushes stdout again on exit, which must not fail too.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return 128 + signal.SIGPIPE
+    except KestrelError as error:
+        return _fail(str(error), 1)
+    except OSError as error:
+        return _fail(f"{error.filename}: {error.strerror}" if error.filename else str(error), 1)
