@@ -1,0 +1,82 @@
+"""Bearer tokens. Each carries its own claims and a signature, so any gateway checks one without a look-up."""
+
+import base64
+import hmac
+import secrets
+from enum import StrEnum
+from typing import NamedTuple
+
+from kestrel import limits
+from kestrel.errors import Invalid, KestrelError
+
+_PREFIX = "kst1"
+
+
+class Unauthorized(KestrelError):
+    status = 401
+    title = "Unauthorized"
+
+
+class Kind(StrEnum):
+    ADMIN = "admin"
+    INGEST = "ingest"
+    ADVERTISER = "advertiser"
+
+
+class Token(NamedTuple):
+    """What a token says. None of it is secret."""
+
+    id: str
+    kind: Kind
+    advertiser: str | None = None
+
+
+class Signer:
+    """Signs text under a key derived from the cluster secret, so that one purpose's signature is no use for another."""
+
+    def __init__(self, secret: str | bytes, purpose: str) -> None:
+        self._key = hmac.digest(secret.encode() if isinstance(secret, str) else secret, purpose.encode(), "sha256")
+
+    def sign(self, text: str) -> str:
+        return f"{text}.{encode(hmac.digest(self._key, text.encode(), 'sha256')[:18])}"
+
+    def verify(self, signed: str) -> str | None:
+        """The text that was signed, or None if it wasn't."""
+        text = signed.rpartition(".")[0]
+        return text if signed.isascii() and hmac.compare_digest(self.sign(text), signed) else None
+
+
+def encode(data: bytes) -> str:
+    return base64.urlsafe_b64encode(data).rstrip(b"=").decode()
+
+
+def decode(text: str) -> bytes:
+    return base64.urlsafe_b64decode(text + "=" * (-len(text) % 4))
+
+
+class Tokens:
+    def __init__(self, secret: str | bytes) -> None:
+        self._signer = Signer(secret, "token")
+
+    def mint(self, kind: Kind, advertiser: str | None = None) -> str:
+        if (kind == Kind.ADVERTISER) != (advertiser is not None):
+            raise Invalid("an advertiser token needs an advertiser, and the other kinds take none")
+        claims = [_PREFIX, kind, secrets.token_hex(8)]
+        if advertiser is not None:
+            claims.append(encode(check_name(advertiser, "advertiser").encode()))
+        return self._signer.sign(".".join(claims))
+
+    def read(self, text: str) -> Token:
+        """The claims of a token minted under this secret. Whether it was revoked is for the caller to ask."""
+        claims = self._signer.verify(text)
+        if claims is None or not claims.startswith(_PREFIX + "."):
+            raise Unauthorized("this cluster did not issue the token; ask an admin to run `kestrel token`")
+        _, kind, token_id, *advertiser = claims.split(".")
+        return Token(token_id, Kind(kind), decode(advertiser[0]).decode() if advertiser else None)
+
+
+def check_name(value: str, field: str) -> str:
+    """Returns an advertiser's or a campaign's name, if an event could carry it."""
+    if not 1 <= len(value.encode()) <= limits.NAME_BYTES:
+        raise Invalid(f"{field} must be text of 1 to {limits.NAME_BYTES} bytes")
+    return value

@@ -1,0 +1,33 @@
+"""The metrics that code counts as things happen. `gateway/gauges.py` adds those read from a node's report.
+
+No label names an advertiser, a campaign or a token: /metrics is public, and their number has no bound.
+"""
+
+from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, disable_created_metrics
+
+disable_created_metrics()  # type: ignore[no-untyped-call]
+REGISTRY = CollectorRegistry()
+ProcessCollector(registry=REGISTRY)
+
+_QUICK = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 3, 10)
+
+
+def counter(name: str, meaning: str, *labels: str) -> Counter:
+    return Counter(f"kestrel_{name}", meaning, labels, registry=REGISTRY)
+
+
+def histogram(name: str, meaning: str, *labels: str) -> Histogram:
+    return Histogram(f"kestrel_{name}", meaning, labels, registry=REGISTRY, buckets=_QUICK)
+
+
+EVENTS = counter("ingest_events", "Events answered, by outcome.", "outcome")
+REJECTIONS = counter("ingest_rejections", "Events rejected, by kind of reason.", "reason")
+REFUSALS = counter("ingest_refusals", "Events refused, by cause.", "cause")
+SHED_REQUESTS = counter("ingest_shed_requests", "Requests refused whole, before their events were read.", "cause")
+ACKNOWLEDGE_SECONDS = histogram("ingest_acknowledge_seconds", "From a batch's first request to its last answer.")
+
+PROBLEMS = counter("http_problems", "Requests answered with a problem, by status.", "status")
+DROPPED_CONNECTIONS = counter("http_dropped_connections", "Connections that the gateway ended, by cause.", "cause")
+HANDLER_SECONDS = histogram("http_handler_seconds", "Time to the start of an answer, ingest apart.", "route")
+
+STALE_ANSWERS = counter("stale_answers", "Answers and stream messages that were marked stale.")

@@ -1,0 +1,79 @@
+"""Times and durations as users write them. Inside Kestrel both are whole milliseconds."""
+
+import re
+import time
+from datetime import UTC, datetime, timedelta
+from functools import lru_cache
+
+from kestrel.errors import Invalid
+
+_MINUTE_MS = 60_000
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+_YEAR_9999_MS = 253_370_764_800_000
+# A space stands for "+" because an unescaped plus in a query string arrives as one.
+_RFC_3339 = re.compile(r"(\d{4}-\d\d-\d\d)[Tt ](\d\d:\d\d:\d\d)(?:\.(\d+))?([Zz]|[-+ ]\d\d:[0-5]\d)", re.ASCII)
+_UNITS = {"d": 86_400_000, "h": 3_600_000, "m": _MINUTE_MS, "s": 1000, "ms": 1}
+_DURATION_PART = re.compile(r"(\d{1,12}(?:\.\d{1,6})?)(ms|[smhd])", re.ASCII)
+
+
+def now_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+def parse_time(value: str | int, name: str = "time") -> int:
+    """Epoch milliseconds from RFC 3339 or epoch milliseconds. `name` is what an error calls the value."""
+    text = str(value)
+    if text.isascii() and text.isdigit() and len(text) <= 18:
+        milliseconds = int(text)
+    elif match := _RFC_3339.fullmatch(text):
+        date, clock, fraction, offset = match.groups()
+        try:
+            moment = datetime.fromisoformat(f"{date}T{clock}{offset.upper().replace(' ', '+')}")
+        except ValueError as error:
+            raise Invalid(f"{name} {text[:64]!r} is not a real time: {error}") from None
+        milliseconds = (moment - _EPOCH) // timedelta(milliseconds=1) + int((fraction or "")[:3].ljust(3, "0"))
+    else:
+        raise Invalid(
+            f"{name} {text[:64]!r} is not a time; give epoch milliseconds, "
+            "or RFC 3339 with an offset such as 2027-01-04T12:00:00Z"
+        )
+    if not 0 <= milliseconds < _YEAR_9999_MS:
+        raise Invalid(f"{name} {text[:64]!r} is out of range; give a time between the years 1970 and 9998")
+    return milliseconds
+
+
+def parse_minute(value: str | int, name: str = "time") -> int:
+    """Like `parse_time`, for a time that must be a whole minute. Returns the minute's number."""
+    minute, rest = divmod(parse_time(value, name), _MINUTE_MS)
+    if rest:
+        raise Invalid(f"{name} {value} is not a whole minute; the minute before it is {format_minute(minute)}")
+    return minute
+
+
+def format_time(milliseconds: int) -> str:
+    """`2027-01-04T12:00:41.180Z`"""
+    minute, rest = divmod(milliseconds, _MINUTE_MS)
+    return f"{format_minute(minute)[:-3]}{rest // 1000:02}.{rest % 1000:03}Z"
+
+
+@lru_cache(maxsize=16_384)
+def format_minute(minute: int) -> str:
+    """`2027-01-04T12:00:00Z`"""
+    return time.strftime("%Y-%m-%dT%H:%M:00Z", time.gmtime(minute * 60))
+
+
+def parse_duration(text: str, name: str = "duration") -> int:
+    """Milliseconds from `5s`, `10m`, `2h`, `90d`, `250ms` or a sum such as `1h30m`."""
+    if text == "0":
+        return 0
+    parts = _DURATION_PART.findall(text)
+    if not parts or "".join(number + unit for number, unit in parts) != text:
+        raise Invalid(f"{name} {text[:64]!r} is not a duration; write it like 5s, 10m, 2h or 90d")
+    return sum(round(float(number) * _UNITS[unit]) for number, unit in parts)
+
+
+def format_duration(milliseconds: int) -> str:
+    """The duration in its largest whole unit, as `parse_duration` reads it."""
+    if milliseconds == 0:
+        return "0s"
+    return next(f"{milliseconds // size}{unit}" for unit, size in _UNITS.items() if milliseconds % size == 0)
