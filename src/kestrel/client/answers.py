@@ -1,0 +1,52 @@
+"""The shapes of answers. They are the API's JSON, as plain dictionaries."""
+
+from datetime import datetime
+from typing import NotRequired, TypedDict
+
+from kestrel.errors import Invalid
+
+Time = datetime | int | str
+"""A datetime with a zone, epoch milliseconds, or RFC 3339."""
+
+
+class Tally(TypedDict):
+    impressions: int
+    clicks: int
+    invalid_impressions: int
+    invalid_clicks: int
+
+
+class Window(TypedDict):
+    start: str
+    end: str
+    kind: str
+    closed: bool
+    version: int
+    epoch: int
+    epochs: NotRequired[list[int]]
+    cause: NotRequired[str]
+    through: NotRequired[int]
+    campaigns: dict[str, Tally]
+
+
+class Counts(TypedDict):
+    advertiser: str
+    as_of: str
+    stale: bool
+    cursor: int
+    exact_until: str
+    windows: list[Window]
+
+
+class CountsOptions(TypedDict, total=False):
+    campaign: str | None
+    step: str
+    tz: str
+
+
+def time_text(time: Time) -> str:
+    if not isinstance(time, datetime):
+        return str(time)
+    if time.utcoffset() is None:
+        raise Invalid(f"{time} has no time zone; give it one, such as datetime.UTC")
+    return str(round(time.timestamp() * 1000))

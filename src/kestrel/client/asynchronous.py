@@ -1,0 +1,116 @@
+"""The asyncio client, which holds all the logic. The blocking one drives it from a thread."""
+
+import asyncio
+import os
+from collections.abc import AsyncGenerator, Iterable, Sequence
+from contextlib import aclosing
+from typing import Any, Self, Unpack
+
+import msgspec
+
+from kestrel.client.access import Access
+from kestrel.client.answers import Counts, CountsOptions, Time, time_text
+from kestrel.client.delivery import Delivery, Event, Parcel, encode_event
+from kestrel.client.errors import Undelivered
+from kestrel.client.reader import AsyncReader
+from kestrel.client.receipts import Receipts, is_saved
+from kestrel.client.sender import AsyncSender, SenderOptions
+from kestrel.client.transport import ANSWER_S, Query, Request, Transport
+from kestrel.errors import Unavailable
+
+TIMEOUT_S = 30.0
+EVENTS_IN_REQUEST = 10_000
+LOG_SILENCE_S = 120.0
+
+
+class AsyncClient:
+    """`gateways` is an `Access`, or addresses to go with `token`. A call gives up after `timeout` seconds of retries."""
+
+    def __init__(
+        self,
+        gateways: Access | str | Sequence[str],
+        token: str = "",
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout: float = TIMEOUT_S,
+    ) -> None:
+        self.transport = Transport(gateways if isinstance(gateways, Access) else Access.of(gateways, token, ca_file))
+        self.timeout = timeout
+        self._senders: list[AsyncSender] = []
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Closes the senders that are still open, then the connections."""
+        try:
+            if self._senders:
+                await self._senders.pop().close()
+        finally:
+            await (self.close() if self._senders else self.transport.close())
+
+    def sender(self, **options: Unpack[SenderOptions]) -> AsyncSender:
+        """Starts a background sender on the running loop."""
+        sender = AsyncSender(self.transport, self.timeout, **options)
+        self._senders = [*(other for other in self._senders if not other.closed), sender]
+        return sender
+
+    async def send(self, events: Iterable[Event]) -> Delivery:
+        """Returns once every event is saved, pending or rejected. Raises Undelivered, with the rest, on a timeout."""
+        encoded = [encode_event(event) for event in events]
+        delivery = Delivery()
+        for start in range(0, len(encoded), EVENTS_IN_REQUEST):
+            end = min(start + EVENTS_IN_REQUEST, len(encoded))
+            parcel = Parcel.of(encoded[start:end])
+            parcel.indexes, parcel.delivery = range(start, end), delivery
+            try:
+                await parcel.deliver(self.transport, self.timeout)
+            except Undelivered as error:
+                error.events += [rejection.event for rejection in delivery.rejected] + encoded[end:]
+                raise
+        return delivery
+
+    async def is_saved(self, receipt: str) -> bool:
+        return await is_saved(self.transport, receipt, self.timeout)
+
+    async def wait_saved(self, delivery: Delivery, timeout: float = 300.0) -> None:
+        """Waits until the delivery's pending events are counted."""
+        receipts = Receipts(self.transport, timeout)
+        receipts.add(delivery.receipts)
+        try:
+            await asyncio.wait_for(receipts.settle(), timeout)
+        except TimeoutError:
+            raise Unavailable(f"{receipts.pending:,} events are durable but not counted yet; ask again later") from None
+
+    async def counts(self, advertiser: str, start: Time, end: Time, **options: Unpack[CountsOptions]) -> Counts:
+        """An answer at least as new as any that anyone has had."""
+        return await self.reader(advertiser).counts(start, end, **options)
+
+    def reader(self, advertiser: str, cursor: int | None = None) -> AsyncReader:
+        return AsyncReader(self.transport, self.timeout, advertiser, cursor)
+
+    async def log(self, advertiser: str, start: Time, end: Time) -> AsyncGenerator[dict[str, Any]]:
+        """The raw records, in log order. If the connection breaks, it raises rather than ending early."""
+        query = {"advertiser": advertiser, "from": time_text(start), "to": time_text(end)}
+        request = Request("GET", "/v1/log", query, silence=LOG_SILENCE_S)
+        async with aclosing(self.transport.lines(request, self.timeout)) as lines:
+            async for line in lines:
+                yield msgspec.json.decode(line)
+
+    async def call(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        *,
+        query: Query | None = None,
+        repeatable: bool = True,
+        silence: float = ANSWER_S,
+    ) -> Any:
+        """Any endpoint, with JSON in and out. A gateway that takes longer than `silence` to answer is given up."""
+        encoded = None if body is None else msgspec.json.encode(body)
+        request = Request(method, path, query, encoded, silence=silence)
+        return (await self.transport.call(request, self.timeout, repeatable)).json()

@@ -1,0 +1,82 @@
+"""A sender's waiting events, in batches, in memory. Not thread-safe: the sender holds a lock."""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from kestrel.client.delivery import Rejection
+
+
+@dataclass(eq=False)
+class Batch:
+    number: int
+    count: int = 0
+    size: int = 0
+    events: list[bytes] = field(default_factory=list)
+
+
+class Backlog:
+    """A batch stays here, and counts towards `size`, from its first event until it is dropped."""
+
+    def __init__(self, batch_bytes: int) -> None:
+        self._batch_bytes = batch_bytes
+        self._waiting: deque[Batch] = deque()
+        self._taken: set[Batch] = set()
+        self._filling: Batch | None = None
+        self._next_number = 0
+        self.count = 0
+        self.size = 0
+
+    def add(self, event: bytes) -> None:
+        if self._filling is None:
+            self._filling = Batch(self._next_number)
+            self._next_number += 1
+        batch = self._filling
+        self._store(batch, event)
+        batch.count += 1
+        batch.size += len(event)
+        self.count += 1
+        self.size += len(event)
+        if batch.size >= self._batch_bytes:
+            self._seal()
+
+    def take(self, unfilled: bool) -> Batch | None:
+        """The oldest waiting batch; if `unfilled`, even the one that is still filling."""
+        if unfilled and not self._waiting:
+            self._seal()
+        if not self._waiting:
+            return None
+        batch = self._waiting.popleft()
+        self._taken.add(batch)
+        return batch
+
+    def put_back(self, batch: Batch) -> None:
+        self._taken.remove(batch)
+        self._waiting.append(batch)
+
+    def drop(self, batch: Batch) -> None:
+        self._taken.remove(batch)
+        self.count -= batch.count
+        self.size -= batch.size
+
+    def read(self, batch: Batch) -> tuple[list[bytes], list[Rejection]]:
+        """A taken batch's events, and those that can no longer be sent. Needs no lock."""
+        return batch.events, []
+
+    def syncer(self) -> Callable[[], None] | None:
+        """The slow part of making all added events durable, if there is any, to be called without the lock."""
+        return None
+
+    def close(self) -> list[bytes]:
+        """Returns the events that would be lost with this object."""
+        self._seal()
+        batches = sorted([*self._taken, *self._waiting], key=lambda batch: batch.number)
+        return [event for batch in batches for event in batch.events]
+
+    def _store(self, batch: Batch, event: bytes) -> None:
+        batch.events.append(event)
+
+    def _seal(self) -> None:
+        if self._filling is not None:
+            self._waiting.append(self._filling)
+            self._filling = None

@@ -1,0 +1,141 @@
+"""Gets events into the log: posts a body, and sends again only what was refused or unconfirmed, byte for byte."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+
+from kestrel.client.backoff import Backoff
+from kestrel.client.errors import TooLarge, Undelivered
+from kestrel.client.transport import Request, Transport
+from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable, Unconfirmed
+
+Event = Mapping[str, Any]
+
+
+@dataclass(frozen=True)
+class Rejection:
+    event: bytes
+    """The event's JSON, as it was sent."""
+    reason: str
+    index: int | None = None
+    """Its place among the events given to `send`. A sender's events have none."""
+
+
+@dataclass
+class Delivery:
+    """What became of some events. Each is in exactly one of `saved`, `pending` and `rejected`."""
+
+    saved: int = 0
+    rejected: list[Rejection] = field(default_factory=list)
+    receipts: list[tuple[str, int]] = field(default_factory=list)
+    """Each receipt, with the number of pending events that it stands for."""
+
+    @property
+    def pending(self) -> int:
+        return sum(count for _, count in self.receipts)
+
+
+def encode_event(event: Event) -> bytes:
+    try:
+        return msgspec.json.encode(event if isinstance(event, dict) else dict(event))
+    except (TypeError, ValueError) as error:
+        raise Invalid(f"an event must be a mapping of values that JSON can hold: {error}") from error
+
+
+class _Reason(msgspec.Struct):
+    index: int
+    reason: str
+
+
+class _Outcomes(msgspec.Struct):
+    saved: int
+    pending: list[int]
+    refused: list[int]
+    unconfirmed: list[int]
+    rejected: list[_Reason]
+    receipt: str | None
+
+
+class Parcel:
+    """NDJSON without blank lines, on its way to the log. It shrinks to what still needs sending."""
+
+    def __init__(self, body: bytes, count: int) -> None:
+        self.body = body
+        self.indexes: Sequence[int] = range(count)
+        self.delivery = Delivery()
+        self.obstacle: KestrelError | None = None
+        self.retry_after = 0.0
+
+    @classmethod
+    def of(cls, events: Sequence[bytes]) -> "Parcel":
+        return cls(b"\n".join(events), len(events))
+
+    def unsent(self) -> list[bytes]:
+        return self.body.split(b"\n")[: len(self.indexes)]
+
+    async def deliver(self, transport: Transport, timeout: float) -> Delivery:
+        """Tries until every event has its outcome, or none has gained one for `timeout` seconds."""
+        backoff = Backoff(timeout)
+        while self.indexes:
+            before = len(self.indexes)
+            await self.attempt(transport)
+            if self.obstacle is None:
+                break
+            if len(self.indexes) < before:
+                backoff = Backoff(timeout)
+            if not await transport.pause(self.obstacle, backoff, self.retry_after):
+                message = f"{len(self.indexes):,} events are not confirmed: {self.obstacle}"
+                raise Undelivered(message, self.unsent()) from self.obstacle
+        return self.delivery
+
+    async def attempt(self, transport: Transport) -> None:
+        """One try. If anything is left over, `obstacle` says why. Raises what no retry can mend, like a bad token."""
+        self.obstacle, self.retry_after = None, 0.0
+        try:
+            await self._post(transport)
+        except TooLarge as error:
+            await self._post_halves(transport, str(error))
+        except (Unavailable, Overloaded) as error:
+            self.obstacle = error
+
+    async def _post(self, transport: Transport) -> None:
+        request = Request("POST", "/v1/events", body=self.body, content_type="application/x-ndjson")
+        reply = await transport.exchange(request)
+        self.retry_after = reply.retry_after
+        try:
+            outcomes = msgspec.json.decode(reply.body, type=_Outcomes)
+        except msgspec.DecodeError:
+            raise reply.error() from None
+        again = sorted(outcomes.refused + outcomes.unconfirmed)
+        if outcomes.saved + len(outcomes.pending) + len(outcomes.rejected) + len(again) != len(self.indexes):
+            raise Unconfirmed(f"{reply.gateway} did not give each of {len(self.indexes)} events one outcome")
+        events = self.unsent() if again or outcomes.rejected else []
+        self.delivery.saved += outcomes.saved
+        if outcomes.receipt is not None:
+            self.delivery.receipts.append((outcomes.receipt, len(outcomes.pending)))
+        self.delivery.rejected += [
+            Rejection(events[r.index], r.reason, self.indexes[r.index]) for r in outcomes.rejected
+        ]
+        self.body = b"\n".join([events[index] for index in again])
+        self.indexes = [self.indexes[index] for index in again]
+        if again:
+            self.obstacle = Overloaded("the cluster is overloaded or a partition has no leader; see `kestrel status`")
+
+    async def _post_halves(self, transport: Transport, reason: str) -> None:
+        events = self.unsent()
+        if len(events) == 1:
+            self.delivery.rejected.append(Rejection(events[0], reason, self.indexes[0]))
+            self.body, self.indexes = b"", []
+            return
+        halves = []
+        for part in slice(len(events) // 2), slice(len(events) // 2, None):
+            half = Parcel.of(events[part])
+            half.indexes, half.delivery = self.indexes[part], self.delivery
+            await half.attempt(transport)
+            if half.obstacle is not None:
+                self.obstacle, self.retry_after = half.obstacle, half.retry_after
+                halves.append(half)
+        self.body = b"\n".join(half.body for half in halves)
+        self.indexes = [index for half in halves for index in half.indexes]

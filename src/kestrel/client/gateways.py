@@ -1,0 +1,53 @@
+"""Chooses the gateway for each request."""
+
+import random
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+FIRST_REST_S = 1.0
+LONGEST_REST_S = 30.0
+
+
+@dataclass
+class _Health:
+    rest: float = 0.0
+    resting_until: float = 0.0
+
+
+class Gateways:
+    """Takes the healthy gateways in turn. One that failed rests, for longer each time, until nothing else is left."""
+
+    def __init__(self, urls: Sequence[str]) -> None:
+        self._health = {url: _Health() for url in urls}
+        self._turn = random.randrange(len(urls))
+        self.ever_answered = False
+
+    def __len__(self) -> int:
+        return len(self._health)
+
+    def choose(self) -> str:
+        now = time.monotonic()
+        ready = [url for url, health in self._health.items() if health.resting_until <= now]
+        if ready:
+            self._turn += 1
+            url = ready[self._turn % len(ready)]
+        else:
+            url = min(self._health, key=lambda url: self._health[url].resting_until - self._health[url].rest)
+        if (health := self._health[url]).rest:
+            # One request probes a suspect; the others need not wait on it too.
+            health.resting_until = now + health.rest
+        return url
+
+    @property
+    def any_ready(self) -> bool:
+        now = time.monotonic()
+        return any(health.resting_until <= now for health in self._health.values())
+
+    def answered(self, url: str) -> None:
+        self.ever_answered = True
+        self._health[url] = _Health()
+
+    def failed(self, url: str) -> None:
+        rest = min(max(2 * self._health[url].rest, FIRST_REST_S), LONGEST_REST_S)
+        self._health[url] = _Health(rest, time.monotonic() + rest)

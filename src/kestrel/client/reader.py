@@ -1,0 +1,78 @@
+"""Reads one advertiser's counts, and never goes back in time."""
+
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from typing import Any, Unpack
+
+import msgspec
+
+from kestrel.client.answers import Counts, CountsOptions, Time, time_text
+from kestrel.client.backoff import Backoff
+from kestrel.client.errors import error_for
+from kestrel.client.transport import Request, Transport
+from kestrel.errors import Overloaded, Unavailable, Unconfirmed
+from kestrel.limits import STALE_AFTER_MS
+
+SILENCE_S = STALE_AFTER_MS / 1000
+"""A stream carries a message each second, so one that is silent for this long is dead."""
+
+
+class AsyncReader:
+    """Each answer is at least as new as the last. While no fresh one can be had, it gives one marked stale.
+
+    Store `cursor` and pass it to a later reader to keep that promise across a restart.
+    """
+
+    def __init__(self, transport: Transport, timeout: float, advertiser: str, cursor: int | None = None) -> None:
+        self._transport = transport
+        self._timeout = timeout
+        self.advertiser = advertiser
+        self.cursor = cursor
+
+    async def counts(self, start: Time, end: Time, **options: Unpack[CountsOptions]) -> Counts:
+        query: dict[str, Any] = {"advertiser": self.advertiser, "from": time_text(start), "to": time_text(end)}
+        request = Request("GET", "/v1/counts", {**query, **options, "after": self.cursor})
+        return self._seen((await self._transport.call(request, self._timeout)).json())
+
+    async def stream(self, start: Time | None = None, campaign: str | None = None) -> AsyncGenerator[Counts]:
+        """The minutes from `start` (by default the last hour), then those that change, without end.
+
+        It reconnects through any gateway. While it can't, it yields messages that are stale and hold no windows.
+        """
+        query = {
+            "advertiser": self.advertiser,
+            "campaign": campaign,
+            "from": None if start is None else time_text(start),
+        }
+        last: Counts | None = None
+        backoff = Backoff(self._timeout)
+        while True:
+            request = Request("GET", "/v1/counts/stream", {**query, "after": self.cursor}, silence=SILENCE_S)
+            try:
+                async with aclosing(self._messages(request)) as messages:
+                    async for message in messages:
+                        last, backoff = message, Backoff()
+                        yield self._seen(message)
+                raise Unconfirmed("the gateway ended the stream")
+            except (Unavailable, Overloaded) as error:
+                if last is not None:
+                    yield {**last, "stale": True, "windows": []}
+                if not await self._transport.pause(error, backoff):
+                    raise
+
+    async def _messages(self, request: Request) -> AsyncGenerator[Any]:
+        is_error = False
+        async with aclosing(self._transport.lines(request)) as lines:
+            async for line in lines:
+                name, _, value = line.partition(b":")
+                if name == b"event":
+                    is_error = value.strip() == b"error"
+                elif name == b"data":
+                    message = msgspec.json.decode(value)
+                    if is_error:
+                        raise error_for(message.get("status", 503), value, "the gateway")
+                    yield message
+
+    def _seen(self, answer: Counts) -> Counts:
+        self.cursor = max(self.cursor or 0, answer["cursor"])
+        return answer

@@ -1,0 +1,61 @@
+"""Follows pending events until they are saved."""
+
+import asyncio
+from collections import deque
+from collections.abc import Iterable
+
+from kestrel.client.transport import Request, Transport, segment
+
+POLL_S = 0.5
+ASKED_AT_ONCE = 16
+OUTSTANDING = 50_000
+"""With this many receipts open, a sender waits for the cluster to catch up."""
+
+
+async def is_saved(transport: Transport, receipt: str, timeout: float) -> bool:
+    reply = await transport.call(Request("GET", f"/v1/receipts/{segment(receipt)}"), timeout)
+    return bool(reply.json()["saved"])
+
+
+class Receipts:
+    """Open receipts, oldest first, which is about the order in which they come due."""
+
+    def __init__(self, transport: Transport, timeout: float) -> None:
+        self._transport = transport
+        self._timeout = timeout
+        self._open: deque[tuple[str, int]] = deque()
+        self.pending = 0
+        self.saved = 0
+
+    @property
+    def full(self) -> bool:
+        return len(self._open) >= OUTSTANDING
+
+    def add(self, receipts: Iterable[tuple[str, int]]) -> None:
+        for receipt, count in receipts:
+            self._open.append((receipt, count))
+            self.pending += count
+
+    async def collect(self) -> None:
+        """Settles the receipts that are due, up to the first that is not. One call at a time."""
+        asked = 1
+        while self._open:
+            oldest = [self._open[index] for index in range(min(asked, len(self._open)))]
+            answers = await asyncio.gather(
+                *(is_saved(self._transport, receipt, self._timeout) for receipt, _ in oldest), return_exceptions=True
+            )
+            for (_, count), answer in zip(oldest, answers, strict=True):
+                if isinstance(answer, BaseException):
+                    raise answer
+                if not answer:
+                    return
+                self._open.popleft()
+                self.pending -= count
+                self.saved += count
+            asked = ASKED_AT_ONCE
+
+    async def settle(self) -> None:
+        await self.collect()
+        while self._open:
+            await asyncio.sleep(POLL_S)
+            await self.collect()

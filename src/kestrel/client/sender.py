@@ -1,0 +1,260 @@
+"""Takes events one at a time, and delivers them in batches in the background.
+
+There are two lanes. New events get one try in the first. What is left over moves to the second, which backs off and
+tries for as long as it takes. So a partition that is down delays only its own advertisers' events.
+"""
+
+import asyncio
+import logging
+import os
+import threading
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self, TypedDict
+
+from kestrel.client.backlog import Backlog, Batch
+from kestrel.client.backoff import Backoff
+from kestrel.client.delivery import Event, Parcel, Rejection, encode_event
+from kestrel.client.diskqueue import DiskBacklog
+from kestrel.client.errors import BufferFull, Undelivered
+from kestrel.client.receipts import POLL_S, Receipts
+from kestrel.client.transport import Transport
+from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable
+from kestrel.limits import KIB, MIB
+
+log = logging.getLogger("kestrel.client")
+
+SYNC_S = 0.1
+CHECK_S = 0.005
+
+
+class SenderOptions(TypedDict, total=False):
+    on_rejected: Callable[[Rejection], None]
+    queue_dir: str | os.PathLike[str]
+    buffer_bytes: int
+    batch_bytes: int
+    linger: float
+    concurrency: int
+
+
+@dataclass(frozen=True)
+class SenderStats:
+    """Every event taken, by this sender or left in its disk queue by an earlier one, is in exactly one of these."""
+
+    waiting: int
+    pending: int
+    saved: int
+    rejected: int
+
+
+def _log_rejection(rejection: Rejection) -> None:
+    log.error("event rejected: %s: %r", rejection.reason, rejection.event[:1000])
+
+
+class AsyncSender:
+    def __init__(
+        self,
+        transport: Transport,
+        timeout: float,
+        *,
+        on_rejected: Callable[[Rejection], None] = _log_rejection,
+        queue_dir: str | os.PathLike[str] | None = None,
+        buffer_bytes: int | None = None,
+        batch_bytes: int = 512 * KIB,
+        linger: float = 0.05,
+        concurrency: int = 4,
+    ) -> None:
+        self._buffer_bytes = (1024 * MIB if queue_dir else 64 * MIB) if buffer_bytes is None else buffer_bytes
+        if min(self._buffer_bytes, batch_bytes, linger, concurrency) <= 0:
+            raise Invalid("buffer_bytes, batch_bytes, linger and concurrency must be above zero")
+        self._transport = transport
+        self._timeout = timeout
+        self._on_rejected = on_rejected
+        self._queue_dir = queue_dir
+        self._linger = linger
+        self._concurrency = concurrency
+        self._fresh, self._retries = _open_lanes(batch_bytes, queue_dir)
+        self._lock = threading.Lock()  # `offer` and `stats` are called from any thread.
+        self._syncing = asyncio.Lock()
+        self._receipts = Receipts(transport, timeout)
+        self._saved = self._rejected = self._flushing = 0
+        self._retry_at = 0.0
+        self._obstacle: KestrelError | None = None
+        self._failure: BaseException | None = None
+        self.closed = False
+        self._task = asyncio.get_running_loop().create_task(self._run())
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    @property
+    def stats(self) -> SenderStats:
+        with self._lock:
+            waiting = self._fresh.count + self._retries.count
+            return SenderStats(waiting, self._receipts.pending, self._saved + self._receipts.saved, self._rejected)
+
+    def offer(self, event: Event) -> bool:
+        """Takes the event unless the buffer is full. Never waits, and is safe from any thread."""
+        encoded = encode_event(event)
+        with self._lock:
+            if self.closed:
+                raise KestrelError("this sender is closed")
+            if self._failure is not None:
+                raise self._failure
+            size = self._fresh.size + self._retries.size
+            if size and size + len(encoded) > self._buffer_bytes:
+                return False
+            self._fresh.add(encoded)
+            return True
+
+    async def put(self, event: Event, timeout: float | None = None) -> None:
+        """Takes the event, waiting for room in the buffer if need be. Raises BufferFull if none comes in time."""
+        if not self.offer(event) and not await self._until(lambda: self.offer(event), timeout):
+            raise BufferFull(f"the sender's buffer is full{self._why()}")
+
+    async def flush(self, timeout: float | None = None, saved: bool = False) -> None:
+        """Waits until no event is waiting; with `saved`, until none is pending either. On a timeout they stay here."""
+        if not await self._until(lambda: not (self.stats.waiting or (saved and self.stats.pending)), timeout):
+            stats = self.stats
+            raise Unavailable(f"{stats.waiting:,} events still wait and {stats.pending:,} are pending{self._why()}")
+
+    async def close(self, timeout: float | None = None) -> None:
+        """Flushes and stops. Undelivered events stay in the disk queue or, without one, come back in `Undelivered`."""
+        with self._lock:
+            if self.closed:
+                return
+            self.closed = True
+        problem: Exception | None = None
+        try:
+            await self.flush(timeout)
+        except Exception as error:
+            problem = error
+        finally:
+            self._task.cancel()
+            await asyncio.wait([self._task])
+            lost = self._retries.close() + self._fresh.close()
+            if lost and problem is None:
+                log.error("closing was interrupted, and %d events were not delivered", len(lost))
+        if lost:
+            raise Undelivered(f"{len(lost):,} events were not delivered: {problem}", lost) from problem
+        if self._failure is not None:
+            raise self._failure
+        if problem is not None:
+            log.warning("%s; they stay in %s for the next sender", problem, self._queue_dir)
+
+    def _why(self) -> str:
+        return f": {self._obstacle}" if self._obstacle else ""
+
+    async def _until(self, done: Callable[[], bool], timeout: float | None) -> bool:
+        deadline = time.monotonic() + (self._timeout if timeout is None else timeout)
+        self._flushing += 1
+        try:
+            while not done():
+                if self._failure is not None:
+                    raise self._failure
+                if time.monotonic() >= deadline:
+                    return False
+                await asyncio.sleep(CHECK_S)
+            return True
+        finally:
+            self._flushing -= 1
+
+    async def _run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._pump(self._fresh, tasks))
+                tasks.create_task(self._pump(self._retries, tasks))
+                tasks.create_task(self._follow_receipts())
+                while self._queue_dir:
+                    await asyncio.sleep(SYNC_S)
+                    await self._sync()
+        except ExceptionGroup as errors:
+            self._failure = errors.exceptions[0]
+            log.error("the sender stopped, and keeps its events until it is closed: %s", self._failure)
+
+    async def _pump(self, lane: Backlog, tasks: asyncio.TaskGroup) -> None:
+        slots = asyncio.Semaphore(self._concurrency)
+        backoff = Backoff()
+        due = 0.0
+        while True:
+            await slots.acquire()
+            while True:
+                now = time.monotonic()
+                with self._lock:
+                    held = self._receipts.full or (lane is self._retries and now < self._retry_at)
+                    batch = None if held else lane.take(unfilled=now >= due or self._flushing > 0)
+                if batch is not None:
+                    break
+                await asyncio.sleep(due - now if now < due else self._linger)
+            due = now + self._linger
+            tasks.create_task(self._try(lane, batch, backoff)).add_done_callback(lambda _: slots.release())
+
+    async def _try(self, lane: Backlog, batch: Batch, backoff: Backoff) -> None:
+        events, damaged = lane.read(batch)
+        parcel = Parcel.of(events)
+        if events:
+            await parcel.attempt(self._transport)
+        self._obstacle = parcel.obstacle
+        left = parcel.unsent()
+        progressed = len(left) < len(events) or not events
+        if progressed:
+            backoff.reset()
+        delay = backoff.next_delay(parcel.retry_after) if left else 0.0
+        if left and (lane is self._retries or not self._retries.count):
+            self._retry_at = time.monotonic() + delay
+        if lane is self._retries and not progressed:
+            with self._lock:
+                lane.put_back(batch)
+        else:
+            await self._settle(lane, batch, parcel, damaged)
+        if lane is self._fresh and not progressed:
+            await asyncio.sleep(delay)
+
+    async def _settle(self, lane: Backlog, batch: Batch, parcel: Parcel, damaged: list[Rejection]) -> None:
+        """Reports and requeues before the batch goes, so that a crash in between repeats rather than loses."""
+        rejected = damaged + [Rejection(each.event, each.reason) for each in parcel.delivery.rejected]
+        for rejection in rejected:
+            try:
+                self._on_rejected(rejection)
+            except Exception:
+                log.exception("on_rejected failed for %r", rejection)
+        if left := parcel.unsent():
+            with self._lock:
+                for event in left:
+                    self._retries.add(event)
+            await self._sync()
+        with self._lock:
+            lane.drop(batch)
+            self._receipts.add(parcel.delivery.receipts)
+            self._saved += parcel.delivery.saved
+            self._rejected += len(rejected)
+
+    async def _sync(self) -> None:
+        async with self._syncing:
+            with self._lock:
+                jobs = [self._fresh.syncer(), self._retries.syncer()]
+            for job in filter(None, jobs):
+                await asyncio.to_thread(job)
+
+    async def _follow_receipts(self) -> None:
+        while True:
+            await asyncio.sleep(POLL_S)
+            with suppress(Unavailable, Overloaded):
+                await self._receipts.collect()
+
+
+def _open_lanes(batch_bytes: int, queue_dir: str | os.PathLike[str] | None) -> tuple[Backlog, Backlog]:
+    if queue_dir is None:
+        return Backlog(batch_bytes), Backlog(batch_bytes)
+    with ExitStack() as undo:
+        fresh = DiskBacklog(batch_bytes, Path(queue_dir, "fresh"))
+        undo.callback(fresh.close)
+        retries = DiskBacklog(batch_bytes, Path(queue_dir, "retries"))
+        undo.pop_all()
+    return fresh, retries
