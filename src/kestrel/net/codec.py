@@ -1,0 +1,50 @@
+"""How messages and errors become frame bodies."""
+
+from functools import cache
+from typing import Any
+
+import msgspec
+from xxhash import xxh32_intdigest
+
+from kestrel.errors import KestrelError, Unavailable, Unreachable
+from kestrel.net.frames import Malformed
+
+encode = msgspec.msgpack.Encoder().encode
+
+
+@cache
+def topic_of(message_type: type) -> int:
+    """A message type's number on the wire. Renaming or moving the class changes the protocol."""
+    return xxh32_intdigest(f"{message_type.__module__}.{message_type.__qualname__}".encode())
+
+
+@cache
+def _decoder(message_type: Any) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(message_type)
+
+
+def decode(body: memoryview, message_type: Any) -> Any:
+    try:
+        return _decoder(message_type).decode(body)
+    except (ValueError, RecursionError, OverflowError, msgspec.DecodeError) as error:
+        raise Malformed(f"a body is not a valid {message_type}: {error}") from error
+
+
+def for_caller(error: KestrelError) -> KestrelError:
+    """A handler's own unsent request says nothing about the request that it was handling."""
+    return Unavailable(str(error)) if isinstance(error, Unreachable) else error
+
+
+def encode_error(error: KestrelError) -> bytes:
+    lineage = [cls.__name__ for cls in type(error).__mro__ if issubclass(cls, KestrelError)]
+    return encode((lineage[::-1][1:], str(error)[:4000]))
+
+
+def decode_error(body: memoryview) -> KestrelError:
+    """Rebuilds the error as the nearest class that this process knows and that takes just a message."""
+    lineage, message = decode(body, tuple[list[str], str])
+    found = KestrelError
+    for name in lineage:
+        plain = (cls for cls in found.__subclasses__() if "__init__" not in vars(cls))
+        found = next((cls for cls in plain if cls.__name__ == name), found)
+    return found(message)

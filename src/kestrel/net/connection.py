@@ -1,0 +1,233 @@
+"""One TCP connection: framing, the proof of the cluster secret, and the calls that wait on it.
+
+The dialling side sends requests and messages. The accepting side sends only replies.
+"""
+
+import asyncio
+import contextlib
+import hmac
+import logging
+import secrets
+import socket
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, cast
+
+from msgspec import Struct
+
+from kestrel.errors import Unconfirmed, Unreachable
+from kestrel.net import codec, frames
+from kestrel.net.frames import Frame, Kind, Malformed
+
+log = logging.getLogger(__name__)
+
+HANDSHAKE_S = 3.0
+SILENCE_MS = 2000
+"""The kernel drops a connection whose bytes go unacknowledged for this long, instead of backing off for minutes."""
+BULK_SILENCE_MS = 10_000
+REPLY_BUFFER_BYTES = 16 * 1024 * 1024
+
+
+@dataclass(slots=True)
+class Counters:
+    messages_sent: int = 0
+    messages_received: int = 0
+    messages_dropped: int = 0
+    bytes_sent: int = 0
+    bytes_received: int = 0
+    connections: int = 0
+    connections_opened: int = 0
+    malformed: int = 0
+
+
+@dataclass(frozen=True, slots=True, repr=False)
+class Identity:
+    name: str
+    secret: bytes
+
+    def prove(self, *transcript: object) -> bytes:
+        return hmac.digest(self.secret, codec.encode((frames.VERSION, *transcript)), "sha256")
+
+
+class Hello(Struct, frozen=True):
+    name: str
+    bulk: bool
+    nonce: bytes
+    proof: bytes
+
+
+class Connection(asyncio.Protocol):
+    transport: asyncio.Transport
+
+    def __init__(self, identity: Identity, counters: Counters) -> None:
+        self.peer = ""
+        self.bulk = False
+        self.proven = False
+        self._identity = identity
+        self._counters = counters
+        self._nonce = secrets.token_bytes(16)
+        self._reader = frames.FrameReader()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self._counters.connections += 1
+        self._counters.connections_opened += 1
+        self._deadline = asyncio.get_running_loop().call_later(HANDSHAKE_S, self.abort)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._counters.connections -= 1
+        self._deadline.cancel()
+
+    def data_received(self, data: bytes) -> None:
+        self._counters.bytes_received += len(data)
+        try:
+            for frame in self._reader.feed(data):
+                if self.proven:
+                    self._counters.messages_received += 1
+                    self._receive(frame)
+                else:
+                    self._greet(frame)
+        except Malformed as error:
+            self._counters.malformed += 1
+            log.warning("dropping the connection with %s: %s", self.peer or "an unproven peer", error)
+            self.abort()
+
+    def write(self, kind: Kind, topic: int, call: int, body: bytes) -> None:
+        if not self.transport.is_closing():
+            header = frames.header(kind, topic, call, body)
+            self.transport.writelines((header, body))
+            self._counters.messages_sent += 1
+            self._counters.bytes_sent += len(header) + len(body)
+
+    def abort(self) -> None:
+        self.transport.abort()
+
+    def _greet(self, frame: Frame) -> None:
+        raise NotImplementedError
+
+    def _receive(self, frame: Frame) -> None:
+        raise NotImplementedError
+
+    def _trust(self) -> None:
+        self.proven = True
+        self._reader.limit = frames.MESSAGE_BYTES
+        self._deadline.cancel()
+        options = {"TCP_USER_TIMEOUT": BULK_SILENCE_MS if self.bulk else SILENCE_MS}
+        options |= {"TCP_NODELAY": 1, "TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 1}
+        with contextlib.suppress(OSError):
+            sock = self.transport.get_extra_info("socket")
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for option, value in options.items():
+                if hasattr(socket, option):
+                    sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), value)
+
+
+class Accepted(Connection):
+    """Its peer proves the secret first, so a stranger learns nothing that would help to guess it."""
+
+    def __init__(
+        self,
+        identity: Identity,
+        counters: Counters,
+        changed: Callable[["Accepted", bool], None],
+        receive: Callable[["Accepted", Frame], None],
+    ) -> None:
+        super().__init__(identity, counters)
+        self.requests = 0
+        self.request_bytes = 0
+        self._changed = changed
+        self._deliver = receive
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self.transport.set_write_buffer_limits(REPLY_BUFFER_BYTES)
+        self.write(Kind.CHALLENGE, 0, 0, self._nonce)
+        self._changed(self, True)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self._changed(self, False)
+
+    def pause_writing(self) -> None:
+        self.transport.pause_reading()
+
+    def resume_writing(self) -> None:
+        self.transport.resume_reading()
+
+    def _greet(self, frame: Frame) -> None:
+        if frame.kind != Kind.HELLO:
+            raise Malformed("it did not start with a greeting")
+        hello: Hello = codec.decode(frame.body, Hello)
+        transcript = (hello.name, self._identity.name, hello.bulk, self._nonce, hello.nonce)
+        if not hmac.compare_digest(hello.proof, self._identity.prove("dial", *transcript)):
+            raise Malformed("it has another cluster secret, or meant to reach another node")
+        self.peer, self.bulk = hello.name, hello.bulk
+        self._trust()
+        self.write(Kind.WELCOME, 0, 0, self._identity.prove("accept", *transcript))
+        self._changed(self, True)
+
+    def _receive(self, frame: Frame) -> None:
+        self._deliver(self, frame)
+
+
+class Dialled(Connection):
+    def __init__(self, identity: Identity, counters: Counters, peer: str, bulk: bool) -> None:
+        super().__init__(identity, counters)
+        self.peer, self.bulk = peer, bulk
+        self.greeted = asyncio.Event()
+        """Set when the handshake has ended, either way."""
+        self.calls: dict[int, tuple[asyncio.Future[Any], Any]] = {}
+        self._last_call = 0
+        self._expected = b""
+
+    @property
+    def usable(self) -> bool:
+        return self.proven and not self.transport.is_closing()
+
+    async def call(self, topic: int, body: bytes, reply_type: Any, timeout: float) -> Any:
+        if not self.usable:
+            raise Unreachable(f"the connection to node {self.peer} has closed")
+        loop = asyncio.get_running_loop()
+        call = self._last_call = (self._last_call + 1) & 0xFFFF_FFFF
+        reply = loop.create_future()
+        self.calls[call] = (reply, reply_type)
+        timer = loop.call_later(timeout, self._give_up, reply, "did not answer in time")
+        try:
+            self.write(Kind.REQUEST, topic, call, body)
+            return await reply
+        finally:
+            timer.cancel()
+            del self.calls[call]
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self.greeted.set()
+        for reply, _ in self.calls.values():
+            self._give_up(reply, "was disconnected before it answered")
+
+    def _give_up(self, reply: asyncio.Future[Any], reason: str) -> None:
+        if not reply.done():
+            reply.set_exception(Unconfirmed(f"node {self.peer} {reason}"))
+
+    def _greet(self, frame: Frame) -> None:
+        if frame.kind == Kind.CHALLENGE and not self._expected:
+            transcript = (self._identity.name, self.peer, self.bulk, bytes(frame.body), self._nonce)
+            self._expected = self._identity.prove("accept", *transcript)
+            hello = Hello(self._identity.name, self.bulk, self._nonce, self._identity.prove("dial", *transcript))
+            self.write(Kind.HELLO, 0, 0, codec.encode(hello))
+        elif frame.kind == Kind.WELCOME and self._expected and hmac.compare_digest(bytes(frame.body), self._expected):
+            self._trust()
+            self.greeted.set()
+        else:
+            raise Malformed("it did not prove the cluster secret")
+
+    def _receive(self, frame: Frame) -> None:
+        if frame.kind not in (Kind.REPLY, Kind.ERROR):
+            raise Malformed(f"a frame of kind {frame.kind} is not a reply")
+        reply, reply_type = self.calls.get(frame.call, (None, None))
+        if reply is None or reply.done():
+            return
+        if frame.kind == Kind.REPLY:
+            reply.set_result(codec.decode(frame.body, reply_type))
+        else:
+            reply.set_exception(codec.decode_error(frame.body))

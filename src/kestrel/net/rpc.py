@@ -1,0 +1,226 @@
+"""Calls and one-way messages between nodes, addressed by name. Messages are msgspec Structs."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
+from typing import Any, TypeVar, overload
+
+from kestrel.errors import Invalid, KestrelError, Overloaded, Unconfirmed, Unreachable
+from kestrel.net import codec
+from kestrel.net.connection import Accepted, Counters, Dialled, Identity
+from kestrel.net.frames import MESSAGE_BYTES, Frame, Kind, Malformed
+from kestrel.net.link import Link
+from kestrel.net.tls import TlsFiles, client_context, server_context
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+CONNECT_S = 1.0
+IDLE_S = 60.0
+UNPROVEN_CONNECTIONS = 4096
+REQUESTS_IN_PROGRESS = 16_384
+"""For each connection, as are the bytes."""
+REQUEST_BYTES_IN_PROGRESS = 256 * 1024 * 1024
+
+
+class Network:
+    def __init__(
+        self, name: str, secret: str | bytes, resolve: Callable[[str], Awaitable[str]], tls: TlsFiles | None = None
+    ) -> None:
+        self.name = name
+        self.port = 0
+        self.counters = Counters()
+        self._identity = Identity(name, secret.encode() if isinstance(secret, str) else secret)
+        self._resolve = resolve
+        self._server_tls = server_context(tls) if tls else None
+        self._client_tls = client_context(tls) if tls else None
+        self._handlers: dict[int, tuple[type, Callable[[Any], Awaitable[Any]]]] = {}
+        self._listeners: dict[int, tuple[type, Callable[[str, Any], object]]] = {}
+        self._links: dict[tuple[str, bool], Link] = {}
+        self._unproven: dict[Accepted, None] = {}
+        self._accepted: dict[tuple[str, bool], Accepted] = {}
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._server: asyncio.Server | None = None
+
+    async def start(self, host: str, port: int) -> None:
+        accept = partial(Accepted, self._identity, self.counters, self._track, self._receive)
+        loop = asyncio.get_running_loop()
+        self._server = await loop.create_server(accept, host, port, ssl=self._server_tls, backlog=4096)
+        self.port = self._server.sockets[0].getsockname()[1]
+        self._spawn(self._close_idle_links())
+
+    async def close(self) -> None:
+        if self._server:
+            self._server.close()
+        for link in self._links.values():
+            link.close()
+        for connection in [*self._unproven, *self._accepted.values()]:
+            connection.abort()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, asyncio.sleep(0), return_exceptions=True)
+
+    def handle(self, request_type: type[T], handler: Callable[[T], Awaitable[Any]]) -> None:
+        """A handler runs to its end, even if the caller has given up."""
+        _register(self._handlers, request_type, handler)
+
+    def listen(self, message_type: type[T], handler: Callable[[str, T], object]) -> None:
+        _register(self._listeners, message_type, handler)
+
+    @overload
+    async def call(self, node: str, request: object, reply_type: type[T], timeout: float, bulk: bool = False) -> T: ...
+
+    @overload
+    async def call(self, node: str, request: object, reply_type: Any, timeout: float, bulk: bool = False) -> Any: ...
+
+    async def call(self, node: str, request: object, reply_type: Any, timeout: float, bulk: bool = False) -> Any:
+        """Raises the handler's error; `Unreachable` if no handler can have seen the request; else `Unconfirmed`.
+
+        `bulk` uses a second connection, so that large transfers don't delay the log.
+        """
+        topic = codec.topic_of(type(request))
+        if node == self.name:
+            return await self._call_self(topic, request, timeout)
+        return await self._link(node, bulk).call(topic, _encode(request), reply_type, timeout)
+
+    def send(self, node: str, message: object) -> None:
+        """One-way and ordered, but dropped while the peer is down or its buffer is full."""
+        topic = codec.topic_of(type(message))
+        if node == self.name:
+            asyncio.get_running_loop().call_soon(self._notify, topic, node, message)
+        else:
+            self._link(node, False).send(topic, _encode(message))
+
+    def _link(self, node: str, bulk: bool) -> Link:
+        if (link := self._links.get((node, bulk))) is None:
+            link = self._links[node, bulk] = Link(node, partial(self._dial, node, bulk), self.counters)
+        return link
+
+    async def _dial(self, node: str, bulk: bool) -> Dialled:
+        host, _, port = (await self._resolve(node)).rpartition(":")
+        connection = Dialled(self._identity, self.counters, node, bulk)
+        async with asyncio.timeout(CONNECT_S):
+            loop = asyncio.get_running_loop()
+            await loop.create_connection(lambda: connection, host.strip("[]"), int(port), ssl=self._client_tls)
+        try:
+            await connection.greeted.wait()
+        finally:
+            if not connection.usable:
+                connection.abort()
+        if not connection.usable:
+            raise Unreachable("no handshake; it is stalled, or differs in its name, cluster secret or TLS setting")
+        return connection
+
+    async def _close_idle_links(self) -> None:
+        while True:
+            await asyncio.sleep(IDLE_S)
+            for key, link in list(self._links.items()):
+                if not link.used and not link.busy:
+                    self._links.pop(key).close()
+                link.used = False
+
+    def _track(self, connection: Accepted, is_open: bool) -> None:
+        key = (connection.peer, connection.bulk)
+        self._unproven.pop(connection, None)
+        if not is_open:
+            if self._accepted.get(key) is connection:
+                del self._accepted[key]
+        elif connection.proven:
+            # What is left on the peer's former connection must not arrive after its newer messages.
+            if former := self._accepted.get(key):
+                former.abort()
+            self._accepted[key] = connection
+        else:
+            self._unproven[connection] = None
+            if len(self._unproven) > UNPROVEN_CONNECTIONS:
+                oldest = next(iter(self._unproven))
+                del self._unproven[oldest]
+                oldest.abort()
+
+    def _receive(self, connection: Accepted, frame: Frame) -> None:
+        if frame.kind == Kind.MESSAGE:
+            if listener := self._listeners.get(frame.topic):
+                self._notify(frame.topic, connection.peer, codec.decode(frame.body, listener[0]))
+        elif frame.kind == Kind.REQUEST:
+            try:
+                request_type, handler = self._handler(frame.topic)
+                if connection.requests >= REQUESTS_IN_PROGRESS or connection.request_bytes >= REQUEST_BYTES_IN_PROGRESS:
+                    raise Overloaded(f"node {self.name} has too many requests in progress")
+            except KestrelError as error:
+                connection.write(Kind.ERROR, frame.topic, frame.call, codec.encode_error(error))
+                return
+            request = codec.decode(frame.body, request_type)
+            connection.requests += 1
+            connection.request_bytes += len(frame.body)
+            self._spawn(self._answer(connection, frame, handler, request))
+        else:
+            raise Malformed(f"a frame of kind {frame.kind} is neither a request nor a message")
+
+    def _notify(self, topic: int, sender: str, message: object) -> None:
+        if listener := self._listeners.get(topic):
+            try:
+                listener[1](sender, message)
+            except Exception:
+                log.exception("handling %s from %s failed", type(message).__name__, sender)
+
+    def _handler(self, topic: int) -> tuple[type, Callable[[Any], Awaitable[Any]]]:
+        if found := self._handlers.get(topic):
+            return found
+        raise Unreachable(f"node {self.name} does not serve this request: it is starting, or has another role")
+
+    async def _answer(
+        self, connection: Accepted, frame: Frame, handler: Callable[[Any], Awaitable[Any]], request: object
+    ) -> None:
+        try:
+            connection.write(Kind.REPLY, frame.topic, frame.call, _encode(await handler(request)))
+        except Exception as error:
+            connection.write(Kind.ERROR, frame.topic, frame.call, codec.encode_error(self._explain(error, request)))
+        finally:
+            connection.requests -= 1
+            connection.request_bytes -= len(frame.body)
+
+    async def _call_self(self, topic: int, request: object, timeout: float) -> Any:
+        _, handler = self._handler(topic)
+
+        async def outcome() -> tuple[Any, KestrelError | None]:
+            try:
+                return await handler(request), None
+            except Exception as error:
+                return None, self._explain(error, request)
+
+        task = self._spawn(outcome())
+        await asyncio.wait([task], timeout=timeout)
+        if not task.done() or task.cancelled():
+            raise Unconfirmed(f"node {self.name} did not answer in time")
+        reply, error = task.result()
+        if error:
+            raise error
+        return reply
+
+    def _explain(self, error: Exception, request: object) -> KestrelError:
+        if isinstance(error, KestrelError):
+            return codec.for_caller(error)
+        log.error("handling %s failed", type(request).__name__, exc_info=error)
+        return Unconfirmed(f"node {self.name} failed with {type(error).__name__}; see its log")
+
+    def _spawn(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+
+def _register(table: dict[int, tuple[type, Any]], message_type: type, handler: object) -> None:
+    topic = codec.topic_of(message_type)
+    if topic in table:
+        raise ValueError(f"{message_type} has the same topic as {table[topic][0]}, which already has a handler")
+    table[topic] = (message_type, handler)
+
+
+def _encode(message: object) -> bytes:
+    body = codec.encode(message)
+    if len(body) > MESSAGE_BYTES:
+        raise Invalid(f"a message of {len(body)} bytes is over the limit of {MESSAGE_BYTES}; ask for less at once")
+    return body
