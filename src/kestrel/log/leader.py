@@ -1,0 +1,194 @@
+"""Leading one term: replicate, commit at two synced copies, confirm reads, and follow the plan."""
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from kestrel.log import timing
+from kestrel.log.entry import Entry
+from kestrel.log.logtime import Reading, read_clocks
+from kestrel.log.messages import Ack, Append, Handover, ReadRoute, SwapRoute
+from kestrel.log.peer import Peer
+from kestrel.log.route import Route, Seat
+from kestrel.log.timing import Now
+
+if TYPE_CHECKING:
+    from kestrel.log.replica import Replica
+
+NEVER = float("-inf")
+ALWAYS = float("inf")
+
+
+class Leader:
+    def __init__(self, replica: "Replica", now: Now, peers: dict[str, Peer]) -> None:
+        self.replica = replica
+        self.log = replica.log
+        self.peers = peers
+        self.standbys: tuple[str, ...] = ()
+        self.stalled = False
+        self.confirmed = NEVER
+        """A quorum still followed this leader when it was sent the heartbeat of this round."""
+        self.fenced_since: float | None = None
+        self._began = self._appended = self._reviewed = now.monotonic
+        self._round = self._asked = self._handing_over = NEVER
+        self._urgent = True
+        self._proposed: Route | None = None
+        self._successor = ""
+        self._recent_commit = replica.commit
+        self._review(now)
+
+    # What the partition's host calls
+
+    def accepting(self, now: Now) -> bool:
+        return not self.stalled and now.monotonic - self._handing_over > timing.HANDOVER
+
+    def clocks(self, now: Now) -> Reading:
+        nodes = self.replica.route.nodes
+        return read_clocks(now, (peer.clock for peer in self.peers.values() if peer.clock and peer.node in nodes))
+
+    def stamp(self, now: Now) -> int:
+        return max(self.log.last_time, self.clocks(now).earliest)
+
+    def append(self, now: Now, time: int, payload: bytes = b"", count: int = 1, events: bool = False) -> Entry:
+        """`time` comes from `stamp`; the caller has judged its events by it."""
+        entry = Entry(self.log.last + 1, count, time, events, payload)
+        self.log.append(entry)
+        self._appended = now.monotonic
+        return entry
+
+    def begin_check(self) -> float:
+        """A read that arrives now may be answered once `confirmed` is greater than the result."""
+        self._urgent = True
+        return self._round
+
+    # What the replica calls
+
+    def acknowledged(self, sender: str, ack: Ack, now: Now) -> None:
+        peer = self.peers.get(sender)
+        if peer is None:
+            return
+        if not ack.fenced:
+            peer.acknowledged(ack, now.monotonic)
+        elif self.fenced_since is None:
+            self.fenced_since = now.monotonic
+
+    def route_changed(self, now: Now) -> None:
+        self._proposed, self._asked = None, NEVER
+        self._review(now)
+
+    def poll(self, now: Now) -> None:
+        replica = self.replica
+        replica.commit = max(replica.commit, int(self._quorum(self.log.synced, lambda peer: peer.synced, 0)))
+        self.confirmed = max(self.confirmed, self._quorum(ALWAYS, lambda peer: peer.round, NEVER))
+        if now.monotonic - self._reviewed >= timing.HEARTBEAT:
+            self._review(now)
+        if self._successor and replica.commit == self.log.last:
+            replica.send(self._successor, Handover(replica.route))
+            self._successor = ""
+        if now.monotonic - self._appended >= timing.TICK and self.accepting(now):
+            self.append(now, self.stamp(now))
+        self._replicate(now)
+
+    def _quorum(self, own: float, value: Callable[[Peer], float], absent: float) -> float:
+        """The second best among the seats. While a change of seats may be under way, both sets must agree."""
+        result = self._second(self.replica.route, own, value, absent)
+        return min(result, self._second(self._proposed, own, value, absent)) if self._proposed else result
+
+    def _second(self, route: Route, own: float, value: Callable[[Peer], float], absent: float) -> float:
+        values = [own, absent]
+        for seat in route.seats:
+            peer = self.peers.get(seat.node)
+            if peer and seat.incarnation and peer.incarnation == seat.incarnation:
+                values.append(value(peer))
+        values.sort()
+        return values[-2]
+
+    def _replicate(self, now: Now) -> None:
+        replica, urgent = self.replica, self._urgent
+        self._urgent = False
+        this_round = max(now.monotonic, self._round + 1e-6)
+        for peer in self.peers.values():
+            after = self.log.last if peer.sent is None else peer.sent
+            snapshot, entries = peer.next_batch(self.log)
+            if entries or snapshot or urgent or now.monotonic - peer.told >= timing.HEARTBEAT:
+                peer.told = self._round = this_round
+                replica.send(
+                    peer.node,
+                    Append(
+                        replica.route,
+                        after,
+                        replica.commit,
+                        this_round,
+                        entries,
+                        snapshot,
+                        urgent=urgent,
+                        stalled=self.stalled,
+                        standbys=self.standbys,
+                    ),
+                )
+
+    def _review(self, now: Now) -> None:
+        replica = self.replica
+        self._reviewed = now.monotonic
+        self.peers = {node: self.peers.get(node) or Peer(node) for node in replica.others()}
+        heard = self._second(replica.route, ALWAYS, lambda peer: peer.heard, NEVER)
+        self.stalled = now.monotonic - max(heard, self._began) > timing.STALL
+        up = {node: peer for node, peer in self.peers.items() if now.monotonic - peer.heard <= timing.STALL}
+        current = [peer for peer in up.values() if peer.synced >= self._recent_commit]
+        self._recent_commit = replica.commit
+        seats = {(seat.node, seat.incarnation) for seat in replica.route.seats}
+        seated = {node: peer for node, peer in up.items() if (node, peer.incarnation) in seats}
+        self._choose_standbys(seated)
+        self._proposed = self._proposed or self._next_seating([peer for peer in current if peer.node not in seated])
+        if now.monotonic - self._asked >= timing.META_RETRY:
+            if self._proposed:
+                self._ask(SwapRoute(replica.route, self._proposed), now)
+            elif self.fenced_since is not None and now.monotonic - self.fenced_since > timing.STALL:
+                self._ask(ReadRoute(), now)
+        if not self._proposed and now.monotonic - self._handing_over > timing.HANDOVER_RETRY:
+            self._hand_over(seated, current, now)
+
+    def _ask(self, request: ReadRoute | SwapRoute, now: Now) -> None:
+        self._asked = now.monotonic
+        self.replica.meta_requests.append(request)
+
+    def _choose_standbys(self, seated: dict[str, Peer]) -> None:
+        """The best-placed replica folds. A warm one keeps folding until that one is warm too."""
+        order = [node for node in dict.fromkeys(self.replica.plan.nodes + self.replica.route.nodes) if node in seated]
+        warm = [node for node in order if seated[node].warm]
+        self.standbys = tuple(dict.fromkeys(order[:1] + warm[:1])) or self.standbys
+
+    def _next_seating(self, newcomers: list[Peer]) -> Route | None:
+        """Seat one replica that has caught up, provided that all that is committed is on two of the new seats."""
+        replica = self.replica
+        for peer in newcomers:
+            index = self._seat_for(peer.node)
+            if index is None:
+                continue
+            seats = list(replica.route.seats)
+            seats[index] = Seat(peer.node, peer.incarnation, peer.synced)
+            route = replace(replica.route, seats=tuple(seats), change=replica.route.change + 1)
+            if self._second(route, self.log.synced, lambda peer: peer.synced, 0) >= replica.commit:
+                return route
+        return None
+
+    def _seat_for(self, node: str) -> int | None:
+        replica = self.replica
+        nodes = replica.route.nodes
+        if node in nodes:
+            return nodes.index(node)
+        leaving = [other for other in nodes if other != replica.node and other not in replica.plan.nodes]
+        for other in sorted(leaving, key=lambda other: self.peers[other].heard):
+            if all(replica.machine_of(stays) != replica.machine_of(node) for stays in nodes if stays != other):
+                return nodes.index(other)
+        return None
+
+    def _hand_over(self, seated: dict[str, Peer], current: list[Peer], now: Now) -> None:
+        replica = self.replica
+        wanted = replica.plan.nodes[:1] if replica.node in replica.plan.nodes else replica.plan.nodes
+        for node in wanted:
+            peer = seated.get(node)
+            if peer and peer.warm and peer in current and len(seated) == 2:
+                self._successor, self._handing_over = node, now.monotonic
+                return

@@ -1,0 +1,87 @@
+"""What replicas say to each other, and ask of the metadata store."""
+
+from msgspec import Struct
+
+from kestrel.log.entry import Entry, Snapshot
+from kestrel.log.route import Route
+
+
+class _Message(Struct, frozen=True, tag=True, array_like=True):
+    route: Route
+    """The newest stored route that the sender knows. The receiver learns it before it reads on."""
+
+
+class Append(_Message, frozen=True):
+    """Entries, or a heartbeat."""
+
+    after: int
+    """What the sender believes the receiver has, before `entries`."""
+    commit: int
+    round: float
+    """The sender's monotonic clock. The acknowledgement echoes it."""
+    entries: list[Entry] = []
+    snapshot: Snapshot | None = None
+    sealing: bool = False
+    """Part of a takeover: it fences, and a fenced replica accepts it."""
+    urgent: bool = False
+    """Acknowledge without waiting for the sync."""
+    stalled: bool = False
+    """The leader hears no quorum, so this is no reason to keep it."""
+    standbys: tuple[str, ...] = ()
+
+
+class Ack(_Message, frozen=True):
+    incarnation: str
+    last: int
+    synced: int
+    round: float
+    clock: int
+    gap: bool
+    fenced: bool
+    warm: bool
+
+
+class Canvass(_Message, frozen=True):
+    """Do you find the leader silent too? Changes nothing."""
+
+
+class Agree(_Message, frozen=True):
+    pass
+
+
+class Fence(_Message, frozen=True):
+    """Never again acknowledge to this term's leader."""
+
+
+class Fenced(_Message, frozen=True):
+    incarnation: str
+    last: int
+    intact: bool
+    """The disk that this run started on showed no sign of having lost anything."""
+
+
+class Pull(_Message, frozen=True):
+    after: int
+
+
+class Handover(_Message, frozen=True):
+    """The leader asks the receiver to take over."""
+
+
+class Moved(_Message, frozen=True):
+    """The answer to a message from an older term."""
+
+
+Message = Append | Ack | Canvass | Agree | Fence | Fenced | Pull | Handover | Moved
+
+
+class ReadRoute(Struct, frozen=True):
+    pass
+
+
+class SwapRoute(Struct, frozen=True):
+    old: Route
+    new: Route
+
+
+MetaRequest = ReadRoute | SwapRoute

@@ -1,0 +1,66 @@
+"""The stream of entries from a leader or candidate to one other replica."""
+
+from collections import deque
+
+from kestrel.log.entry import Entry, Log, Snapshot
+from kestrel.log.logtime import Sample
+from kestrel.log.messages import Ack
+
+MESSAGE_BYTES = 2 << 20
+WINDOW_BYTES = 16 << 20
+"""Sent but not yet synced. A slow peer holds no more than this of anyone's memory."""
+
+
+def read_after(log: Log, after: int) -> tuple[Snapshot | None, list[Entry]]:
+    """What a replica that has everything up to `after` needs next."""
+    snapshot = log.snapshot() if after < log.base else None
+    after = max(after, log.base)
+    return snapshot, log.read(after + 1, MESSAGE_BYTES) if after < log.last else []
+
+
+class Peer:
+    def __init__(self, node: str) -> None:
+        self.node = node
+        self.incarnation = ""
+        self.synced = 0
+        self.round = float("-inf")
+        self.heard = float("-inf")
+        self.told = float("-inf")
+        self.warm = False
+        self.clock: Sample | None = None
+        self.sent: int | None = None
+        """Unknown until the peer has answered."""
+        self._rewound = float("-inf")
+        self._unsynced: deque[tuple[int, int]] = deque()
+        self._unsynced_bytes = 0
+
+    def acknowledged(self, ack: Ack, now: float) -> None:
+        if ack.round < self.round:
+            return
+        if ack.incarnation != self.incarnation:
+            self.incarnation, self.synced = ack.incarnation, 0
+            self._rewind(ack.last)
+        elif self.sent is None or (ack.gap and ack.round > self._rewound):
+            self._rewind(ack.last)
+        self.synced, self.round, self.heard, self.warm = max(self.synced, ack.synced), ack.round, now, ack.warm
+        while self._unsynced and self._unsynced[0][0] <= self.synced:
+            self._unsynced_bytes -= self._unsynced.popleft()[1]
+        sample = Sample(ack.clock, ack.round, now)
+        if sample.replaces(self.clock):
+            self.clock = sample
+
+    def next_batch(self, log: Log) -> tuple[Snapshot | None, list[Entry]]:
+        if self.sent is None or self.sent >= log.last or self._unsynced_bytes >= WINDOW_BYTES:
+            return None, []
+        snapshot, entries = read_after(log, self.sent)
+        self.sent = entries[-1].last if entries else log.base
+        size = sum(len(entry.payload) + 64 for entry in entries) + (len(snapshot.state) if snapshot else 0)
+        self._unsynced.append((self.sent, size))
+        self._unsynced_bytes += size
+        return snapshot, entries
+
+    def _rewind(self, last: int) -> None:
+        # Messages already on their way will report the same gap; only later rounds count.
+        self.sent, self._rewound = last, self.told
+        self._unsynced.clear()
+        self._unsynced_bytes = 0

@@ -1,0 +1,244 @@
+"""One run of one replica of a partition's log.
+
+The host feeds it messages, routes and the time, calls `poll`, and carries out `outbox` and `meta_requests`. It calls
+`poll` again whenever the log has synced, and at least every few tens of milliseconds.
+
+A fence needs no disk: only the incarnation named in a seat is ever counted, and a restart ends that incarnation.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from kestrel.log import timing
+from kestrel.log.candidate import Candidate, Phase
+from kestrel.log.entry import Log
+from kestrel.log.leader import NEVER, Leader
+from kestrel.log.messages import (
+    Ack,
+    Agree,
+    Append,
+    Canvass,
+    Fence,
+    Fenced,
+    Handover,
+    Message,
+    MetaRequest,
+    Moved,
+    Pull,
+)
+from kestrel.log.peer import read_after
+from kestrel.log.route import Plan, Route
+from kestrel.log.timing import Now
+
+LOST_POSITIONS = 2**32 - 1
+"""Skipped after an operator has trusted the disks, so that no position or version is used twice."""
+
+
+@dataclass(slots=True)
+class _Source:
+    """A leader or candidate that is owed acknowledgements."""
+
+    round: float = NEVER
+    gap: bool = False
+    due: bool = False
+    told: float = NEVER
+    synced: int = -1
+
+
+class Replica:
+    def __init__(
+        self, node: str, incarnation: str, log: Log, route: Route, now: Now, machine_of: Callable[[str], str] = str
+    ) -> None:
+        self.node = node
+        self.incarnation = incarnation
+        self.log = log
+        self.machine_of = machine_of
+        self.route = route
+        self.plan = Plan(route.partition, route.nodes)
+        self.commit = log.base
+        self.leader: Leader | None = None
+        self.candidate: Candidate | None = None
+        self.fenced = False
+        self.warm = False
+        """Set by the host: the fast path has caught up."""
+        self.eligible = True
+        """Set by the host: this node is able to lead."""
+        self.outbox: list[tuple[str, Message]] = []
+        self.meta_requests: list[MetaRequest] = []
+        self._found = (0, 0) if log.damaged else (log.term, log.last)
+        self._standbys: tuple[str, ...] = ()
+        self._sources: dict[str, _Source] = {}
+        self._heard = now.monotonic
+        self._leader_commit: int | None = None
+        self._adopt()
+
+    @property
+    def seated(self) -> bool:
+        return any((seat.node, seat.incarnation) == (self.node, self.incarnation) for seat in self.route.seats)
+
+    @property
+    def should_fold(self) -> bool:
+        return self.leader is not None or self.node in self._standbys
+
+    def in_touch(self, now: Now) -> bool:
+        """Seated in a term whose leader is heard, with all that it has committed."""
+        if self.leader:
+            return not self.leader.stalled
+        heard = now.monotonic - self._heard <= timing.STALL and self._leader_commit is not None
+        return self.seated and not self.fenced and heard and self.commit >= (self._leader_commit or 0)
+
+    def waiting(self) -> str | None:
+        """Why the partition has no working leader, as far as this replica can tell."""
+        if self.candidate:
+            return self.candidate.phase.value
+        if self.leader and self.leader.stalled:
+            return "the leader hears from no other seated replica; bring one back"
+        return None
+
+    def others(self) -> list[str]:
+        return [node for node in dict.fromkeys(self.route.nodes + self.plan.nodes) if node != self.node]
+
+    def send(self, node: str, message: Message) -> None:
+        self.outbox.append((node, message))
+
+    def learn(self, route: Route, now: Now) -> None:
+        """Take note of a route that the metadata store has held."""
+        if route.change <= self.route.change:
+            return
+        old, candidate = self.route, self.candidate
+        self.route, self.candidate = route, None
+        if route.term == old.term:
+            if self.leader:
+                self.leader.route_changed(now)
+            return
+        self.leader, self.fenced, self._heard, self._leader_commit = None, False, now.monotonic, None
+        self._sources.clear()
+        self._adopt()
+        if route.leader == self.node and self.seated:
+            self.leader = Leader(self, now, candidate.peers if candidate else {})
+            self._standbys = (self.node,)
+            skipped = LOST_POSITIONS if self.plan.trust_disks_in_term == old.term else 1
+            self.leader.append(now, self.leader.stamp(now), count=skipped)
+
+    def route_read(self, route: Route, now: Now) -> None:
+        """The metadata store's answer to one of `meta_requests`. A request that fails needs no answer."""
+        self.learn(route, now)
+        if self.leader and self.leader.fenced_since is not None:
+            # A replica was fenced by a takeover that never finished. Only a new term gets it back.
+            self.candidate = Candidate(self, now, Phase.READ)
+        if self.candidate:
+            self.candidate.route_read(now)
+
+    def receive(self, sender: str, message: Message, now: Now) -> None:
+        self.learn(message.route, now)
+        if message.route.term < self.route.term:
+            if not isinstance(message, Moved):
+                self.send(sender, Moved(self.route))
+            return
+        if self.route.term < self.log.term:
+            return
+        match message:
+            case Append():
+                self._append(sender, message, now)
+            case Ack() if self.leader:
+                self.leader.acknowledged(sender, message, now)
+            case Ack() | Agree() | Fenced() if self.candidate:
+                self.candidate.receive(sender, message, now)
+            case Canvass() if self._finds_leader_silent(now):
+                self.send(sender, Agree(self.route))
+            case Fence():
+                self._yield_to_takeover(now)
+                self.send(sender, self.fence())
+            case Pull():
+                snapshot, entries = read_after(self.log, message.after)
+                self.send(sender, Append(self.route, message.after, self.commit, NEVER, entries, snapshot, True))
+            case Handover() if self.eligible and not self.candidate:
+                self.candidate = Candidate(self, now, Phase.READ)
+
+    def poll(self, now: Now) -> None:
+        if self.leader:
+            self.leader.poll(now)
+        else:
+            self._acknowledge(now)
+            self._campaign(now)
+
+    def fence(self) -> Fenced:
+        self.fenced, self.leader = True, None
+        term, last = self._found
+        floor = next((seat.floor for seat in self.route.seats if seat.node == self.node), 0)
+        intact = term >= max(1, self.route.term - 1) and last >= floor
+        return Fenced(self.route, self.incarnation, self.log.last, intact)
+
+    def _adopt(self) -> None:
+        """Make the log a prefix of the route's term."""
+        log, route = self.log, self.route
+        if route.term > log.term:
+            shared = route.start - 1 if route.term == log.term + 1 else self.commit
+            log.adopt(route.term, max(log.base, min(log.last, shared)))
+        if route.term == log.term:
+            self.commit = max(self.commit, min(log.last, route.start - 1))
+
+    def _append(self, sender: str, message: Append, now: Now) -> None:
+        log = self.log
+        if message.sealing:
+            self.fence()
+            self._yield_to_takeover(now)
+        elif not message.stalled:
+            self._heard, self._standbys, self._leader_commit = now.monotonic, message.standbys, message.commit
+            if self.candidate and self.candidate.phase is Phase.CANVASS:
+                self.candidate = None
+        before = log.last
+        if message.sealing or not self.fenced:
+            if message.snapshot and message.snapshot.base > log.last:
+                log.checkpoint(message.snapshot)
+            for entry in message.entries:
+                if entry.position == log.last + 1:
+                    log.append(entry)
+            self.commit = max(self.commit, log.base, min(message.commit, log.last))
+        if message.round == NEVER:
+            if self.candidate and log.last > before:
+                self.candidate.pulled(now)
+            return
+        source = self._sources.setdefault(sender, _Source())
+        if message.round > source.round:
+            source.round, source.gap = message.round, message.after > log.last
+        # New entries are acknowledged by their sync, unless the disk is so slow that the leader would think us dead.
+        source.due |= message.urgent or log.last == before or now.monotonic - source.told >= timing.HEARTBEAT
+
+    def _acknowledge(self, now: Now) -> None:
+        log = self.log
+        for node, source in self._sources.items():
+            if source.due or source.synced != log.synced:
+                source.due, source.told, source.synced = False, now.monotonic, log.synced
+                state = (source.round, now.wall_ms, source.gap, self.fenced, self.warm)
+                self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state))
+
+    def _finds_leader_silent(self, now: Now) -> bool:
+        if self.leader:
+            return self.leader.stalled
+        return self.fenced or now.monotonic - self._heard >= timing.AGREE_SILENCE
+
+    def _yield_to_takeover(self, now: Now) -> None:
+        """Give another replica's takeover time to finish."""
+        self._heard, self._leader_commit = now.monotonic, None
+        if self.candidate and self.candidate.phase is Phase.CANVASS:
+            self.candidate = None
+
+    def _campaign(self, now: Now) -> None:
+        if self.candidate and self.candidate.expired(now):
+            self.candidate = None
+        if self.candidate is None and self._may_campaign() and now.monotonic - self._heard >= self._patience():
+            self.candidate = Candidate(self, now, Phase.CANVASS)
+        if self.candidate:
+            self.candidate.poll(now)
+
+    def _may_campaign(self) -> bool:
+        ordered = self.plan.trust_disks_in_term == self.route.term
+        return self.eligible and self.route.term == self.log.term and (ordered or self.node in self.route.nodes)
+
+    def _patience(self) -> float:
+        if self.seated:
+            rank = 0 if self.warm else 1
+        else:
+            rank = 2 + (self.plan.nodes.index(self.node) if self.node in self.plan.nodes else 3)
+        return timing.SILENCE + rank * timing.RANK_DELAY

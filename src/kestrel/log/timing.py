@@ -1,0 +1,25 @@
+"""The protocol's pace, in seconds. Only progress depends on these; safety never does."""
+
+from typing import NamedTuple
+
+HEARTBEAT = 0.1
+TICK = 0.5
+"""An idle leader appends a clock tick this often."""
+SILENCE = 0.5
+"""The standby campaigns after this long without its leader."""
+RANK_DELAY = 0.25
+"""Each less suitable replica waits this much longer."""
+AGREE_SILENCE = 0.35
+RESEND = 0.1
+STALL = 1.0
+"""A peer that has been silent this long counts as down."""
+META_RETRY = 1.0
+CAMPAIGN = 3.0
+"""A takeover that makes no progress for this long starts again."""
+HANDOVER = 1.0
+HANDOVER_RETRY = 10.0
+
+
+class Now(NamedTuple):
+    monotonic: float
+    wall_ms: int

@@ -1,0 +1,50 @@
+"""How a gateway hands events to the leaders on one node."""
+
+from enum import IntEnum
+from typing import Literal
+
+from msgspec import Struct
+
+
+class Outcome(IntEnum):
+    SAVED = 0
+    PENDING = 1
+    TOO_NEW = 2
+    """Rejected: more than `ahead` after log time."""
+    TOO_OLD = 3
+    """Rejected: older than `retention`."""
+    REFUSED = 4
+    """Not written; `Result.reason` says why."""
+
+
+class Part(Struct, array_like=True, gc=False):
+    partition: int
+    rows: bytes | memoryview
+    count: int
+    min_time: int
+    max_time: int
+
+
+class Result(Struct, array_like=True, gc=False):
+    status: Literal["done", "refused", "unconfirmed", "not_leader"]
+    """Only "done" and "unconfirmed" may have written anything."""
+    outcomes: bytes = b""
+    """With "done": an `Outcome` for each event, or empty if all are saved."""
+    position: int = 0
+    """Pending events are saved once the partition has archived this position."""
+    log_time: int = 0
+    reason: str = ""
+
+
+class Submit(Struct):
+    parts: list[Part]
+
+
+class Submitted(Struct):
+    results: list[Result]
+
+
+class Archived(Struct):
+    """Asks a leader for `Timeline.archived`."""
+
+    partition: int
