@@ -1,0 +1,107 @@
+"""What one node is told when it starts."""
+
+import re
+import ssl
+from enum import StrEnum
+from pathlib import Path
+
+from msgspec import Struct
+
+from kestrel.errors import Invalid
+from kestrel.meta.store import MetaStore
+from kestrel.settings import Settings
+
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,99}")
+_SHORTEST_SECRET = 16
+
+
+class Role(StrEnum):
+    GATEWAY = "gateway"
+    STORE = "store"
+    HISTORY = "history"
+
+
+class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
+    """PEM files: this machine's certificate and key, and the authority that signed every machine's."""
+
+    cert: str
+    key: str
+    ca: str
+
+    def client_context(self) -> ssl.SSLContext:
+        context = ssl.create_default_context(cafile=self.ca)
+        context.load_cert_chain(self.cert, self.key)
+        return context
+
+    def server_context(self) -> ssl.SSLContext:
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=self.ca)
+        context.load_cert_chain(self.cert, self.key)
+        return context
+
+
+class NodeConfig(Struct, frozen=True, kw_only=True):
+    name: str
+    dir: Path
+    secret: str
+    meta: str
+    """etcd's URLs with commas between them, or the path of an SQLite file."""
+    machine: str
+    """Copies of the same data never share one."""
+    zone: str = ""
+    host: str = "127.0.0.1"
+    """The address to listen on."""
+    advertise: str = "127.0.0.1"
+    """The host name or address at which others reach this node."""
+    port: int = 7400
+    """HTTP."""
+    peer_port: int = 7401
+    roles: frozenset[Role] = frozenset(Role)
+    tls: TlsFiles | None = None
+    settings: Settings | None = None
+    """What the cluster must have, or None for whatever it has. `ClusterView.settings` holds those in force."""
+    namespace: str = "kestrel"
+    """Keeps clusters that share an etcd apart."""
+    expected_nodes: int = 0
+    """A new cluster waits for this many nodes before it places its partitions."""
+    gone_after_ms: int = 60_000
+    """A node that is silent for this long is replaced."""
+
+    def __post_init__(self) -> None:
+        for what, name in ("node", self.name), ("machine", self.machine), ("namespace", self.namespace):
+            if not _NAME.fullmatch(name):
+                raise Invalid(f"the {what} name {name!r} must be 1 to 100 letters, digits, dots, dashes or underscores")
+        if len(self.secret) < _SHORTEST_SECRET:
+            raise Invalid(f"the cluster secret needs {_SHORTEST_SECRET} characters or more; try `openssl rand -hex 32`")
+        if not self.roles:
+            raise Invalid(f"a node needs at least one role: {', '.join(Role)}")
+
+    def __repr__(self) -> str:
+        """Leaves out the secret."""
+        return f"NodeConfig(name={self.name!r}, dir={self.dir!r})"
+
+    @property
+    def address(self) -> str:
+        """Where other nodes reach this one."""
+        return join_address(self.advertise, self.peer_port)
+
+    @property
+    def url(self) -> str:
+        return f"{'https' if self.tls else 'http'}://{join_address(self.advertise, self.port)}"
+
+    def open_meta(self) -> MetaStore:
+        return open_meta(self.meta, self.namespace, self.tls)
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def open_meta(location: str, namespace: str, tls: TlsFiles | None = None) -> MetaStore:
+    """Only the store in use is imported: the HTTP client that etcd needs takes 15 MB in every node."""
+    if "://" in location:
+        from kestrel.meta.etcd import EtcdStore
+
+        return EtcdStore([url.strip() for url in location.split(",")], tls.client_context() if tls else None, namespace)
+    from kestrel.meta.sqlite import SqliteStore
+
+    return SqliteStore(Path(location))

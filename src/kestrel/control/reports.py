@@ -1,0 +1,51 @@
+"""What a node says about itself. The coordinator places partitions by it, and `/v1/status` shows it."""
+
+from msgspec import Struct
+
+
+class PartitionReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
+    """One replica of one partition. The fields from `events_per_s` on matter only from the leader."""
+
+    partition: int
+    term: int = 0
+    leading: bool = False
+    caught_up: bool = False
+    """It holds a seat in the current term, and has applied about all that is committed."""
+    warm: bool = False
+    """It keeps the fast path's counts, so it could lead at once."""
+    position: int = 0
+    """The last position applied."""
+    waiting: str = ""
+    """Why this replica can't lead, follow or take over, in words for an operator. Empty if nothing holds it up."""
+
+    events_per_s: float = 0.0
+    """Averaged over the last few seconds."""
+    lag_ms: int = 0
+    """The age of the newest applied log time."""
+    exact_until: int = 0
+    """A minute."""
+    closing_lag_ms: int = 0
+    """How long the oldest closed window has waited to become exact."""
+    unarchived_bytes: int = 0
+    pending_events: int = 0
+    files: int = 0
+    file_bytes: int = 0
+    missing_copies: int = 0
+    """Copies of archives and result blocks that are still to be made."""
+    epoch: int = 1
+    background: tuple[str, ...] = ()
+    """Work under way, in words: "replay of epoch 2: 40%", "compaction"."""
+    alarms: tuple[str, ...] = ()
+    """Whatever else an operator must know, in words: the two paths differed, events are refused, clocks disagree."""
+
+
+class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
+    ready: bool = False
+    """As `/healthz` says."""
+    partitions: tuple[PartitionReport, ...] = ()
+    cpu: float = 0.0
+    """The share of one core that the node's main process used lately."""
+    memory_bytes: int = 0
+    disk_free_bytes: int = 0
+    disk_total_bytes: int = 0
+    alarms: tuple[str, ...] = ()

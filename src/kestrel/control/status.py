@@ -1,0 +1,105 @@
+"""The answer of `GET /v1/status`: a summary, then what is wrong, then the details.
+
+At most `LISTED` problems and nodes are listed, the worst first. `?nodes=all` lists every node.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+LISTED = 100
+
+Severity = Literal["critical", "warning", "notice"]
+NodeState = Literal["up", "starting", "draining", "drained", "down", "gone", "unknown"]
+PartitionState = Literal["healthy", "moving", "degraded", "unavailable", "unknown"]
+
+
+class Problem(Struct, frozen=True):
+    severity: Severity
+    subject: str
+    """"partition 3", "node n1", "12 nodes", "metadata store", "coordinator" or "cluster"."""
+    what: str
+    action: str = ""
+    """What an operator can do."""
+
+
+class Summary(Struct, frozen=True, kw_only=True):
+    nodes: int
+    nodes_up: int
+    machines: int
+    partitions: int
+    partitions_available: int
+    events_per_s: float
+    lag_ms: int
+    """The highest of any partition."""
+    exact_until: str | None
+    """The earliest of any partition."""
+    missing_copies: int
+    """Log replicas that are not in step, and file copies that are still to be made."""
+    pending_events: int
+    problems: int
+
+
+class NodeStatus(Struct, frozen=True, kw_only=True):
+    name: str
+    state: NodeState
+    machine: str
+    zone: str
+    roles: tuple[str, ...]
+    url: str
+    leads: list[int]
+    follows: list[int]
+    silent_ms: int | None
+    """Since its last report. None if there was none."""
+    cpu: float
+    memory_bytes: int
+    disk_free_bytes: int
+
+
+class ReplicaStatus(Struct, frozen=True, kw_only=True):
+    node: str
+    state: Literal["leader", "standby", "follower", "joining", "down", "unknown"]
+    position: int
+
+
+class PartitionStatus(Struct, frozen=True, kw_only=True):
+    partition: int
+    state: PartitionState
+    leader: str | None
+    term: int
+    replicas: list[ReplicaStatus]
+    planned: tuple[str, ...]
+    """Where the coordinator wants it: the leader, the standby and the third replica."""
+    position: int
+    events_per_s: float
+    lag_ms: int
+    exact_until: str | None
+    closing_lag_ms: int
+    unarchived_bytes: int
+    pending_events: int
+    files: int
+    file_bytes: int
+    missing_copies: int
+    epoch: int
+
+
+class Work(Struct, frozen=True):
+    partition: int
+    what: str
+
+
+class Status(Struct, frozen=True, kw_only=True):
+    state: Literal["healthy", "forming", "degraded", "unavailable"]
+    """"unavailable": at least one partition is. "degraded": all are served, but there is a warning or worse."""
+    cluster: str
+    time: str
+    coordinator: str | None
+    answered_by: str
+    """If this is not the coordinator, it could not be reached, and only nodes that hold partitions are covered."""
+    summary: Summary
+    problems: list[Problem]
+    background: list[Work]
+    partitions: list[PartitionStatus]
+    nodes: list[NodeStatus]
+    settings: dict[str, int]
+    """`partitions`, `lateness_ms`, `ahead_ms`, `dedup_window_ms` and `retention_ms`."""

@@ -1,0 +1,1 @@
+"""Commands that start nodes, supervise them and change a running cluster."""

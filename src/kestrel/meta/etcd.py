@@ -1,0 +1,209 @@
+"""The metadata store of a cluster that spans machines: etcd 3.4 or newer, through its JSON gateway."""
+
+import asyncio
+import contextlib
+import random
+import ssl
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from typing import Any
+
+import aiohttp
+import msgspec
+from msgspec import Struct, field
+
+from kestrel.errors import Unavailable, Unconfirmed
+from kestrel.meta.store import Changes, Item, MetaStore, end_of
+
+_FIRST_TIMEOUT_S = 0.75
+_LONGEST_TIMEOUT_S = 6.0
+_LONGEST_PAUSE_S = 5.0
+_CONNECTIONS = 8
+# A member without a leader then refuses requests and ends its watches, instead of falling silent.
+_NEEDS_LEADER = {"Grpc-Metadata-Hasleader": "true"}
+
+
+class _Header(Struct):
+    revision: int = 0
+
+
+class _Pair(Struct):
+    key: bytes
+    mod_revision: int
+    value: bytes = b""
+
+
+class _Event(Struct):
+    kv: _Pair
+
+
+class _Reply(Struct):
+    """The fields used from range, transaction and watch replies. The gateway leaves out those that are zero."""
+
+    header: _Header = field(default_factory=_Header)
+    kvs: list[_Pair] = []
+    succeeded: bool = False
+    events: list[_Event] = []
+    canceled: bool = False
+
+
+class _StreamLine(Struct):
+    result: _Reply | None = None
+    error: Any = None
+
+
+class _Refused(Exception):
+    """A member answered with an error."""
+
+
+_FAILURES = (aiohttp.ClientError, OSError, msgspec.DecodeError, _Refused)
+
+
+class EtcdStore(MetaStore):
+    """Uses one member at a time, starting at a random one, and moves to the next when it fails or is slow."""
+
+    def __init__(self, endpoints: Sequence[str], tls: ssl.SSLContext | None = None, namespace: str = "kestrel") -> None:
+        self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._tls = tls
+        self._root = f"/{namespace}/"
+        self._current = random.randrange(len(self._endpoints))
+        self._timeout_s = _FIRST_TIMEOUT_S
+        self._session: aiohttp.ClientSession | None = None
+
+    async def get(self, key: str) -> Item | None:
+        reply, _ = await self._request("kv/range", {"key": self._key(key)})
+        return next(iter(self._items(reply.kvs)), None)
+
+    async def snapshot(self, prefix: str) -> Changes:
+        reply, _ = await self._request("kv/range", self._range(prefix))
+        return Changes(self._items(reply.kvs), reply.header.revision, complete=True)
+
+    async def commit(self, expect: Mapping[str, int], values: Mapping[str, bytes]) -> int:
+        compare = [{"key": self._key(key), "target": "MOD", "mod_revision": at} for key, at in expect.items()]
+        success = [
+            {"request_put": {"key": self._key(key), "value": value}}
+            if value
+            else {"request_delete_range": {"key": self._key(key)}}
+            for key, value in values.items()
+        ]
+        reply, repeated = await self._request("kv/txn", {"compare": compare, "success": success})
+        if repeated and not reply.succeeded:
+            raise Unconfirmed("etcd did not answer a write in time, and it may have taken effect; try again")
+        return reply.header.revision if reply.succeeded else 0
+
+    async def watch(self, prefix: str) -> AsyncGenerator[Changes, None]:
+        revision = 0
+        pause_s = 0.0
+        while True:
+            try:
+                if not revision:
+                    changes = await self.snapshot(prefix)
+                    revision = changes.revision
+                    yield changes
+                member = self._current
+                async with contextlib.aclosing(self._follow(member, prefix, revision)) as stream:
+                    async for changes in stream:
+                        revision, pause_s = changes.revision, 0.0
+                        if changes.items:
+                            yield changes
+                revision = 0
+            except Unavailable:
+                pass
+            except _FAILURES as error:
+                self._give_up_on(member, error)
+            # Thousands of watchers lose a member at the same moment; they must not all return at the same moment.
+            pause_s = min(max(_LONGEST_PAUSE_S, self.patience_s), 2 * pause_s + self.patience_s / 10)
+            await asyncio.sleep(random.uniform(0, pause_s))
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+
+    async def _follow(self, member: int, prefix: str, revision: int) -> AsyncGenerator[Changes, None]:
+        """Changes after `revision`, and empty ones as signs of life. Ends if they have been compacted away."""
+        request = {"create_request": {**self._range(prefix), "start_revision": revision + 1}}
+        async with asyncio.timeout(self._timeout_s):
+            response = await self._open(member, "watch", request)
+        async with response:
+            unfinished = b""
+            owed = revision
+            while True:
+                try:
+                    async with asyncio.timeout(self.patience_s * random.uniform(0.75, 1.25)):
+                        data = await response.content.readany()
+                except TimeoutError:
+                    if owed > revision:
+                        raise _Refused("its watch has stalled") from None
+                    owed = await self._newest(member, prefix, revision)
+                    yield Changes([], revision)
+                    continue
+                if not data:
+                    raise _Refused("it ended the watch")
+                *lines, unfinished = (unfinished + data).split(b"\n")
+                for line in filter(None, lines):
+                    message = msgspec.json.decode(line, type=_StreamLine, strict=False)
+                    if message.result is None:
+                        raise _Refused(str(message.error))
+                    if message.result.canceled:
+                        return
+                    self.problem = ""
+                    items = self._items([event.kv for event in message.result.events])
+                    revision = max((item.revision for item in items), default=revision)
+                    yield Changes(items, revision)
+
+    async def _newest(self, member: int, prefix: str, after: int) -> int:
+        """A paused or cut-off member keeps its connections open, so silence proves nothing: ask it what is new."""
+        reply = await self._ask(
+            member, "kv/range", {**self._range(prefix), "keys_only": True, "min_mod_revision": after + 1}
+        )
+        return max((pair.mod_revision for pair in reply.kvs), default=after)
+
+    async def _request(self, path: str, body: object) -> tuple[_Reply, bool]:
+        """Tries each member. Also returns whether an earlier attempt may have arrived."""
+        repeated = False
+        for _ in self._endpoints:
+            member = self._current
+            try:
+                return await self._ask(member, path, body), repeated
+            except _FAILURES as error:
+                repeated |= not isinstance(error, aiohttp.ClientConnectorError)
+                self._give_up_on(member, error)
+        raise Unavailable(self.problem)
+
+    async def _ask(self, member: int, path: str, body: object) -> _Reply:
+        started = asyncio.get_running_loop().time()
+        async with asyncio.timeout(self._timeout_s), await self._open(member, path, body) as response:
+            reply = msgspec.json.decode(await response.read(), type=_Reply, strict=False)
+        took_s = asyncio.get_running_loop().time() - started
+        self._timeout_s = min(_LONGEST_TIMEOUT_S, max(_FIRST_TIMEOUT_S, 4 * took_s, self._timeout_s / 2))
+        self.problem = ""
+        return reply
+
+    async def _open(self, member: int, path: str, body: object) -> aiohttp.ClientResponse:
+        if self._session is None:
+            connector = aiohttp.TCPConnector(ssl=self._tls or True, limit_per_host=_CONNECTIONS, keepalive_timeout=60)
+            self._session = aiohttp.ClientSession(
+                connector=connector, headers=_NEEDS_LEADER, timeout=aiohttp.ClientTimeout()
+            )
+        self.operations += 1
+        response = await self._session.post(f"{self._endpoints[member]}/v3/{path}", data=msgspec.json.encode(body))
+        if response.status != 200:
+            async with response:
+                raise _Refused(f"status {response.status}: {(await response.text(errors='replace'))[:200].strip()}")
+        return response
+
+    def _give_up_on(self, member: int, error: Exception) -> None:
+        self.problem = f"etcd can't be used: {self._endpoints[member]}: {str(error) or 'no answer in time'}"
+        if member == self._current:
+            self._current = (member + 1) % len(self._endpoints)
+            if isinstance(error, TimeoutError):
+                # A busy etcd must not be sent the same work again and again.
+                self._timeout_s = min(_LONGEST_TIMEOUT_S, 1.5 * self._timeout_s)
+
+    def _key(self, key: str) -> bytes:
+        return (self._root + key).encode()
+
+    def _range(self, prefix: str) -> dict[str, object]:
+        return {"key": self._key(prefix), "range_end": self._key(end_of(prefix))}
+
+    def _items(self, pairs: list[_Pair]) -> list[Item]:
+        return [Item(pair.key.decode().removeprefix(self._root), pair.value, pair.mod_revision) for pair in pairs]

@@ -1,0 +1,144 @@
+"""The metadata store of a cluster on one machine: one SQLite file that all its nodes open."""
+
+import asyncio
+import contextlib
+import os
+import sqlite3
+import time
+from collections.abc import AsyncGenerator, Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from kestrel.errors import Unavailable
+from kestrel.meta.store import ABSENT, Changes, Item, MetaStore, end_of
+
+T = TypeVar("T")
+_FORMAT = 1
+_LISTEN_S = 0.02
+_LOCK_WAIT_S = 3.0
+_LOCK_RETRY_S = 0.005
+# A deleted key stays as an empty value, so that watchers learn of it and the revision never falls.
+_SCHEMA = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE IF NOT EXISTS items (key TEXT PRIMARY KEY, value BLOB NOT NULL, revision INTEGER NOT NULL);
+CREATE INDEX IF NOT EXISTS by_revision ON items (revision);
+PRAGMA user_version = {_FORMAT};
+COMMIT;
+"""
+
+
+class SqliteStore(MetaStore):
+    """All SQL runs on one thread. Writers ring a *bell*, a tiny file, so that an idle watcher needs no query."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._thread = ThreadPoolExecutor(1, "meta")
+        self._db: sqlite3.Connection | None = None
+        self._bell = os.open(f"{path}-bell", os.O_RDWR | os.O_CREAT, 0o600)
+
+    async def get(self, key: str) -> Item | None:
+        item = await self._run(lambda db: _row(db, key))
+        return item if item.value else None
+
+    async def snapshot(self, prefix: str) -> Changes:
+        changes = await self._run(lambda db: _since(db, prefix, 0))
+        return Changes([item for item in changes.items if item.value], changes.revision, complete=True)
+
+    async def commit(self, expect: Mapping[str, int], values: Mapping[str, bytes]) -> int:
+        def write(db: sqlite3.Connection) -> int:
+            with db:
+                db.execute("BEGIN IMMEDIATE")
+                if any(_row(db, key).revision != revision for key, revision in expect.items()):
+                    return 0
+                revision = _latest(db) + 1
+                db.executemany("REPLACE INTO items VALUES (?, ?, ?)", [(*pair, revision) for pair in values.items()])
+            os.pwrite(self._bell, revision.to_bytes(8), 0)
+            return revision
+
+        return await self._run(write)
+
+    async def watch(self, prefix: str) -> AsyncGenerator[Changes, None]:
+        revision: int | None = None
+        while True:
+            heard = self._listen()
+            with contextlib.suppress(Unavailable):
+                changes = await (self.snapshot(prefix) if revision is None else self._changes(prefix, revision))
+                revision = changes.revision
+                if changes.complete or changes.items:
+                    yield changes
+            # A writer may die between its commit and the bell, hence the deadline.
+            deadline = time.monotonic() + self.patience_s
+            while self._listen() == heard and time.monotonic() < deadline:
+                await asyncio.sleep(_LISTEN_S)
+
+    async def close(self) -> None:
+        await asyncio.get_running_loop().run_in_executor(self._thread, self._disconnect)
+        self._thread.shutdown()
+        os.close(self._bell)
+
+    def _listen(self) -> bytes:
+        return os.pread(self._bell, 8, 0)
+
+    async def _changes(self, prefix: str, after: int) -> Changes:
+        return await self._run(lambda db: _since(db, prefix, after))
+
+    async def _run(self, work: Callable[[sqlite3.Connection], T]) -> T:
+        self.operations += 1
+        deadline = time.monotonic() + _LOCK_WAIT_S
+        while True:
+            try:
+                result = await asyncio.get_running_loop().run_in_executor(self._thread, lambda: work(self._connect()))
+            except (sqlite3.Error, OSError) as error:
+                # Waiting here rather than in SQLite leaves the thread free for reads, which need no lock.
+                if getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY and time.monotonic() < deadline:
+                    await asyncio.sleep(_LOCK_RETRY_S)
+                    continue
+                self.problem = f"the metadata file {self._path} can't be used: {error}"
+                raise Unavailable(self.problem) from error
+            self.problem = ""
+            return result
+
+    def _connect(self) -> sqlite3.Connection:
+        if self._db is None:
+            self._db = sqlite3.connect(self._path, timeout=0, isolation_level=None)
+            try:
+                _prepare(self._db)
+            except sqlite3.Error:
+                self._disconnect()
+                raise
+        return self._db
+
+    def _disconnect(self) -> None:
+        if self._db is not None:
+            self._db.close()
+            self._db = None
+
+
+def _prepare(db: sqlite3.Connection) -> None:
+    db.execute("PRAGMA synchronous = FULL")
+    (found,) = db.execute("PRAGMA user_version").fetchone()
+    if found == 0:
+        db.execute("PRAGMA journal_mode = WAL")
+        db.executescript(_SCHEMA)
+    elif found != _FORMAT:
+        raise sqlite3.DatabaseError(f"its format is {found}, and this Kestrel reads format {_FORMAT}")
+
+
+def _row(db: sqlite3.Connection, key: str) -> Item:
+    row = db.execute("SELECT * FROM items WHERE key = ? AND length(value)", (key,)).fetchone()
+    return Item(*row) if row else Item(key, b"", ABSENT)
+
+
+def _latest(db: sqlite3.Connection) -> int:
+    return int(db.execute("SELECT coalesce(max(revision), 0) FROM items").fetchone()[0])
+
+
+def _since(db: sqlite3.Connection, prefix: str, after: int) -> Changes:
+    with db:
+        db.execute("BEGIN")
+        rows = db.execute(
+            "SELECT * FROM items INDEXED BY by_revision WHERE revision > ? AND key >= ? AND key < ? ORDER BY key",
+            (after, prefix, end_of(prefix)),
+        )
+        return Changes([Item(*row) for row in rows], _latest(db))
