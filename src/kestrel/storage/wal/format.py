@@ -1,0 +1,165 @@
+"""The bytes of the log's files. `docs/storage.md` describes them. No I/O."""
+
+import re
+import secrets
+import struct
+from enum import IntEnum
+from typing import NamedTuple
+
+from msgspec import Struct
+from xxhash import xxh3_64_intdigest
+
+from kestrel.errors import Damaged
+from kestrel.log.entry import Entry, Snapshot
+
+MAGIC = b"KWAL"
+VERSION = 1
+MARK_NAME = "synced"
+
+_FIELDS = struct.Struct("<4sBBxxIIQQQQqQ")
+_CHECKSUM = struct.Struct("<Q")
+HEADER_BYTES = _FIELDS.size + _CHECKSUM.size
+_MARK = struct.Struct("<4sBxxxQQ")
+_FILE_NAME = re.compile(r"(\d{12})-([0-9a-f]{16})\.wal", re.ASCII)
+
+
+class UnknownFormat(Exception):
+    """Intact bytes from another release. They must not be taken for damage, and cut off."""
+
+
+class Kind(IntEnum):
+    EVENTS = 1
+    CONTROL = 2
+    HEAD = 3
+    MANIFEST = 4
+
+
+class Segment(Struct, eq=False, gc=False):
+    """One file. Its salt goes into every checksum, so that no event's text can pass for a frame."""
+
+    number: int
+    salt: int
+    size: int = 0
+    entries: int = 0
+    """How many of its entries some log still holds."""
+
+    @classmethod
+    def new(cls, number: int) -> "Segment":
+        return cls(number, secrets.randbits(64))
+
+    @classmethod
+    def named(cls, name: str) -> "Segment | None":
+        match = _FILE_NAME.fullmatch(name)
+        return cls(int(match[1]), int(match[2], 16)) if match else None
+
+    @property
+    def name(self) -> str:
+        return f"{self.number:012}-{self.salt:016x}.wal"
+
+
+class Slot(Struct, eq=False, gc=False):
+    """Where an entry's frame lies. `entry` is kept until it is written, and then for as long as it is recent."""
+
+    position: int
+    last: int
+    time: int
+    segment: Segment
+    offset: int
+    size: int
+    entry: Entry | None = None
+
+
+class Head(Struct):
+    """All of a partition's state besides its entries. The latest one stands alone: no older frame changes it."""
+
+    runs: list[tuple[int, int]]
+    """(first position, run). An entry belongs to the log only if it carries the run that covers its position.
+
+    Every cut starts a run with a new random number, so cancelled entries stay cancelled wherever they still lie.
+    """
+    term: int = 0
+    last: int = 0
+    snapshot: Snapshot | None = None
+    damaged: bool = False
+    dropped: bool = False
+
+    @classmethod
+    def blank(cls, damaged: bool = False, dropped: bool = False) -> "Head":
+        return cls([(1, secrets.randbits(64))], damaged=damaged, dropped=dropped)
+
+    @property
+    def base(self) -> int:
+        return self.snapshot.base if self.snapshot else 0
+
+    def cut(self, keep: int) -> None:
+        self.runs = [*(run for run in self.runs if run[0] <= keep), (keep + 1, secrets.randbits(64))]
+        self.last = keep
+
+
+class Manifest(Struct):
+    """What must be on disk, so that a missing or shortened file is noticed."""
+
+    sizes: dict[int, int]
+    """Of the earlier files that are still needed, by number."""
+    partitions: list[int]
+
+
+class Frame(NamedTuple):
+    kind: int
+    partition: int
+    durable: int
+    """Its file was synced up to this offset before the frame was written."""
+    run: int
+    position: int
+    records: int
+    time: int
+    body: memoryview
+
+    @property
+    def size(self) -> int:
+        return HEADER_BYTES + len(self.body)
+
+
+def pack_header(
+    segment: Segment, kind: Kind, partition: int, durable: int, body: bytes | memoryview, *entry_fields: int
+) -> bytes:
+    """For a frame at the segment's end. `entry_fields` are an entry's run, position, count and time."""
+    entry_fields = entry_fields or (0, 0, 0, 0)
+    fields = _FIELDS.pack(MAGIC, VERSION, kind, partition, len(body), durable, *entry_fields, xxh3_64_intdigest(body))
+    return fields + _CHECKSUM.pack(xxh3_64_intdigest(fields, segment.salt ^ segment.size))
+
+
+def unpack(data: memoryview, salt: int, offset: int) -> Frame | None:
+    """The frame at the start of `data`, which was read at `offset`, if it is whole and intact."""
+    if len(data) < HEADER_BYTES:
+        return None
+    if _CHECKSUM.unpack_from(data, _FIELDS.size)[0] != xxh3_64_intdigest(data[: _FIELDS.size], salt ^ offset):
+        return None
+    _, version, kind, partition, length, durable, run, position, count, time, checksum = _FIELDS.unpack_from(data)
+    if version != VERSION:
+        raise UnknownFormat(f"log format {version} is unknown to this release; upgrade the node")
+    body = data[HEADER_BYTES : HEADER_BYTES + length]
+    if len(body) != length or xxh3_64_intdigest(body) != checksum:
+        return None
+    return Frame(kind, partition, durable, run, position, count, time, body)
+
+
+def unpack_entry(data: bytes, segment: Segment, offset: int) -> Entry:
+    frame = unpack(memoryview(data), segment.salt, offset)
+    if frame is None:
+        raise Damaged(f"the log file {segment.name} fails its checksum at byte {offset}")
+    return Entry(frame.position, frame.records, frame.time, frame.kind == Kind.EVENTS, frame.body)
+
+
+def pack_mark(number: int, offset: int) -> bytes:
+    fields = _MARK.pack(MAGIC, VERSION, number, offset)
+    return fields + _CHECKSUM.pack(xxh3_64_intdigest(fields))
+
+
+def unpack_mark(data: bytes) -> tuple[int, int]:
+    """A file number and offset that the log was once synced to; zeros if the mark is unreadable."""
+    fields, checksum = data[: _MARK.size], data[_MARK.size :]
+    if checksum != _CHECKSUM.pack(xxh3_64_intdigest(fields)):
+        return 0, 0
+    _, _, number, offset = _MARK.unpack(fields)
+    return number, offset

@@ -1,0 +1,51 @@
+"""Reading entries from the log's files, in any process."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from msgspec import Struct
+
+from kestrel.errors import Damaged
+from kestrel.log.entry import Entry
+from kestrel.storage.wal.format import Segment, unpack_entry
+
+
+class Extent(Struct, frozen=True):
+    segment: Segment
+    frames: list[tuple[int, int]]
+    """(offset, size)"""
+
+
+class Located(Struct, frozen=True):
+    """Where a range of entries lies. Written bytes never change, so it reads the same entries or fails."""
+
+    directory: str = ""
+    extents: list[Extent] = []
+    unwritten: list[tuple[int, int, int, bool, bytes]] = []
+    """The fields of the last entries, if the other replicas committed them before this node's disk had them."""
+
+    @property
+    def size(self) -> int:
+        written = sum(size for extent in self.extents for _, size in extent.frames)
+        return written + sum(len(fields[-1]) for fields in self.unwritten)
+
+
+def read_located(located: Located) -> Iterator[Entry]:
+    """Raises `Damaged` on a bad checksum, or if a file is gone, which also happens a while after a checkpoint."""
+    for extent in located.extents:
+        with open_segment(Path(located.directory), extent.segment) as descriptor:
+            for offset, size in extent.frames:
+                yield unpack_entry(os.pread(descriptor, size, offset), extent.segment, offset)
+    for fields in located.unwritten:
+        yield Entry(*fields)
+
+
+@contextmanager
+def open_segment(directory: Path, segment: Segment) -> Iterator[int]:
+    try:
+        with (directory / segment.name).open("rb", buffering=0) as file:
+            yield file.fileno()
+    except OSError as error:
+        raise Damaged(f"the log file {segment.name} can't be read: {error.strerror}") from error

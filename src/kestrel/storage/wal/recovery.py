@@ -1,0 +1,126 @@
+"""Reads the log's files after a restart, and tells a torn last write from damage."""
+
+import logging
+import os
+from bisect import bisect_right
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from kestrel.storage import disk
+from kestrel.storage.wal import format
+from kestrel.storage.wal.format import Frame, Head, Kind, Manifest, Segment, Slot
+
+log = logging.getLogger(__name__)
+
+Place = tuple[int, int]
+"""A file's number and an offset in it."""
+
+
+@dataclass
+class Recovered:
+    segments: list[Segment]
+    next_number: int
+    logs: dict[int, tuple[Head, list[Slot]]]
+
+
+def recover(directory: Path) -> Recovered:
+    """Each partition gets its latest readable head, and the entries that follow from it without a gap."""
+    segments = sorted(filter(None, map(Segment.named, os.listdir(directory))), key=lambda segment: segment.number)
+    mark = format.unpack_mark(_read(directory / format.MARK_NAME))
+    findings = _Findings()
+    for segment in segments:
+        path = directory / segment.name
+        data = _read(path)
+        frames, holes = _scan(data, segment.salt)
+        segment.size = len(data)
+        if segment is segments[-1] and segment.number >= mark[0]:
+            durable = max([mark[1] if segment.number == mark[0] else 0, *(frame.durable for frame in frames.values())])
+            torn = min((hole for hole in holes if hole >= durable), default=None)
+            if torn is not None:
+                segment.size = torn
+                os.truncate(path, torn)
+        # What a crashed process wrote may so far be only in the page cache.
+        disk.sync_path(path)
+        findings.add(segment, frames, holes)
+    disk.sync_path(directory)
+
+    damage = findings.last_damage({segment.number: segment.size for segment in segments}, mark)
+    if damage:
+        log.error("the log in %s is damaged or incomplete at byte %d of file %d", directory, damage[1], damage[0])
+    logs = {partition: findings.rebuild(partition, damage) for partition in findings.partitions()}
+    return Recovered(segments, max([mark[0], *(segment.number for segment in segments)]) + 1, logs)
+
+
+def _read(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        return b""
+
+
+def _scan(data: bytes, salt: int) -> tuple[dict[int, Frame], list[int]]:
+    """The intact frames by offset, and the offsets at which something else begins."""
+    frames, holes = {}, []
+    view, offset, expected = memoryview(data), 0, 0
+    while 0 <= offset < len(data):
+        if frame := format.unpack(view[offset:], salt, offset):
+            frames[offset] = frame
+            offset = expected = offset + frame.size
+        else:
+            if offset == expected:
+                holes.append(offset)
+            offset = data.find(format.MAGIC, offset + 1)
+    return frames, holes
+
+
+class _Findings:
+    def __init__(self) -> None:
+        self._heads: dict[int, tuple[Place, Head]] = {}
+        self._slots: dict[int, dict[tuple[int, int], Slot]] = defaultdict(dict)
+        self._manifest = Manifest({}, [])
+        self._manifest_number = 0
+        self._holes: list[Place] = []
+
+    def add(self, segment: Segment, frames: dict[int, Frame], holes: list[int]) -> None:
+        self._holes += [(segment.number, hole) for hole in holes if hole < segment.size]
+        for offset, frame in frames.items():
+            if offset >= segment.size:
+                break
+            if frame.kind == Kind.HEAD:
+                self._heads[frame.partition] = (segment.number, offset), msgspec.msgpack.decode(frame.body, type=Head)
+            elif frame.kind == Kind.MANIFEST:
+                self._manifest = msgspec.msgpack.decode(frame.body, type=Manifest)
+                self._manifest_number = segment.number
+            else:
+                last = frame.position + frame.records - 1
+                slot = Slot(frame.position, last, frame.time, segment, offset, frame.size)
+                self._slots[frame.partition][frame.run, frame.position] = slot
+
+    def partitions(self) -> list[int]:
+        return sorted({*self._heads, *self._slots, *self._manifest.partitions})
+
+    def last_damage(self, sizes: dict[int, int], mark: Place) -> Place | None:
+        """Where the last stretch of lost bytes begins, leaving out files that were waiting to be deleted."""
+        expected = dict(self._manifest.sizes)
+        if mark[0] >= self._manifest_number:
+            expected[mark[0]] = mark[1]
+        short = [(number, sizes.get(number, 0)) for number, size in expected.items() if sizes.get(number, 0) < size]
+        holes = [hole for hole in self._holes if hole[0] in expected or hole[0] >= self._manifest_number]
+        return max(short + holes, default=None)
+
+    def rebuild(self, partition: int, damage: Place | None) -> tuple[Head, list[Slot]]:
+        if partition not in self._heads:
+            return Head.blank(damaged=True), []
+        newest, head = self._heads[partition]
+        slots, last = [], head.base
+        starts = [start for start, _ in head.runs]
+        while slot := self._slots[partition].get((head.runs[bisect_right(starts, last + 1) - 1][1], last + 1)):
+            slots.append(slot)
+            last, newest = slot.last, max(newest, (slot.segment.number, slot.offset))
+        # A lost frame before the partition's newest can't matter: it would have broken the chain or changed the run.
+        head.damaged |= last < head.last or (damage is not None and damage > newest)
+        head.cut(last)
+        return head, slots

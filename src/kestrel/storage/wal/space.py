@@ -1,0 +1,64 @@
+"""Watches free disk space, holds some in reserve, and deletes obsolete log files, on a thread of its own."""
+
+import contextlib
+import logging
+import os
+import threading
+import time
+from collections import deque
+from pathlib import Path
+
+from kestrel import limits
+from kestrel.storage import disk
+
+log = logging.getLogger(__name__)
+
+BALLAST_BYTES = 32 * limits.MIB
+CHECK_S = 0.25
+READER_GRACE_S = 5.0
+"""An obsolete file stays this long for readers that located entries in it, unless the disk is full."""
+
+
+class Space:
+    def __init__(self, directory: Path) -> None:
+        self.free_bytes = disk.free_bytes(directory)
+        self._directory = directory
+        self._ballast = directory / "ballast"
+        self._obsolete: deque[tuple[float, Path]] = deque()
+        self._closing = threading.Event()
+        self._thread = threading.Thread(target=self._run, name="wal-space", daemon=True)
+        self._thread.start()
+
+    @property
+    def low(self) -> bool:
+        return self.free_bytes < limits.FREE_DISK_BYTES
+
+    def delete(self, path: Path) -> None:
+        self._obsolete.append((time.monotonic() + READER_GRACE_S, path))
+
+    def release_ballast(self) -> None:
+        self._ballast.unlink(missing_ok=True)
+
+    def close(self) -> None:
+        self._closing.set()
+        self._thread.join()
+
+    def _run(self) -> None:
+        closing = False
+        while not closing:
+            closing = self._closing.wait(CHECK_S)
+            with contextlib.suppress(OSError):
+                while self._obsolete and (closing or self.low or self._obsolete[0][0] < time.monotonic()):
+                    self._obsolete.popleft()[1].unlink(missing_ok=True)
+                self._check()
+
+    def _check(self) -> None:
+        was_low, self.free_bytes = self.low, disk.free_bytes(self._directory)
+        if self.low != was_low:
+            log.warning("the disk of %s %s", self._directory, "is nearly full" if self.low else "has room again")
+        if self.free_bytes < BALLAST_BYTES:
+            self.release_ballast()
+        elif self.free_bytes > limits.FREE_DISK_BYTES + 2 * BALLAST_BYTES and not self._ballast.exists():
+            with self._ballast.open("wb") as file:
+                if hasattr(os, "posix_fallocate"):
+                    os.posix_fallocate(file.fileno(), 0, BALLAST_BYTES)

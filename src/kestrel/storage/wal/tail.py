@@ -1,0 +1,75 @@
+"""The end of the log, in memory: gives frames their place, and hands them over in batches. No I/O."""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+import msgspec
+
+from kestrel.log.entry import Entry
+from kestrel.storage.wal.format import HEADER_BYTES, Head, Kind, Manifest, Segment, Slot, pack_header
+
+CACHE_BYTES = 32 * 1024 * 1024
+_SLOT_BYTES = 1024
+"""Charged for each cached entry, so that a flood of small ones is bounded too."""
+
+
+@dataclass(slots=True)
+class Batch:
+    """One group commit. It never spans files, so every file but the last was synced to its end."""
+
+    segment: Segment
+    offset: int
+    size: int = 0
+    buffers: list[bytes | memoryview] = field(default_factory=list)
+    obsolete: list[Segment] = field(default_factory=list)
+    """Files to delete once the batch is durable."""
+
+
+class Tail:
+    def __init__(self, segment: Segment) -> None:
+        self.batch = Batch(segment, 0)
+        self.unsynced_bytes = 0
+        self._durable = (segment.number, 0)
+        self._cached: deque[Slot] = deque()
+        self._cached_bytes = 0
+
+    def add_entry(self, partition: int, run: int, entry: Entry) -> Slot:
+        segment = self.batch.segment
+        slot = Slot(
+            entry.position, entry.last, entry.time, segment, segment.size, HEADER_BYTES + len(entry.payload), entry
+        )
+        kind = Kind.EVENTS if entry.events else Kind.CONTROL
+        self._add(kind, partition, entry.payload, run, entry.position, entry.count, entry.time)
+        segment.entries += 1
+        self._cached.append(slot)
+        self._cached_bytes += slot.size + _SLOT_BYTES
+        return slot
+
+    def add_head(self, partition: int, head: Head) -> Segment:
+        self._add(Kind.HEAD, partition, msgspec.msgpack.encode(head))
+        return self.batch.segment
+
+    def add_manifest(self, manifest: Manifest) -> None:
+        self._add(Kind.MANIFEST, 0, msgspec.msgpack.encode(manifest))
+
+    def take(self, next_segment: Segment) -> Batch:
+        batch, self.batch = self.batch, Batch(next_segment, next_segment.size)
+        return batch
+
+    def is_written(self, slot: Slot) -> bool:
+        return (slot.segment.number, slot.offset) < self._durable
+
+    def synced(self, batch: Batch) -> None:
+        self._durable = (batch.segment.number, batch.offset + batch.size)
+        self.unsynced_bytes -= batch.size
+        while self._cached_bytes > CACHE_BYTES and self.is_written(self._cached[0]):
+            slot = self._cached.popleft()
+            slot.entry = None
+            self._cached_bytes -= slot.size + _SLOT_BYTES
+
+    def _add(self, kind: Kind, partition: int, body: bytes | memoryview, *entry_fields: int) -> None:
+        batch, size = self.batch, HEADER_BYTES + len(body)
+        batch.buffers += (pack_header(batch.segment, kind, partition, batch.offset, body, *entry_fields), body)
+        batch.size += size
+        batch.segment.size += size
+        self.unsynced_bytes += size

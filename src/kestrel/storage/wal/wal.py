@@ -1,0 +1,164 @@
+"""Group commit, and the choice of files to start and to delete."""
+
+import asyncio
+import contextlib
+import fcntl
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from kestrel.errors import Conflict
+from kestrel.limits import MIB
+from kestrel.storage import disk
+from kestrel.storage.wal.format import Head, Manifest, Segment
+from kestrel.storage.wal.log import PartitionLog
+from kestrel.storage.wal.recovery import recover
+from kestrel.storage.wal.space import Space
+from kestrel.storage.wal.tail import Batch, Tail
+from kestrel.storage.wal.writer import Writer
+
+FILE_BYTES = 64 * MIB
+LOCK_WAIT_S = 2.0
+"""A killed predecessor may take a moment to go."""
+
+_Ends = list[tuple[PartitionLog, int, int]]
+
+
+class Wal:
+    """The constructor blocks while it recovers. Everything else belongs to one event loop, which runs `on_synced`."""
+
+    def __init__(self, directory: str | Path, on_synced: Callable[[], None], file_bytes: int = FILE_BYTES) -> None:
+        self.directory = Path(directory).absolute()
+        self.syncs = 0
+        self._on_synced = on_synced
+        self._file_bytes = file_bytes
+        self._sync_s = 0.0
+        self._syncing_since: float | None = None
+        self._flush_again = False
+        self._closed = False
+        disk.make_directory(self.directory)
+        self._lock = _lock(self.directory)
+        recovered = recover(self.directory)
+        self._segments = recovered.segments
+        """The finished files."""
+        self._tail = Tail(Segment.new(recovered.next_number))
+        self._logs = {
+            partition: PartitionLog(partition, self.directory, self._tail, head, slots)
+            for partition, (head, slots) in recovered.logs.items()
+        }
+        self._space = Space(self.directory)
+        self._writer = Writer(self.directory, self._space)
+
+    @property
+    def full(self) -> bool:
+        """Whether to refuse events. It turns true while there is still room to archive and trim."""
+        return self._space.low or self._writer.out_of_space
+
+    @property
+    def free_bytes(self) -> int:
+        return self._space.free_bytes
+
+    @property
+    def size(self) -> int:
+        return sum(segment.size for segment in self._segments) + self._tail.batch.segment.size
+
+    @property
+    def unsynced_bytes(self) -> int:
+        """These are held in memory. Whoever appends must stop when a slow or full disk lets them pile up."""
+        return self._tail.unsynced_bytes
+
+    @property
+    def sync_seconds(self) -> float:
+        """The recent mean time of a group commit, or the age of the one under way if that is more."""
+        return max(self._sync_s, 0.0 if self._syncing_since is None else time.monotonic() - self._syncing_since)
+
+    def partitions(self) -> list[int]:
+        return sorted(partition for partition, log in self._logs.items() if not log.head.dropped)
+
+    def log(self, partition: int) -> PartitionLog:
+        """The partition's log, which is blank if the node had none."""
+        if partition not in self._logs:
+            self._logs[partition] = PartitionLog(partition, self.directory, self._tail, Head.blank(), [])
+        elif self._logs[partition].head.dropped:
+            self._logs[partition].reset(dropped=False)
+        return self._logs[partition]
+
+    def drop(self, partition: int) -> None:
+        """A blank head stays behind, to hide the partition's frames in files that others still need."""
+        if partition in self._logs:
+            self._logs[partition].reset(dropped=True)
+
+    def flush(self) -> None:
+        """Start a group commit of all changes so far, or, if one is under way, another right after it."""
+        if self._syncing_since is not None:
+            self._flush_again = True
+        elif self._tail.batch.size and not self._closed:
+            loop = asyncio.get_running_loop()
+            batch = self._take_batch()
+            ends = [(log, log.run, log.last) for log in self._logs.values()]
+
+            def done(seconds: float) -> None:
+                with contextlib.suppress(RuntimeError):  # the loop has closed
+                    loop.call_soon_threadsafe(self._synced, batch, ends, seconds)
+
+            self._syncing_since = time.monotonic()
+            self._writer.submit(batch, done)
+
+    def close(self) -> None:
+        """Blocks until all changes are durable, unless the disk is full."""
+        if self._closed:
+            return
+        self._closed = True
+        if self._tail.batch.size:
+            self._writer.submit(self._take_batch(), lambda seconds: None)
+        self._writer.close()
+        self._space.close()
+        os.close(self._lock)
+
+    def _synced(self, batch: Batch, ends: _Ends, seconds: float) -> None:
+        if self._closed:
+            return
+        self._syncing_since = None
+        self._sync_s += (seconds - self._sync_s) / 8
+        self.syncs += 1
+        self._tail.synced(batch)
+        for log, run, last in ends:
+            log.mark_synced(run, last)
+        if self._flush_again:
+            self._flush_again = False
+            self.flush()
+        self._on_synced()
+
+    def _take_batch(self) -> Batch:
+        batch = self._tail.batch
+        batch.obsolete = [segment for segment in self._segments if not segment.entries]
+        if batch.obsolete or batch.offset == 0:
+            self._segments = [segment for segment in self._segments if segment.entries]
+            for log in self._logs.values():
+                if log.head_segment in batch.obsolete:
+                    log.write_head()
+            # It comes last: a torn batch must not stop listing a lost file before the heads have recorded the loss.
+            self._tail.add_manifest(Manifest({s.number: s.size for s in self._segments}, list(self._logs)))
+        segment = batch.segment
+        # Small files give their space back sooner.
+        if segment.size >= (min(self._file_bytes, MIB) if self.full else self._file_bytes):
+            self._segments.append(segment)
+            segment = Segment.new(segment.number + 1)
+        return self._tail.take(segment)
+
+
+def _lock(directory: Path) -> int:
+    """A POSIX lock, because children don't inherit it: an orphaned worker can't keep the node from restarting."""
+    descriptor = os.open(directory / "lock", os.O_RDWR | os.O_CREAT, 0o600)
+    deadline = time.monotonic() + LOCK_WAIT_S
+    while True:
+        try:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except (BlockingIOError, PermissionError):
+            if time.monotonic() > deadline:
+                os.close(descriptor)
+                raise Conflict(f"another process is using {directory}; stop it, or choose another folder") from None
+            time.sleep(0.05)
+        else:
+            return descriptor
