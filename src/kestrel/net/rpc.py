@@ -11,7 +11,7 @@ from kestrel.net import codec
 from kestrel.net.connection import Accepted, Counters, Dialled, Identity
 from kestrel.net.frames import MESSAGE_BYTES, Frame, Kind, Malformed
 from kestrel.net.link import Link
-from kestrel.net.tls import TlsFiles, client_context, server_context
+from kestrel.net.tls import Tls
 
 log = logging.getLogger(__name__)
 
@@ -27,15 +27,15 @@ REQUEST_BYTES_IN_PROGRESS = 256 * 1024 * 1024
 
 class Network:
     def __init__(
-        self, name: str, secret: str | bytes, resolve: Callable[[str], Awaitable[str]], tls: TlsFiles | None = None
+        self, name: str, secret: str | bytes, resolve: Callable[[str], Awaitable[str]], tls: Tls | None = None
     ) -> None:
         self.name = name
         self.port = 0
         self.counters = Counters()
         self._identity = Identity(name, secret.encode() if isinstance(secret, str) else secret)
         self._resolve = resolve
-        self._server_tls = server_context(tls) if tls else None
-        self._client_tls = client_context(tls) if tls else None
+        self._server_tls = tls.server_context() if tls else None
+        self._client_tls = tls.client_context() if tls else None
         self._handlers: dict[int, tuple[type, Callable[[Any], Awaitable[Any]]]] = {}
         self._listeners: dict[int, tuple[type, Callable[[str, Any], object]]] = {}
         self._links: dict[tuple[str, bool], Link] = {}
