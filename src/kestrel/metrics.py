@@ -3,7 +3,7 @@
 No label names an advertiser, a campaign or a token: /metrics is public, and their number has no bound.
 """
 
-from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, disable_created_metrics
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, disable_created_metrics
 
 disable_created_metrics()  # type: ignore[no-untyped-call]
 REGISTRY = CollectorRegistry()
@@ -25,9 +25,14 @@ REJECTIONS = counter("ingest_rejections", "Events rejected, by kind of reason.",
 REFUSALS = counter("ingest_refusals", "Events refused, by cause.", "cause")
 SHED_REQUESTS = counter("ingest_shed_requests", "Requests refused whole, before their events were read.", "cause")
 ACKNOWLEDGE_SECONDS = histogram("ingest_acknowledge_seconds", "From a batch's first request to its last answer.")
+LOOP_LAG_SECONDS = histogram("event_loop_lag_seconds", "How late a timer of the gateway's process fires.")
 
 PROBLEMS = counter("http_problems", "Requests answered with a problem, by status.", "status")
 DROPPED_CONNECTIONS = counter("http_dropped_connections", "Connections that the gateway ended, by cause.", "cause")
 HANDLER_SECONDS = histogram("http_handler_seconds", "Time to the start of an answer, ingest apart.", "route")
 
 STALE_ANSWERS = counter("stale_answers", "Answers and stream messages that were marked stale.")
+PATH_DIFFERENCES = counter("path_differences", "Closings whose exact counts differed from the last provisional ones.")
+REPLAY_BUDGET = Gauge(
+    "kestrel_background_budget_bytes_per_second", "What replay and compaction may read and send.", registry=REGISTRY
+)

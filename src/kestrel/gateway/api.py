@@ -1,9 +1,9 @@
 """The table of endpoints, and who may call each."""
 
-from collections.abc import Awaitable, Callable, Container, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass
 from enum import Enum
-from typing import Protocol
+from typing import NamedTuple, Protocol
 from urllib.parse import parse_qsl, unquote
 
 from kestrel import limits
@@ -26,20 +26,24 @@ class Access(Enum):
 class Exchange(Protocol):
     """A request that waits for its response."""
 
-    @property
-    def sender(self) -> str:
-        """The client's address and token, which together stand for one sender when load is shared out."""
-
     def respond(self, response: Response) -> None: ...
+
+
+class Sender(NamedTuple):
+    """Whom a request is charged to when load is shared out."""
+
+    origin: str
+    """The client's address and token."""
+    connection: int
 
 
 class Direct(Protocol):
     """A handler that runs without a task or a `Request`, for the one endpoint where those would cost too much."""
 
-    def admit(self, exchange: Exchange, size: int) -> None:
+    def admit(self, sender: Sender, size: int) -> None:
         """Called before a long body is read. Raises to refuse it."""
 
-    def handle(self, exchange: Exchange, request: Request, body: bytes) -> None:
+    def handle(self, exchange: Exchange, sender: Sender, request: Request, body: bytes) -> None:
         """`request` has no body, and is shared by a connection's like requests. `body` is still zipped, if it was."""
 
 
@@ -72,7 +76,7 @@ class Api:
     def __init__(self) -> None:
         self.endpoints: list[Endpoint] = []
         self.tokens: Tokens | None = None
-        self.revoked: Callable[[], Container[str]] = frozenset
+        self.revoked: Callable[[], Collection[str]] = frozenset
         self._fixed: dict[tuple[str, str], Endpoint] = {}
 
     def route(self, method: str, path: str, handler: Handler, access: Access = Access.ADMIN) -> None:

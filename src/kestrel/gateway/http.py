@@ -7,7 +7,7 @@ from typing import Protocol, TypeVar
 
 import msgspec
 
-from kestrel import times
+from kestrel import metrics, times
 from kestrel.errors import Invalid, KestrelError, NotFound
 from kestrel.gateway.tokens import Kind, Token, check_name
 
@@ -71,6 +71,8 @@ class Request:
     """Already unzipped."""
     token: Token | None
     """None on public routes."""
+    zipped: bool = False
+    """Whether the client gzipped the body."""
 
     @property
     def advertiser(self) -> str:
@@ -185,6 +187,7 @@ def json_response(value: object, status: int = 200, headers: Mapping[str, str] |
 
 def problem(error: KestrelError) -> Response:
     """The error as an RFC 9457 problem."""
+    metrics.PROBLEMS.labels(error.status).inc()
     headers = {}
     if error.status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE):
         headers["Retry-After"] = "1"

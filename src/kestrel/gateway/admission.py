@@ -1,0 +1,79 @@
+"""Decides which requests to refuse while this process has more work than time. It owns no clock."""
+
+from collections import deque
+from collections.abc import Hashable
+
+from kestrel.gateway.api import Sender
+from kestrel.limits import KIB, MIB
+
+_LONGEST_TURN_S = 0.1
+"""Between two ticks. An acknowledgement takes several turns of the event loop, on several nodes."""
+_STALL_S = 0.3
+"""A longer turn counts as this long, so that one stall alone refuses nothing."""
+_SMALLEST_BUDGET = 512 * KIB
+_LARGEST_BUDGET = 32 * MIB
+_PERIOD_S = 1.0
+
+
+class _Demand:
+    """The bytes that each of some parties offered in this period and the last."""
+
+    def __init__(self) -> None:
+        self.current: dict[Hashable, int] = {}
+        self._previous: dict[Hashable, int] = {}
+        self._share = 0.0
+
+    def next_period(self, admitted: int) -> None:
+        self._previous, self.current = self.current, {}
+        self._share = admitted / len(self._previous) if len(self._previous) > 1 else 0
+
+    def is_modest(self, party: Hashable) -> bool:
+        return max(self.current.get(party, 0), self._previous.get(party, 0)) <= self._share / 2
+
+
+class Admission:
+    """Admits a budget of bytes between two ticks.
+
+    Ticks come later when the event loop is busier, so the budget bounds the length of a turn without ever leaving the
+    processor idle. Senders that ask for well under an equal share may exceed it, so the flood is what gets refused.
+    """
+
+    def __init__(self) -> None:
+        self._budget = float(_LARGEST_BUDGET)
+        self._spent = 0
+        self._turns: deque[float] = deque([0.0] * 4, maxlen=4)
+        self._origins = _Demand()
+        self._connections = _Demand()
+        self._period_s = 0.0
+        self._period_bytes = 0
+
+    def is_modest(self, sender: Sender) -> bool:
+        return self._origins.is_modest(sender.origin) or self._connections.is_modest(sender.connection)
+
+    def has_room(self, sender: Sender) -> bool:
+        return self._spent < self._budget or (self._spent < 2 * self._budget and self.is_modest(sender))
+
+    def admit(self, sender: Sender, size: int) -> bool:
+        origin, connection = sender
+        origins, connections = self._origins.current, self._connections.current
+        origins[origin] = origins.get(origin, 0) + size
+        connections[connection] = connections.get(connection, 0) + size
+        if self._spent >= self._budget and not self.has_room(sender):
+            return False
+        self._spent += size
+        return True
+
+    def tick(self, elapsed_s: float) -> None:
+        self._turns.append(min(elapsed_s, _STALL_S))
+        turn = sum(self._turns) / len(self._turns)
+        if turn <= _LONGEST_TURN_S:
+            self._budget = min(_LARGEST_BUDGET, self._budget * 1.1)
+        elif elapsed_s > _LONGEST_TURN_S:
+            self._budget = max(_SMALLEST_BUDGET, min(self._budget, self._spent) * _LONGEST_TURN_S / turn)
+        self._period_bytes += self._spent
+        self._spent = 0
+        self._period_s += elapsed_s
+        if self._period_s >= _PERIOD_S:
+            self._origins.next_period(self._period_bytes)
+            self._connections.next_period(self._period_bytes)
+            self._period_s, self._period_bytes = 0.0, 0

@@ -1,0 +1,51 @@
+"""The metrics that are read from a node's report at each scrape."""
+
+from collections.abc import Callable, Iterator
+
+from prometheus_client.core import GaugeMetricFamily
+
+from kestrel.control.reports import NodeReport, PartitionReport
+
+_NODE: dict[str, tuple[str, Callable[[NodeReport], float]]] = {
+    "node_ready": ("1 once the node has rejoined and caught up.", lambda n: n.ready),
+    "node_cpu_ratio": ("The share of one core that the node's main process used lately.", lambda n: n.cpu),
+    "node_memory_bytes": ("The node's resident memory.", lambda n: n.memory_bytes),
+    "node_disk_free_bytes": ("Free space on the disk of the node's folder.", lambda n: n.disk_free_bytes),
+    "node_disk_size_bytes": ("The size of that disk.", lambda n: n.disk_total_bytes),
+    "node_alarms": ("Alarms of the node, which /v1/status spells out.", lambda n: len(n.alarms)),
+}
+_REPLICA: dict[str, tuple[str, Callable[[PartitionReport], float]]] = {
+    "replica_leading": ("1 if this replica leads its partition.", lambda p: p.leading),
+    "replica_caught_up": ("1 if this replica holds a seat and is up to date.", lambda p: p.caught_up),
+    "replica_warm": ("1 if this replica keeps the fast path's counts.", lambda p: p.warm),
+    "replica_term": ("The partition's term, which rises with each takeover.", lambda p: p.term),
+    "replica_alarms": ("Alarms of the replica, which /v1/status spells out.", lambda p: len(p.alarms)),
+}
+_LEADER: dict[str, tuple[str, Callable[[PartitionReport], float]]] = {
+    "partition_events_per_second": ("Events written lately.", lambda p: p.events_per_s),
+    "partition_freshness_seconds": ("The age of the newest log time that answers reflect.", lambda p: p.lag_ms / 1000),
+    "partition_closing_lag_seconds": (
+        "How long the oldest closed window has waited to become exact.",
+        lambda p: p.closing_lag_ms / 1000,
+    ),
+    "partition_pending_events": ("Late events that are durable but not yet counted.", lambda p: p.pending_events),
+    "partition_unarchived_bytes": ("Log that the slow path has yet to read.", lambda p: p.unarchived_bytes),
+    "partition_missing_copies": ("Copies of files that are still to be made.", lambda p: p.missing_copies),
+    "partition_file_bytes": ("One copy of the archives and result blocks.", lambda p: p.file_bytes),
+    "partition_epoch": ("The newest epoch in force.", lambda p: p.epoch),
+}
+
+
+def gauge(name: str, meaning: str, value: float) -> GaugeMetricFamily:
+    return GaugeMetricFamily(f"kestrel_{name}", meaning, float(value))
+
+
+def from_report(report: NodeReport) -> Iterator[GaugeMetricFamily]:
+    for name, (meaning, read_node) in _NODE.items():
+        yield gauge(name, meaning, read_node(report))
+    for table, replicas in (_REPLICA, report.partitions), (_LEADER, [p for p in report.partitions if p.leading]):
+        for name, (meaning, read) in table.items():
+            family = GaugeMetricFamily(f"kestrel_{name}", meaning, labels=["partition"])
+            for replica in replicas:
+                family.add_metric([str(replica.partition)], float(read(replica)))
+            yield family

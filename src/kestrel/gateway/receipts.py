@@ -1,0 +1,43 @@
+"""A receipt names a log position in each partition that holds pending events. No node has to remember it."""
+
+import asyncio
+from collections.abc import Mapping
+
+import msgspec
+
+from kestrel.errors import NotFound
+from kestrel.gateway.http import Request, Response, json_response
+from kestrel.gateway.leaders import Leaders
+from kestrel.gateway.tokens import Signer, decode, encode
+from kestrel.node.submit import Archived
+
+_PREFIX = "r1."
+_ASK_TIMEOUT_S = 3.0
+
+
+class Receipts:
+    def __init__(self, secret: str, leaders: Leaders) -> None:
+        self._signer = Signer(secret, "receipt")
+        self._leaders = leaders
+        self._archived: dict[int, int] = {}
+        """The highest that each partition has reported. It never falls, so it is always safe to go by."""
+
+    def issue(self, positions: Mapping[int, int]) -> str:
+        return self._signer.sign(_PREFIX + encode(msgspec.msgpack.encode(positions)))
+
+    async def get(self, request: Request) -> Response:
+        text = self._signer.verify(request.params["receipt"])
+        if text is None or not text.startswith(_PREFIX):
+            raise NotFound("this cluster did not issue that receipt; sending the events again gives a new one")
+        positions = msgspec.msgpack.decode(decode(text.removeprefix(_PREFIX)), type=dict[int, int])
+        results = await asyncio.gather(*(self._reached(*item) for item in positions.items()), return_exceptions=True)
+        for result in results:
+            if isinstance(result, BaseException) and False not in results:
+                raise result
+        return json_response({"saved": False not in results})
+
+    async def _reached(self, partition: int, position: int) -> bool:
+        if self._archived.get(partition, 0) < position:
+            archived = await self._leaders.call(partition, Archived(partition), int, _ASK_TIMEOUT_S)
+            self._archived[partition] = max(archived, self._archived.get(partition, 0))
+        return self._archived[partition] >= position

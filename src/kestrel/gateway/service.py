@@ -1,0 +1,86 @@
+"""Puts a node's HTTP front together."""
+
+from __future__ import annotations
+
+import asyncio
+import os
+from collections.abc import Iterator
+from importlib.resources import files
+from typing import TYPE_CHECKING
+
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric, generate_latest
+
+from kestrel import metrics
+from kestrel.errors import Conflict, Unavailable
+from kestrel.gateway import gauges, issuing
+from kestrel.gateway.api import Access, Api
+from kestrel.gateway.dispatch import Dispatcher
+from kestrel.gateway.http import Request, Response, json_response
+from kestrel.gateway.ingest import Ingest
+from kestrel.gateway.receipts import Receipts
+from kestrel.gateway.server import Server
+from kestrel.gateway.tokens import Tokens
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+
+
+async def serve(node: Node) -> None:
+    """Serves `node.api` until cancelled. A node without the gateway role serves only /healthz and /metrics."""
+    await Front(node).run()
+
+
+class Front:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        api = node.api or Api()
+        self.server = Server(api, node.config.tls.server_context() if node.config.tls else None)
+        self._dispatcher = Dispatcher(node.leaders, node.network, node.view.settings.partitions)
+        self._ingest: Ingest | None = None
+        api.route("GET", "/healthz", self._health, Access.PUBLIC)
+        api.route("GET", "/metrics", self._metrics, Access.PUBLIC)
+        if node.api is None:
+            return
+        view = node.view
+        api.tokens, api.revoked = Tokens(node.config.secret), lambda: view.revoked
+        view.on_change(self.server.enforce_revocations)
+        issuing.install(api, api.tokens, view.revoke)
+        receipts = Receipts(node.config.secret, node.leaders)
+        self._ingest = Ingest(view.settings, self._dispatcher, receipts)
+        api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
+        api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)
+        api.route("GET", "/openapi.json", self._describe, Access.PUBLIC)
+
+    async def run(self) -> None:
+        config = self._node.config
+        try:
+            await self.server.listen(config.host, config.port)
+        except OSError as error:
+            cause = os.strerror(error.errno) if error.errno and error.errno > 0 else error
+            raise Conflict(f"can't listen on {config.host}:{config.port} ({cause}); choose another --port") from None
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.server.run())
+            if self._ingest is not None:
+                tasks.create_task(self._ingest.run())
+
+    def collect(self) -> Iterator[Metric]:
+        node, server = self._node, self.server
+        yield from metrics.REGISTRY.collect()
+        yield from gauges.from_report(node.report())
+        yield gauges.gauge("partitions", "The partitions that the cluster has.", node.view.settings.partitions)
+        yield gauges.gauge("http_connections", "Open connections.", len(server.connections))
+        yield gauges.gauge("http_streams", "Open streams of counts.", server.streams)
+        yield gauges.gauge("http_running_requests", "Requests being worked on, ingest apart.", len(server.tasks))
+        yield gauges.gauge("http_incoming_bytes", "Request bodies being received.", server.incoming_bytes)
+        yield gauges.gauge("ingest_queued_bytes", "Events that wait for a leader.", self._dispatcher.queued_bytes)
+
+    async def _health(self, request: Request) -> Response:
+        if not self._node.ready:
+            raise Unavailable("this node is still rejoining or catching up; /v1/status says what it waits for")
+        return json_response({"ready": True})
+
+    async def _metrics(self, request: Request) -> Response:
+        return Response(generate_latest(self), content_type=CONTENT_TYPE_PLAIN_0_0_4)
+
+    async def _describe(self, request: Request) -> Response:
+        return Response(files("kestrel.gateway").joinpath("openapi.json").read_bytes())
