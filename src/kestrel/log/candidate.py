@@ -119,7 +119,9 @@ class Candidate:
             snapshot, entries = peer.next_batch(log)
             if entries or snapshot or now.monotonic - peer.told >= timing.RESEND:
                 peer.told = max(now.monotonic, peer.told + 1e-6)
-                replica.send(peer.node, Append(replica.route, after, replica.commit, peer.told, entries, snapshot, True))
+                replica.send(
+                    peer.node, Append(replica.route, after, replica.commit, peer.told, entries, snapshot, True)
+                )
         seats = self._seats()
         if log.synced == log.last and sum(bool(seat.incarnation) for seat in seats) >= 2:
             route = replica.route

@@ -1,8 +1,13 @@
 """What a log holds, and what the protocol needs from whoever stores it."""
 
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from msgspec import Struct
+
+if TYPE_CHECKING:
+    Payload = bytes | memoryview
+else:
+    Payload = memoryview  # msgspec takes one binary type; this one decodes without a copy, and encodes both.
 
 
 class Entry(Struct, frozen=True, array_like=True, gc=False):
@@ -13,7 +18,7 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
     time: int
     events: bool
     """True: `payload` is `count` event rows. False: it is one control record, or empty for a clock tick."""
-    payload: bytes | memoryview
+    payload: Payload
 
     @property
     def last(self) -> int:

@@ -5,6 +5,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from kestrel.log.entry import Payload
+
 
 class Outcome(IntEnum):
     SAVED = 0
@@ -19,7 +21,7 @@ class Outcome(IntEnum):
 
 class Part(Struct, array_like=True, gc=False):
     partition: int
-    rows: bytes | memoryview
+    rows: Payload
     count: int
     min_time: int
     max_time: int

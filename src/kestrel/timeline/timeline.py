@@ -109,7 +109,7 @@ class Timeline(Struct):
 
     def apply(self, entry: Entry) -> Record | None:
         """Advance by one committed entry. Returns its control record, if that took effect."""
-        if entry.position != self.position + 1:
+        if not entry.position <= self.position + 1 <= entry.last:
             raise ValueError(f"entry {entry.position} does not follow position {self.position}")
         closed_until = self.settings.closed_until(entry.time)
         if closed_until > self.closed_until:

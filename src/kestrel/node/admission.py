@@ -1,0 +1,64 @@
+"""Which of a gateway's events a leader writes. Pure: the caller supplies log time and the load."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kestrel import limits
+from kestrel.counting.columns import Columns, select_rows
+from kestrel.log.logtime import Reading
+from kestrel.node.submit import Outcome, Part, Result
+from kestrel.settings import MINUTE_MS, Settings
+
+CLOCKS_DISAGREE = "clocks: no two replicas agree on the time, so new events can't be dated"
+
+
+class Pressure(NamedTuple):
+    """How near the partition is to a limit. It refuses late events from 0.5, and all from 1."""
+
+    level: float
+    reason: str
+
+
+def pressure(uncommitted: int, unarchived: int, closing_lag_ms: int, node_full: str) -> Pressure:
+    return max(
+        Pressure(uncommitted / limits.UNCOMMITTED_BYTES, "queue: the replicas are not keeping up"),
+        Pressure(unarchived / limits.UNARCHIVED_BYTES, "backlog: archiving and amending are not keeping up"),
+        Pressure(closing_lag_ms / limits.CLOSING_LAG_MS, "closing: windows are waiting to become exact"),
+        Pressure(float(bool(node_full)), node_full),
+    )
+
+
+class Admitted(NamedTuple):
+    rows: bytes | memoryview
+    written: int
+    outcomes: NDArray[np.uint8] | None
+    """For the whole part, unless every event is written. Written events stand as `SAVED`."""
+    reason: str = ""
+
+    def result(self, pending: NDArray[np.bool_] | None, position: int, time: int) -> Result:
+        """The answer to the gateway, once the written events have been folded."""
+        outcomes = self.outcomes
+        if pending is not None and pending.any():
+            outcomes = np.zeros(self.written, np.uint8) if outcomes is None else outcomes
+            outcomes[np.flatnonzero(outcomes == Outcome.SAVED)[pending]] = Outcome.PENDING
+        return Result("done", b"" if outcomes is None else outcomes.tobytes(), position, time, self.reason)
+
+
+def admit(part: Part, settings: Settings, time: int, clocks: Reading, load: Pressure) -> Admitted:
+    oldest, newest = time - settings.retention_ms, time + settings.ahead_ms
+    wanted = max(oldest, settings.closed_until(time) * MINUTE_MS) if load.level >= 0.5 else oldest
+    if wanted <= part.min_time and part.max_time <= newest:
+        return Admitted(part.rows, part.count, None)
+    times = Columns.from_rows(part.rows).time
+    outcomes = np.zeros(part.count, np.uint8)
+    outcomes[times < wanted] = Outcome.REFUSED
+    outcomes[times < oldest] = Outcome.TOO_OLD
+    # An event is only too new if it is so by every clock that might be right.
+    outcomes[times > newest] = Outcome.REFUSED
+    if clocks.agreed:
+        outcomes[times > max(time, clocks.latest) + settings.ahead_ms] = Outcome.TOO_NEW
+    keep = outcomes == Outcome.SAVED
+    reason = load.reason if clocks.agreed else CLOCKS_DISAGREE
+    return Admitted(select_rows(part.rows, keep), int(keep.sum()), outcomes, reason)

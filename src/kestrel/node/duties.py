@@ -1,0 +1,101 @@
+"""What a leader does in the background. It all stops with the leadership, and the next leader resumes from the log."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Iterable
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from kestrel.errors import Damaged, KestrelError
+from kestrel.history.compaction import compact, plan_compaction
+from kestrel.history.step import Step, forget_partition, run_step
+from kestrel.node.replay import follow_epochs
+from kestrel.settings import MINUTE_MS
+from kestrel.storage.keeper import keep
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.records import Expire
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+    from kestrel.node.partition import Partition
+
+logger = logging.getLogger(__name__)
+
+RETRY_S = 1.0
+Duty = Callable[["Node", "Partition"], Awaitable[bool]]
+"""Does one piece of work, and returns whether there was any."""
+
+
+async def lead(node: Node, partition: Partition) -> None:
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(_repeat(node, partition, "slow path", step, 0.1))
+            tasks.create_task(_repeat(node, partition, "replay", follow_epochs, 0.2))
+            tasks.create_task(_repeat(node, partition, "compaction", compact_once, 2.0))
+            tasks.create_task(_repeat(node, partition, "retention", expire, 1.0))
+            tasks.create_task(keep(node, partition))
+    finally:
+        node.workers.notify("step", forget_partition, partition.number)
+
+
+async def _repeat(node: Node, partition: Partition, name: str, duty: Duty, idle_s: float) -> None:
+    while True:
+        try:
+            worked = await duty(node, partition)
+        except KestrelError as error:
+            if partition.leading and partition.trouble.get(name) != str(error):
+                logger.warning("partition %d: %s is waiting: %s", partition.number, name, error)
+                partition.trouble[name] = str(error)
+            await asyncio.sleep(RETRY_S)
+        else:
+            partition.trouble.pop(name, None)
+            await asyncio.sleep(0 if worked else idle_s)
+
+
+async def step(node: Node, partition: Partition) -> bool:
+    """Archive and recount the next stretch of the log, copy the files to the replicas, and only then cut over."""
+    async with partition.stepping:
+        bounds, timeline = partition.state.next_step(), partition.timeline
+        if bounds is None:
+            return False
+        job = Step(
+            partition=partition.number,
+            settings=timeline.settings,
+            after=bounds.after,
+            through=bounds.through,
+            through_time=bounds.through_time,
+            closed_until=timeline.exact_until,
+            close_until=bounds.close_until,
+            switched=timeline.switched,
+            schedule=list(timeline.schedule),
+            files=timeline.select("archive") + timeline.select("index"),
+            entries=partition.log.locate(bounds.after, bounds.through),
+        )
+        try:
+            cutover = await node.workers.run("step", run_step, job)
+        except Damaged as error:
+            node.replication.rejoin(partition, error)
+            raise
+        return await partition.propose(replace(cutover, files=await _spread(node, partition, cutover.files)))
+
+
+async def compact_once(node: Node, partition: Partition) -> bool:
+    job = plan_compaction(partition.timeline)
+    if job is None:
+        return False
+    rewrite = await node.workers.run("compact", compact, job)
+    return await partition.propose(replace(rewrite, added=await _spread(node, partition, rewrite.added)))
+
+
+async def expire(node: Node, partition: Partition) -> bool:
+    timeline = partition.timeline
+    floor = min(timeline.expirable(), timeline.replay.start) if timeline.replay else timeline.expirable()
+    stride = min(60, max(1, timeline.settings.retention_ms // MINUTE_MS // 100))
+    return floor >= timeline.floor + stride and await partition.propose(Expire(floor))
+
+
+async def _spread(node: Node, partition: Partition, files: Iterable[FileRef]) -> tuple[FileRef, ...]:
+    return tuple(await node.files.spread(list(files), partition.replica.route.nodes))

@@ -1,0 +1,241 @@
+"""`/v1/epochs`: records an operator's orders, and gathers how far the leaders have got with them."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import Callable
+from decimal import Decimal
+from functools import partial
+from typing import TYPE_CHECKING, Annotated, Any
+
+import msgspec
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from kestrel import limits, times
+from kestrel.billing.money import add_up
+from kestrel.counting.definition import check
+from kestrel.counting.epoch import Epoch, Rules
+from kestrel.errors import Conflict, Invalid, KestrelError, NotFound, Unavailable
+from kestrel.gateway.api import Access
+from kestrel.gateway.http import Request, Response, json_response
+from kestrel.node import orders, progress
+from kestrel.node.orders import Order
+from kestrel.node.progress import AskFiles, AskPreview, AskProgress, Change, Progress
+from kestrel.settings import MINUTE_MS
+from kestrel.timeline.files import FileRef
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+
+ORDER_BYTES = limits.MIB
+"""Below etcd's limit on a request."""
+PREVIEW_TIMEOUT_S = 600.0
+MOST_AFFECTED = 20
+
+
+class NewEpoch(Struct, forbid_unknown_fields=True):
+    rules: Rules = Rules()
+    replay_from: str | int | None = None
+    activate: bool = True
+    note: Annotated[str, Meta(max_length=2000)] = ""
+    definition: int | None = None
+    """By default, that of the epoch in force."""
+
+
+def install(node: Node) -> None:
+    progress.install(node)
+    if node.api is None:
+        return
+    node.api.route("POST", "/v1/epochs", partial(_create, node))
+    node.api.route("GET", "/v1/epochs", partial(_list, node))
+    node.api.route("GET", "/v1/epochs/{epoch}", partial(_show, node))
+    node.api.route("GET", "/v1/epochs/{epoch}/preview", partial(_preview, node))
+    for action, change in ("activate", _activate), ("pause", _pause), ("resume", _resume), ("cancel", _cancel):
+        node.api.route("POST", f"/v1/epochs/{{epoch}}/{action}", partial(_change, node, change))
+    node.api.route("GET", "/v1/epoch-notes", partial(_notes, node), Access.ADVERTISER)
+    node.api.route("GET", "/v1/files", partial(_files, node))
+
+
+async def _create(node: Node, request: Request) -> Response:
+    new = request.json(NewEpoch)
+    start = None if new.replay_from is None else times.parse_minute(new.replay_from, "replay_from")
+    retention = node.view.settings.retention_ms
+    if start is not None and (start + 1) * MINUTE_MS <= times.now_ms() - retention:
+        raise Invalid(f"replay_from is older than the retention of {times.format_duration(retention)}")
+    earlier = await _all_orders(node)
+    in_force = next(order for order in reversed(earlier) if order.activated)
+    definition = in_force.epoch.definition if new.definition is None else new.definition
+    epoch = Epoch(len(earlier) + 1, new.rules, definition, new.note)
+    value = msgspec.json.encode(Order(epoch, start, activated=new.activate))
+    if len(value) > ORDER_BYTES:
+        raise Invalid(f"the rules take {len(value):,} bytes as JSON, and the limit is {ORDER_BYTES:,}")
+    await asyncio.to_thread(check, epoch)
+    if (state := (await _describe(node, earlier[-1]))["state"]) not in ("active", "cancelled"):
+        raise Conflict(f"epoch {len(earlier)} is {state}; let it finish, or cancel it")
+    if not await node.view.write(orders.key_of(epoch.number), value, 0):
+        raise Conflict(f"epoch {epoch.number} was created by another request just now")
+    return json_response({"epoch": epoch.number}, 202)
+
+
+async def _list(node: Node, request: Request) -> Response:
+    return json_response({"epochs": [await _describe(node, order) for order in await _all_orders(node)]})
+
+
+async def _show(node: Node, request: Request) -> Response:
+    order, _ = await _read(node, request.params["epoch"])
+    return json_response(await _describe(node, order))
+
+
+async def _notes(node: Node, request: Request) -> Response:
+    """Advertisers may know why their counts changed, but not the rules, which would help fraud."""
+    known = (orders.known(node.view, number) for number in range(2, orders.newest_known(node.view) + 1))
+    return json_response(
+        {"notes": {order.epoch.number: order.epoch.note for order in known if order and order.activated}}
+    )
+
+
+async def _change(node: Node, change: Callable[[Order], Order], request: Request) -> Response:
+    while True:
+        order, revision = await _read(node, request.params["epoch"])
+        changed = change(order)
+        key = orders.key_of(order.epoch.number)
+        if changed == order or await node.view.write(key, msgspec.json.encode(changed), revision):
+            return json_response(await _describe(node, changed))
+
+
+def _activate(order: Order) -> Order:
+    if order.cancelled:
+        raise Conflict(f"epoch {order.epoch.number} was cancelled; create a new one")
+    return replace(order, activated=True)
+
+
+def _pause(order: Order) -> Order:
+    if order.cancelled or order.finished_events is not None:
+        raise Conflict(f"epoch {order.epoch.number} has ended, so there is nothing to pause")
+    return replace(order, paused=True)
+
+
+def _resume(order: Order) -> Order:
+    return replace(order, paused=False)
+
+
+def _cancel(order: Order) -> Order:
+    if order.activated:
+        raise Conflict(f"epoch {order.epoch.number} is activated and only rolls forward; undo it with a further epoch")
+    return replace(order, cancelled=True)
+
+
+async def _preview(node: Node, request: Request) -> Response:
+    order, _ = await _read(node, request.params["epoch"])
+    if order.cancelled or order.paused:
+        raise Conflict(f"epoch {order.epoch.number} is {'cancelled' if order.cancelled else 'paused'}")
+    ask = partial(AskPreview, epoch=order.epoch.number)
+    parts = await node.leaders.each(ask, list[Change], PREVIEW_TIMEOUT_S, bulk=True)
+    changes = [change for part in parts for change in part]
+    changes.sort(key=lambda change: (-abs(Decimal(change.amount or 0)), -abs(change.impressions) - abs(change.clicks)))
+    amounts = defaultdict(list)
+    for change in changes:
+        if change.currency and change.amount:
+            amounts[change.currency].append(Decimal(change.amount))
+    total = {
+        "impressions": sum(change.impressions for change in changes),
+        "clicks": sum(change.clicks for change in changes),
+        "money": {currency: str(add_up(each, currency)) for currency, each in amounts.items()},
+    }
+    return json_response({"total": total, "advertisers_affected": len(changes), "advertisers": changes[:MOST_AFFECTED]})
+
+
+async def _files(node: Node, request: Request) -> Response:
+    parts = await node.leaders.each(AskFiles, list[FileRef], bulk=True)
+    files = [
+        {
+            "name": file.name,
+            "bytes": file.size,
+            "records": file.rows,
+            "from": times.format_minute(file.start),
+            "to": times.format_minute(file.end),
+            "holders": file.holders,
+        }
+        for part in parts
+        for file in part
+    ]
+    return json_response({"files": files})
+
+
+async def _read(node: Node, number: str) -> tuple[Order, int]:
+    if number == "1":
+        return orders.FIRST, 0
+    if number.isascii() and number.isdecimal() and len(number) < 10:
+        value, revision = await node.view.read(orders.key_of(int(number)))
+        if value:
+            return orders.decode(value), revision
+    raise NotFound(f"there is no epoch {number[:20]}; GET /v1/epochs lists them")
+
+
+async def _all_orders(node: Node) -> list[Order]:
+    """An order that has a successor has ended, so only the newest ones need a fresh read."""
+    found = [orders.FIRST]
+    while True:
+        number = len(found) + 1
+        order = orders.known(node.view, number)
+        if order is None or orders.known(node.view, number + 1) is None:
+            try:
+                order, _ = await _read(node, str(number))
+            except NotFound:
+                return found
+        found.append(order)
+
+
+async def _describe(node: Node, order: Order) -> dict[str, Any]:
+    parts = await _progress(node, order)
+    done = sum(part.events_done for part in parts)
+    failure = next((part.failure for part in parts if part.failure), "")
+    if order.cancelled:
+        state = "cancelled"
+    elif order.activated and all(part.finished for part in parts):
+        state = "active"
+        await _record_finish(node, order, done)
+    elif order.paused:
+        state = "paused"
+    elif failure:
+        state = "failed"
+    else:
+        state = "staged" if not order.activated and all(part.staged for part in parts) else "replaying"
+    switch_after = max(part.switch_after for part in parts)
+    return {
+        "epoch": order.epoch.number,
+        "state": state,
+        "note": order.epoch.note,
+        "rules": order.epoch.rules,
+        "definition": order.epoch.definition,
+        "replay_from": None if order.replay_from is None else times.format_minute(order.replay_from),
+        "activated": order.activated,
+        "events_done": done,
+        "events_total": sum(part.events_total for part in parts),
+        "waiting": failure or next((part.waiting for part in parts if part.waiting), None),
+        "switch_after": times.format_time(switch_after) if switch_after else None,
+    }
+
+
+async def _progress(node: Node, order: Order) -> list[Progress]:
+    if order.cancelled or order.finished_events is not None:
+        return [Progress(order.finished_events or 0, order.finished_events or 0, staged=True, finished=True)]
+
+    async def ask(partition: int) -> Progress:
+        try:
+            return await node.leaders.call(partition, AskProgress(partition, order.epoch.number), Progress, 3.0)
+        except Unavailable as error:
+            return Progress(waiting=str(error))
+
+    return await asyncio.gather(*map(ask, range(node.view.settings.partitions)))
+
+
+async def _record_finish(node: Node, order: Order, events: int) -> None:
+    if order.finished_events is None:
+        with contextlib.suppress(KestrelError):
+            stored, revision = await _read(node, str(order.epoch.number))
+            finished = replace(stored, finished_events=events, paused=False)
+            await node.view.write(orders.key_of(order.epoch.number), msgspec.json.encode(finished), revision)

@@ -1,0 +1,97 @@
+"""A leader's queue of events, from a gateway's part to its result."""
+
+import asyncio
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kestrel.log.entry import Entry
+from kestrel.log.leader import Leader
+from kestrel.log.timing import Now
+from kestrel.node.admission import Admitted, Pressure, admit
+from kestrel.node.submit import Part, Result
+from kestrel.settings import Settings
+
+ENTRY_BYTES = 1 << 20
+"""Parts are joined up to this size, so that folding one entry never holds the loop for long."""
+
+_Waiter = asyncio.Future[Result]
+
+
+class _Written(NamedTuple):
+    entry: Entry
+    at: float
+    parts: list[tuple[Admitted, _Waiter]]
+
+
+class Intake:
+    def __init__(self, settings: Settings) -> None:
+        self.bytes = 0
+        """Queued, or written and not yet folded."""
+        self.queued: list[tuple[Part, _Waiter]] = []
+        self._settings = settings
+        self._written: deque[_Written] = deque()
+
+    def waited(self, now: Now) -> float:
+        """For how long the oldest entry has been on its way."""
+        return now.monotonic - self._written[0].at if self._written else 0.0
+
+    def add(self, part: Part, waiter: _Waiter) -> None:
+        self.queued.append((part, waiter))
+        self.bytes += len(part.rows)
+
+    def write(self, leader: Leader, now: Now, load: Pressure) -> None:
+        time, clocks = leader.stamp(now), leader.clocks(now)
+        group: list[tuple[Admitted, _Waiter]] = []
+        size = 0
+        queued, self.queued = self.queued, []
+        for part, waiter in queued:
+            admitted = admit(part, self._settings, time, clocks, load)
+            self.bytes -= len(part.rows) - len(admitted.rows)
+            if not admitted.written:
+                _answer(waiter, admitted.result(None, 0, time))
+                continue
+            if group and size + len(admitted.rows) > ENTRY_BYTES:
+                self._append(leader, now, time, group)
+                group, size = [], 0
+            group.append((admitted, waiter))
+            size += len(admitted.rows)
+        if group:
+            self._append(leader, now, time, group)
+
+    def folded(self, entry: Entry, pending: NDArray[np.bool_] | None) -> None:
+        if not self._written or self._written[0].entry.position != entry.position:
+            return
+        self.bytes -= len(entry.payload)
+        start = 0
+        for admitted, waiter in self._written.popleft().parts:
+            own = None if pending is None else pending[start : start + admitted.written]
+            _answer(waiter, admitted.result(own, entry.last, entry.time))
+            start += admitted.written
+
+    def turn_away(self) -> None:
+        """Send what is not yet written back to its gateways."""
+        for part, waiter in self.queued:
+            self.bytes -= len(part.rows)
+            _answer(waiter, Result("not_leader"))
+        self.queued.clear()
+
+    def give_up(self) -> None:
+        self.turn_away()
+        for written in self._written:
+            for _, waiter in written.parts:
+                _answer(waiter, Result("unconfirmed"))
+        self._written.clear()
+        self.bytes = 0
+
+    def _append(self, leader: Leader, now: Now, time: int, group: list[tuple[Admitted, _Waiter]]) -> None:
+        rows = b"".join([admitted.rows for admitted, _ in group])
+        entry = leader.append(now, time, rows, sum(admitted.written for admitted, _ in group), events=True)
+        self._written.append(_Written(entry, now.monotonic, group))
+
+
+def _answer(waiter: _Waiter, result: Result) -> None:
+    if not waiter.done():
+        waiter.set_result(result)

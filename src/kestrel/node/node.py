@@ -1,0 +1,137 @@
+"""Puts a node together, and owns its tasks."""
+
+import asyncio
+import contextlib
+from collections.abc import Coroutine
+from functools import partial
+from typing import Any, TypeVar
+
+import psutil
+
+from kestrel import billing, limits, serving
+from kestrel.control import api as control_api
+from kestrel.control.agent import Control, run_control
+from kestrel.control.config import NodeConfig, Role
+from kestrel.control.reports import NodeReport
+from kestrel.control.view import ClusterView
+from kestrel.errors import NotLeader
+from kestrel.gateway import service
+from kestrel.gateway.api import Api
+from kestrel.gateway.leaders import Leaders
+from kestrel.net.rpc import Network
+from kestrel.node import epochs
+from kestrel.node.pacer import Pacer
+from kestrel.node.partition import Partition
+from kestrel.node.replay import Task, run_task
+from kestrel.node.replication import Replication
+from kestrel.node.report import describe
+from kestrel.node.workers import Workers
+from kestrel.storage.files import Files
+from kestrel.storage.wal import Wal
+
+T = TypeVar("T")
+
+UNSYNCED_BYTES = 256 * limits.MIB
+
+
+class Node:
+    def __init__(self, config: NodeConfig, view: ClusterView) -> None:
+        self.config = config
+        self.name = config.name
+        self.view = view
+        self.failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        """An unexpected error in any task ends the node: a restart is always safe, and a half-working node is not."""
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._short_of_memory = False
+        self.network = Network(config.name, config.secret, view.resolve, config.tls)
+        self.replication = Replication(self)
+        self.partitions = self.replication.partitions
+        self.wal = Wal(config.dir / "log", self.replication.wake_all)
+        self.leaders = Leaders(view, self.network)
+        self.pacer = Pacer(self)
+        self.files = Files(self)
+        self.workers = Workers(self)
+        self.control = Control(self)
+        self.api = Api() if Role.GATEWAY in config.roles else None
+        self.network.handle(Task, partial(run_task, self))
+        for area in service, serving, billing, epochs, control_api:
+            area.install(self)
+
+    @property
+    def ready(self) -> bool:
+        """The partitions are placed, and each one that has a seat for this node has it seated and caught up."""
+        routes = self.view.routes.values()
+        if len(routes) < self.view.settings.partitions:
+            return False
+        held = [self.partitions.get(route.partition) for route in routes if self.name in route.nodes]
+        return all(route.leader for route in routes) and all(partition and partition.caught_up for partition in held)
+
+    @property
+    def full(self) -> str:
+        """Why this node takes no events at all, if so."""
+        if self.wal.full:
+            return f"disk: {self.name} is nearly full"
+        if self.wal.unsynced_bytes > UNSYNCED_BYTES:
+            return f"disk: {self.name} is not keeping up"
+        return f"memory: {self.name} has no room for more ids" if self._short_of_memory else ""
+
+    def leading(self, number: int) -> Partition:
+        partition = self.partitions.get(number)
+        if partition is None or not partition.leading:
+            raise NotLeader(f"{self.name} does not lead partition {number}")
+        return partition
+
+    def report(self) -> NodeReport:
+        partitions = tuple(describe(partition) for partition in self.partitions.values())
+        return NodeReport(ready=self.ready, partitions=partitions, alarms=(self.full,) if self.full else ())
+
+    def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._ended)
+        return task
+
+    def fail(self, error: BaseException) -> None:
+        if not self.failure.done():
+            self.failure.set_exception(error)
+
+    async def start(self) -> None:
+        await self.network.start(self.config.host, self.config.peer_port)
+        for work in self.view.run(), self.replication.run(), self.pacer.run(), self.files.run(), self._watch_memory():
+            self.spawn(work)
+        for work in self.workers.retire_idle(), run_control(self), service.serve(self):
+            self.spawn(work)
+
+    async def stop(self) -> None:
+        while self._tasks:
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.wait(self._tasks, timeout=0.1)
+        await self.network.close()
+        self.wal.close()
+
+    def _ended(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()):
+            self.fail(error)
+
+    async def _watch_memory(self) -> None:
+        while True:
+            self._short_of_memory = psutil.virtual_memory().available < limits.FREE_MEMORY_BYTES
+            await asyncio.sleep(1)
+
+
+async def run_node(config: NodeConfig) -> None:
+    """Runs until it is cancelled, or until something fails that a restart may cure."""
+    async with contextlib.AsyncExitStack() as cleanup:
+        view = ClusterView(config.open_meta())
+        cleanup.push_async_callback(view.meta.close)
+        await view.start(config)
+        node = Node(config, view)
+        cleanup.push_async_callback(node.stop)
+        await node.start()
+        try:
+            await node.failure
+        except asyncio.CancelledError:
+            await node.control.leave()
+            raise

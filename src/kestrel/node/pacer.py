@@ -1,0 +1,102 @@
+"""Holds background work to the budget, which follows how long this node's live work is waiting."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import os
+import signal
+import time
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+import psutil
+
+from kestrel.errors import Invalid
+from kestrel.node import clock
+from kestrel.node.budget import MIB, Budget
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+
+BUSY_TICK_S = 0.02
+IDLE_TICK_S = 0.1
+GUARANTEED_SHARE = 0.5
+"""Of each second, in which compaction runs whatever the budget says, so that files can't pile up without end."""
+
+
+def _fixed_rate(setting: str) -> float | None:
+    if setting == "adaptive":
+        return None
+    try:
+        return float("inf" if setting == "off" else setting) * MIB
+    except ValueError:
+        raise Invalid(f"KESTREL_PACING is {setting!r}; use adaptive, off, or a number of MiB a second") from None
+
+
+@dataclass
+class _Paced:
+    process: psutil.Process
+    guaranteed: bool
+    moved: int = 0
+    stopped: bool = False
+
+    def newly_moved(self) -> int:
+        counters = self.process.io_counters()
+        before, self.moved = self.moved, counters.read_bytes + counters.write_bytes
+        return self.moved - before
+
+    def allow(self, running: bool) -> None:
+        if running == self.stopped:
+            self.stopped = not running
+            self.process.send_signal(signal.SIGCONT if running else signal.SIGSTOP)
+
+
+class Pacer:
+    """A worker is paced from outside, by what it really reads and writes, so no job can forget to yield."""
+
+    def __init__(self, node: Node) -> None:
+        self.node = node
+        rate = _fixed_rate(os.environ.get("KESTREL_PACING", "adaptive"))
+        self.budget = Budget(rate if rate is None else min(rate, 1e15))
+        self.loop_lag = 0.0
+        self._paced: list[_Paced] = []
+
+    async def spend(self, size: int, essential: bool) -> None:
+        """Closing, amending and repair are essential: they never wait, and what they use is not there for the rest."""
+        while not essential and not self.budget.available:
+            await asyncio.sleep(BUSY_TICK_S)
+        self.budget.spend(size)
+
+    @contextlib.asynccontextmanager
+    async def pacing(self, pid: int, guaranteed: bool) -> AsyncIterator[None]:
+        try:
+            paced = _Paced(psutil.Process(pid), guaranteed)
+            paced.newly_moved()
+        except psutil.Error as error:
+            raise OSError(str(error)) from error
+        self._paced.append(paced)
+        try:
+            yield
+        finally:
+            self._paced.remove(paced)
+            with contextlib.suppress(psutil.Error):
+                self.budget.spend(paced.newly_moved())
+                paced.allow(True)
+
+    async def run(self) -> None:
+        while True:
+            tick = BUSY_TICK_S if self._paced else IDLE_TICK_S
+            began = time.monotonic()
+            await asyncio.sleep(tick)
+            now = clock.now()
+            self.loop_lag = max(0.0, now.monotonic - began - tick)
+            partitions = self.node.partitions.values()
+            waits = [partition.intake.waited(now) for partition in partitions]
+            overloaded = any(partition.leading and partition.pressure().level >= 0.5 for partition in partitions)
+            self.budget.observe(now.monotonic, max(self.loop_lag, self.node.wal.sync_seconds, *waits), overloaded)
+            for paced in self._paced:
+                with contextlib.suppress(psutil.Error):
+                    self.budget.spend(paced.newly_moved())
+                    paced.allow(self.budget.available or (paced.guaranteed and now.monotonic % 1 < GUARANTEED_SHARE))

@@ -1,0 +1,240 @@
+"""One run of a partition's replica on this node: joins the protocol, the state and those who wait on them."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from kestrel.counting.fold import Fold
+from kestrel.errors import NotLeader, Unavailable, Unconfirmed
+from kestrel.log.entry import Entry
+from kestrel.log.leader import Leader
+from kestrel.log.replica import Replica
+from kestrel.log.route import Route
+from kestrel.log.timing import Now
+from kestrel.node import clock
+from kestrel.node.admission import Pressure, pressure
+from kestrel.node.duties import lead
+from kestrel.node.intake import Intake
+from kestrel.node.rate import Rate
+from kestrel.node.submit import Part, Result
+from kestrel.node.warming import warm_up
+from kestrel.storage.wal import Located
+from kestrel.timeline.records import Cutover, Record, encode_record
+from kestrel.timeline.state import State
+from kestrel.timeline.timeline import Timeline
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+
+logger = logging.getLogger(__name__)
+
+APPLY_BYTES = 1 << 20
+APPLY_SLICE_S = 0.01
+WARM_ON_DEMAND_S = 60.0
+
+
+class Partition:
+    def __init__(self, node: Node, route: Route) -> None:
+        self.node = node
+        self.number = route.partition
+        self.log = node.wal.log(self.number)
+        self.replica = Replica(node.name, secrets.token_hex(8), self.log, route, clock.now(), node.view.machine_of)
+        self.state = State(node.view.settings, self.log.snapshot())
+        self.intake = Intake(node.view.settings)
+        self.observers: list[Callable[[Record], None]] = []
+        self.stepping = asyncio.Lock()
+        """Held by each step of the slow path. Holding it keeps `timeline.archived` still."""
+        self.replaying = asyncio.Lock()
+        self.trouble: dict[str, str] = {}
+        """Why each background duty that is failing does so."""
+        self.missing_copies = 0
+        self.rate = Rate(time.monotonic())
+        self._serving: Leader | None = None
+        self._duties: asyncio.Task[None] | None = None
+        self._warming: asyncio.Task[None] | None = None
+        self._wanted_warm_until = 0.0
+        self._proposals: dict[int, asyncio.Future[bool]] = {}
+        self._checks: list[tuple[float, int, asyncio.Future[None]]] = []
+
+    @property
+    def timeline(self) -> Timeline:
+        return self.state.timeline
+
+    @property
+    def fold(self) -> Fold | None:
+        return self.state.fold
+
+    @property
+    def leading(self) -> bool:
+        return self._serving is not None and self._serving is self.replica.leader
+
+    @property
+    def caught_up(self) -> bool:
+        replica = self.replica
+        if replica.leader:
+            return self.leading
+        return replica.in_touch(clock.now()) and (replica.warm or not replica.should_fold)
+
+    def age_ms(self) -> int:
+        """An upper bound on the age of `timeline.time` that no single wrong clock can lower."""
+        return max(0, self._leader().clocks(clock.now()).latest - self.timeline.time)
+
+    def tail(self, after: int) -> Located:
+        return self.log.locate(after, self.state.position)
+
+    def pressure(self) -> Pressure:
+        return pressure(self.intake.bytes, self.state.unarchived_bytes, self.state.closing_lag_ms, self.node.full)
+
+    def submit(self, part: Part) -> asyncio.Future[Result]:
+        waiter: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        if not self.leading:
+            waiter.set_result(Result("not_leader"))
+        elif (load := self.pressure()).level >= 1:
+            waiter.set_result(Result("refused", reason=load.reason))
+        else:
+            self.intake.add(part, waiter)
+        return waiter
+
+    async def confirm(self) -> None:
+        """Returns once the state holds all that anyone has been told, by a check begun after this call."""
+        waiter: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._checks.append((self._leader().begin_check(), self.replica.commit, waiter))
+        self.node.replication.wake(self)
+        await waiter
+
+    async def propose(self, record: Record) -> bool:
+        """Append a control record, and return whether it took effect."""
+        leader, now = self._leader(), clock.now()
+        entry = leader.append(now, leader.stamp(now), encode_record(record))
+        waiter = self._proposals[entry.position] = asyncio.get_running_loop().create_future()
+        self.node.replication.wake(self)
+        return await waiter
+
+    async def warm(self) -> None:
+        """Build a fast path here for a while, so that this replica can answer while there is no leader."""
+        self._wanted_warm_until = time.monotonic() + WARM_ON_DEMAND_S
+        while not self.fold:
+            if not self.state.able or time.monotonic() > self._wanted_warm_until:
+                raise Unavailable(f"{self.node.name} can't count partition {self.number} at present")
+            await asyncio.sleep(0.02)
+
+    def write_queued(self, now: Now) -> None:
+        if self.leading and self._leader().accepting(now):
+            self.intake.write(self._leader(), now, self.pressure())
+        else:
+            self.intake.turn_away()
+
+    def poll(self, now: Now) -> bool:
+        """Act on whatever has changed. Returns whether committed entries are still waiting to be applied."""
+        replica = self.replica
+        replica.poll(now)
+        if self._serving and (self._serving is not replica.leader or self._serving.stalled):
+            self._stop_serving()
+        if self.log.base > self.state.position:
+            self._restart_from_snapshot()
+        behind = self._apply(now.monotonic + APPLY_SLICE_S)
+        self._manage_fold(now)
+        if self.log.damaged and replica.seated:
+            self.log.mend()
+        leader = replica.leader
+        if leader and not self._serving and self.fold and not leader.stalled and self._applied_own_term():
+            self._serving, self._duties = leader, self.node.spawn(lead(self.node, self))
+        if self._checks and leader:
+            self._release_checks(leader)
+        return behind
+
+    def close(self) -> None:
+        self._stop_serving()
+        self._stop_folding()
+
+    def _leader(self) -> Leader:
+        if self._serving is None or not self.leading:
+            raise NotLeader(f"{self.node.name} does not lead partition {self.number}")
+        return self._serving
+
+    def _applied_own_term(self) -> bool:
+        return self.state.position >= self.replica.route.start
+
+    def _apply(self, deadline: float) -> bool:
+        commit = self.replica.commit
+        while self.state.position < commit:
+            if time.monotonic() > deadline:
+                return True
+            for entry in self.log.read(self.state.position + 1, APPLY_BYTES):
+                if entry.last > commit:
+                    return False
+                self._apply_entry(entry)
+        return False
+
+    def _apply_entry(self, entry: Entry) -> None:
+        differences = self.state.differences
+        outcome = self.state.apply(entry)
+        if outcome is None or isinstance(outcome, np.ndarray):
+            if entry.events:
+                self.rate.add(entry.count)
+                if self.fold:
+                    self.intake.folded(entry, outcome)
+        else:
+            for observer in list(self.observers):
+                observer(outcome)
+            # A fold that is warming up still needs the log that a checkpoint would drop.
+            if isinstance(outcome, Cutover) and not self._warming:
+                self.log.checkpoint(self.timeline.snapshot())
+        if self.state.differences > differences:
+            logger.error("partition %d: fast and exact counts differ at position %d", self.number, entry.position)
+        if (waiter := self._proposals.pop(entry.position, None)) and not waiter.done():
+            waiter.set_result(outcome is not None)
+
+    def _release_checks(self, leader: Leader) -> None:
+        waiting = []
+        for check in self._checks:
+            begun, commit, waiter = check
+            if leader.confirmed <= begun or self.state.position < commit:
+                waiting.append(check)
+            elif not waiter.done():
+                waiter.set_result(None)
+        self._checks = waiting
+
+    def _manage_fold(self, now: Now) -> None:
+        replica, state = self.replica, self.state
+        if self._warming and self._warming.done():
+            self._warming = None
+        if not state.able:
+            self._stop_serving()
+            if replica.leader:
+                replica.fence()
+        if not (state.able and (replica.should_fold or now.monotonic < self._wanted_warm_until)):
+            self._stop_folding()
+        elif not state.fold and not self._warming and state.position >= self.timeline.position:
+            self._warming = self.node.spawn(warm_up(self.node, self))
+        replica.warm, replica.eligible = state.fold is not None, state.able
+
+    def _restart_from_snapshot(self) -> None:
+        self._stop_folding()
+        self.state = State(self.timeline.settings, self.log.snapshot())
+
+    def _stop_folding(self) -> None:
+        if self._warming:
+            self._warming.cancel()
+        self._warming = self.state.fold = None
+
+    def _stop_serving(self) -> None:
+        if self._duties:
+            self._duties.cancel()
+        self._serving = self._duties = None
+        self.intake.give_up()
+        lost = f"{self.node.name} stopped leading partition {self.number}"
+        for proposal in self._proposals.values():
+            if not proposal.done():
+                proposal.set_exception(Unconfirmed(lost))
+        for _, _, check in self._checks:
+            if not check.done():
+                check.set_exception(NotLeader(lost))
+        self._proposals, self._checks, self.trouble = {}, [], {}

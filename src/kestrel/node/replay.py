@@ -1,0 +1,187 @@
+"""A leader's part in an epoch: stage history in small tasks where the data lies, then switch with one record."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+from collections import Counter
+from collections.abc import AsyncIterator
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from kestrel.counting.epoch import Epoch
+from kestrel.errors import Conflict, Unavailable, Unconfirmed
+from kestrel.history.replay import count_range, plan_tasks
+from kestrel.node import orders
+from kestrel.node.workers import Lane
+from kestrel.settings import END_OF_TIME, Settings
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.records import Activate, BeginEpoch, Cancel, Staged, Switch
+from kestrel.timeline.timeline import Replay
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+    from kestrel.node.partition import Partition
+
+MOST_TASKS = 64
+"""At once, for one partition."""
+TASK_TIMEOUT_S = 60.0
+AVOID_S = 20.0
+CATCH_UP_ROUNDS = 5
+QUICK_ROUND_S = 2.0
+
+
+class Task(Struct, frozen=True):
+    partition: int
+    settings: Settings
+    epoch: Epoch
+    files: list[FileRef]
+    after: int
+    through: int
+    start: int
+    end: int
+    governs: int
+    """Live counting takes over from this minute, so the task counts nothing there."""
+    replicas: tuple[str, ...]
+
+
+async def run_task(node: Node, task: Task, lane: Lane = "replay") -> Staged:
+    if task.start >= task.governs:
+        return Staged(task.epoch.number, task.after, task.through, task.start, task.end)
+    scope = (task.after, task.through, task.start, min(task.end, task.governs))
+    blocks, events = await node.workers.run(
+        lane, count_range, task.partition, task.settings, task.files, task.epoch, *scope
+    )
+    if lane == "replay":
+        await node.pacer.spend(2 * sum(block.size for block in blocks), essential=False)
+    files = tuple(await node.files.spread(list(blocks), task.replicas))
+    return Staged(task.epoch.number, task.after, task.through, task.start, task.end, files, events)
+
+
+async def follow_epochs(node: Node, partition: Partition) -> bool:
+    """Take the next step towards what the operator has ordered."""
+    timeline, replay = partition.timeline, partition.timeline.replay
+    if replay is None:
+        order = orders.known(node.view, orders.newest_known(node.view))
+        if order is None or order.cancelled or order.epoch.number <= timeline.last_epoch:
+            return False
+        return await partition.propose(BeginEpoch(order.epoch, order.replay_from))
+    number = replay.epoch.number
+    order = orders.known(node.view, number)
+    if order is None:
+        return False
+    if order.cancelled:
+        return await partition.propose(Cancel(number))
+    if order.activated and replay.governs is None:
+        return await partition.propose(Activate(number))
+    if order.paused or not replay.gaps():
+        return False
+    if not replay.rounds:
+        async with partition.replaying:
+            await _Round(node, partition, replay).run()
+        return True
+    if replay.governs is None or timeline.exact_until < replay.governs:
+        return False
+    async with caught_up(node, partition, replay):
+        return await partition.propose(Switch(number))
+
+
+@contextlib.asynccontextmanager
+async def caught_up(node: Node, partition: Partition, replay: Replay) -> AsyncIterator[None]:
+    """Stage what was archived since the last round, and hold the slow path so that nothing more is."""
+    async with partition.replaying:
+        for _ in range(CATCH_UP_ROUNDS):
+            began = time.monotonic()
+            await _Round(node, partition, replay).run()
+            if time.monotonic() - began < QUICK_ROUND_S:
+                break
+        if replay.done:
+            raise Conflict(f"epoch {replay.epoch.number} was changed while it was catching up; try again")
+        async with partition.stepping:
+            # Closing waits for this round, so it runs here, at closing's priority, and can't be paused.
+            await _Round(node, partition, replay).run(holding_steps=True)
+            yield
+
+
+class _Round:
+    def __init__(self, node: Node, partition: Partition, replay: Replay) -> None:
+        self.node = node
+        self.partition = partition
+        self.replay = replay
+        self.after = replay.counted
+        self.through = replay.through if replay.done else partition.timeline.archived
+        self._order = orders.known(node.view, replay.epoch.number)
+        self._busy: Counter[str] = Counter()
+        self._avoid_until: dict[str, float] = {}
+        self._timeout = TASK_TIMEOUT_S
+
+    async def run(self, holding_steps: bool = False) -> None:
+        """Ends when the round is complete, or early when the order changes. Finished tasks are never repeated."""
+        if (self.replay.rounds and self.after == self.through) or not self.replay.gaps():
+            return
+        files = self._files(self.replay.start, self.replay.gaps()[-1][1])
+        ranges = plan_tasks(files, self.replay.gaps(), self.after, self.through)[::-1]
+        if holding_steps:
+            while ranges:
+                await self._publish(await run_task(self.node, self._task(*ranges.pop()), "step"))
+            return
+        width = min(MOST_TASKS, max(1, len({holder for file in files for holder in file.holders})))
+        workers = [asyncio.create_task(self._work(ranges)) for _ in range(width)]
+        try:
+            running = set(workers)
+            while running and self._order == orders.known(self.node.view, self.replay.epoch.number):
+                done, running = await asyncio.wait(running, timeout=0.2, return_when=asyncio.FIRST_EXCEPTION)
+                for worker in done:
+                    worker.result()
+        finally:
+            for worker in workers:
+                worker.cancel()
+            await asyncio.gather(*workers, return_exceptions=True)
+
+    async def _work(self, ranges: list[tuple[int, int]]) -> None:
+        while ranges:
+            start, end = ranges.pop()
+            while (staged := await self._attempt(self._task(start, end))) is None:
+                await asyncio.sleep(0.5)
+            await self._publish(staged)
+
+    async def _attempt(self, task: Task) -> Staged | None:
+        executor = self._choose(task)
+        self._busy[executor] += 1
+        began = time.monotonic()
+        try:
+            return await self.node.network.call(executor, task, Staged, self._timeout, bulk=True)
+        except Unavailable as error:
+            self._avoid_until[executor] = time.monotonic() + AVOID_S
+            if isinstance(error, Unconfirmed) and time.monotonic() - began >= self._timeout:
+                self._timeout *= 2
+            return None
+        finally:
+            self._busy[executor] -= 1
+
+    def _choose(self, task: Task) -> str:
+        """Among the nodes that hold most of the task's bytes, the least busy."""
+        held: Counter[str] = Counter()
+        for file in task.files:
+            held.update(dict.fromkeys(file.holders, file.size))
+        now = time.monotonic()
+        usable = {node: size for node, size in held.items() if self._avoid_until.get(node, 0.0) <= now}
+        near = [node for node, size in usable.items() if 2 * size >= max(usable.values())]
+        return min(near, key=lambda node: (self._busy[node], node != self.node.name), default=self.node.name)
+
+    def _files(self, start: int, end: int) -> list[FileRef]:
+        margin = self.partition.timeline.settings.dedup_minutes
+        files = self.partition.timeline.select("archive", start - margin, end + margin)
+        return [file for file in files if file.first <= self.through]
+
+    def _task(self, start: int, end: int) -> Task:
+        partition, epoch, files = self.partition, self.replay.epoch, self._files(start, end)
+        settings, replicas = partition.timeline.settings, partition.replica.route.nodes
+        governs = self.replay.governs or END_OF_TIME
+        return Task(partition.number, settings, epoch, files, self.after, self.through, start, end, governs, replicas)
+
+    async def _publish(self, staged: Staged) -> None:
+        if not await self.partition.propose(staged):
+            raise Conflict(f"the replay of epoch {staged.epoch} moved on while a task ran; planning it again")

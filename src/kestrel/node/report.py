@@ -1,0 +1,55 @@
+"""What a node tells the coordinator, `/v1/status` and `/metrics` about its partitions."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from kestrel.control.reports import PartitionReport
+from kestrel.node import clock
+from kestrel.node.admission import CLOCKS_DISAGREE
+
+if TYPE_CHECKING:
+    from kestrel.node.partition import Partition
+
+UNABLE = "this node lacks a counting definition or custom rule that an epoch names; install it and restart the node"
+
+
+def describe(partition: Partition) -> PartitionReport:
+    replica, state, timeline, now = partition.replica, partition.state, partition.timeline, clock.now()
+    alarms = [f"{duty} is waiting: {cause}" for duty, cause in partition.trouble.items()]
+    if state.differences:
+        alarms.append(f"fast and exact counts differed {state.differences} times; exact counts stand. This is a bug")
+    report = PartitionReport(
+        partition=partition.number,
+        term=replica.route.term,
+        caught_up=partition.caught_up,
+        warm=replica.warm,
+        position=timeline.position,
+        waiting=(replica.waiting() or "") if state.able else UNABLE,
+        alarms=tuple(alarms),
+    )
+    if not (partition.leading and replica.leader):
+        return report
+    if not replica.leader.clocks(now).agreed:
+        alarms.append(CLOCKS_DISAGREE)
+    if (load := partition.pressure()).level >= 0.5:
+        alarms.append(f"refusing {'all' if load.level >= 1 else 'late'} events: {load.reason}")
+    replay = timeline.replay
+    return replace(
+        report,
+        leading=True,
+        events_per_s=partition.rate.per_second(now.monotonic),
+        lag_ms=partition.age_ms(),
+        exact_until=timeline.exact_until,
+        closing_lag_ms=state.closing_lag_ms,
+        unarchived_bytes=state.unarchived_bytes,
+        pending_events=state.pending_events,
+        files=len(timeline.files),
+        file_bytes=sum(file.size for file in timeline.files.values()),
+        missing_copies=partition.missing_copies,
+        epoch=timeline.schedule[-1][1].number,
+        background=(f"replay of epoch {replay.epoch.number}: {replay.events:,} events",) if replay else (),
+        alarms=tuple(alarms),
+    )

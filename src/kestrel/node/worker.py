@@ -1,0 +1,90 @@
+"""A node's background process: `python -m kestrel.node.worker LANE SHELF`. It runs the jobs sent on standard input."""
+
+import ctypes
+import os
+import pickle
+import signal
+import struct
+import sys
+import traceback
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import psutil
+import pyarrow as pa
+
+from kestrel.errors import KestrelError, Unavailable
+from kestrel.storage import disk
+from kestrel.storage.shelf import Shelf
+from kestrel.timeline.files import FileRef
+
+LENGTH = struct.Struct("<Q")
+NICENESS = {"read": 0, "step": 5, "compact": 12, "audit": 15, "replay": 19}
+PR_SET_PDEATHSIG = 1
+JOB_FAILED = "a background job failed"
+
+
+class ColdShelf(Shelf):
+    """Drops what a job has read from the page cache, so that history doesn't push out what live work needs."""
+
+    def __init__(self, root: str) -> None:
+        super().__init__(root)
+        self._read: set[Path] = set()
+
+    def need(self, refs: Iterable[FileRef]) -> list[Path]:
+        wanted = list(refs)
+        paths = super().need(wanted)
+        self._read.update(path for path, ref in zip(paths, wanted, strict=True) if ref.kind == "archive")
+        return paths
+
+    def release(self) -> None:
+        while self._read:
+            try:
+                with self._read.pop().open("rb") as file:
+                    disk.uncache(file.fileno())
+            except FileNotFoundError:
+                continue
+
+
+def _take_lane(lane: str) -> None:
+    # A worker that the pacer has stopped can't notice that its node has died.
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    os.nice(NICENESS[lane])
+    if lane == "replay":
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        psutil.Process().ionice(psutil.IOPRIO_CLASS_IDLE)
+    pa.set_cpu_count(1)
+    pa.set_io_thread_count(1)
+
+
+def _run(shelf: Shelf, job: bytes) -> tuple[bool, Any]:
+    try:
+        function, arguments = pickle.loads(job)
+        return True, function(shelf, *arguments)
+    except KestrelError as error:
+        return False, error
+    except OSError as error:
+        return False, Unavailable(f"a background job could not use the disk: {error}")
+    except Exception as error:
+        traceback.print_exc()
+        return False, KestrelError(f"{JOB_FAILED}: {type(error).__name__}: {error}")
+
+
+def main(lane: str, root: str) -> None:
+    _take_lane(lane)
+    shelf = ColdShelf(root) if lane == "replay" else Shelf(root)
+    jobs, replies = sys.stdin.buffer, os.fdopen(os.dup(1), "wb")
+    os.dup2(2, 1)
+    while header := jobs.read(LENGTH.size):
+        reply = pickle.dumps(_run(shelf, jobs.read(LENGTH.unpack(header)[0])), protocol=5)
+        replies.write(LENGTH.pack(len(reply)))
+        replies.write(reply)
+        replies.flush()
+        if isinstance(shelf, ColdShelf):
+            shelf.release()
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,138 @@
+"""What one replica has made of its committed log: the timeline always, and the fast path on leader and standby."""
+
+from bisect import bisect_left, bisect_right
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kestrel.counting.columns import Columns
+from kestrel.counting.definition import supports
+from kestrel.counting.fold import ECHOES_LATE, LATE, Fold
+from kestrel.log.entry import Entry, Snapshot
+from kestrel.settings import MINUTE_MS, Settings
+from kestrel.timeline.records import Cutover, Record
+from kestrel.timeline.timeline import Timeline
+
+STEP_BYTES = 96 << 20
+"""The most log that one step of the slow path takes on."""
+STEP_EVERY_MS = 30_000
+AMEND_EVERY_MS = 10_000
+QUIET_BYTES = 256 << 10
+QUIET_AMEND_EVERY_MS = 1000
+"""A step costs a nearly idle partition next to nothing, so its late events need not wait."""
+
+
+class Mark(NamedTuple):
+    """The end of an entry, with running totals."""
+
+    position: int
+    time: int
+    bytes: int
+    events: int
+
+
+class Bounds(NamedTuple):
+    """One step of the slow path: it archives the positions (after, through] and closes the windows before a minute."""
+
+    after: int
+    through: int
+    through_time: int
+    close_until: int
+
+
+class State:
+    def __init__(self, settings: Settings, snapshot: Snapshot | None) -> None:
+        self.timeline = Timeline.restore(snapshot) if snapshot else Timeline(settings)
+        self.fold: Fold | None = None
+        self.differences = 0
+        """How often the two paths have disagreed here. Anything but 0 is a bug."""
+        self.able = self._supported()
+        """Whether this node has every version of the definition, and every custom rule, that the timeline needs."""
+        self._marks = [Mark(self.timeline.archived, self.timeline.archived_time, 0, 0)]
+        self._late: list[tuple[int, int]] = []
+        """(position, count) for the entries with late events that the slow path has yet to count."""
+
+    @property
+    def position(self) -> int:
+        """The last entry read. After a restart it trails the timeline, whose checkpoint is ahead of the archive."""
+        return self._marks[-1].position
+
+    @property
+    def unarchived_bytes(self) -> int:
+        return self._marks[-1].bytes - self._marks[0].bytes
+
+    @property
+    def unarchived_events(self) -> int:
+        return self._marks[-1].events - self._marks[0].events
+
+    @property
+    def pending_events(self) -> int:
+        return sum(count for _, count in self._late)
+
+    @property
+    def closing_lag_ms(self) -> int:
+        """For how long the oldest closed window has waited to become exact."""
+        timeline = self.timeline
+        if not timeline.closings:
+            return 0
+        return max(0, timeline.time - (timeline.closings[0].until * MINUTE_MS + timeline.settings.lateness_ms))
+
+    def apply(self, entry: Entry) -> Record | NDArray[np.bool_] | None:
+        """Returns the control record that took effect, or which events are pending, if any are."""
+        timeline, last = self.timeline, self._marks[-1]
+        size, events = (len(entry.payload), entry.count) if entry.events else (0, 0)
+        self._marks.append(Mark(entry.last, entry.time, last.bytes + size, last.events + events))
+        if entry.last <= timeline.position:
+            return None
+        exact_until = timeline.exact_until
+        record = timeline.apply(entry)
+        if isinstance(record, Cutover):
+            del self._marks[: bisect_left(self._marks, record.through, key=lambda mark: mark.position)]
+            del self._late[: bisect_right(self._late, record.through, key=lambda late: late[0])]
+            if self.fold and record.exact_until > exact_until:
+                self.differences += self.fold.digest(exact_until, record.exact_until) != record.digest
+                self.fold.forget(record.exact_until)
+        elif record:
+            self.able = self._supported()
+            self.fold = self.fold if self.able else None
+        elif entry.events and self.fold:
+            return self.count(self.fold, entry)
+        return record
+
+    def count(self, fold: Fold, entry: Entry) -> NDArray[np.bool_] | None:
+        """Fold one entry of events. A fold that is catching up gets the entries that it missed through here too."""
+        timeline = self.timeline
+        closed_until = timeline.settings.closed_until(entry.time)
+        verdicts = fold.add(Columns.from_rows(entry.payload), closed_until, timeline.schedule)
+        pending = verdicts & (LATE | ECHOES_LATE)
+        if not pending.any():
+            return None
+        late = int(np.count_nonzero(pending & LATE))
+        if late and entry.last > (self._late[-1][0] if self._late else timeline.archived):
+            self._late.append((entry.last, late))
+        return pending.astype(np.bool_) if self._late else None
+
+    def next_step(self) -> Bounds | None:
+        """What the slow path should do now, if anything. A step never crosses a closing."""
+        timeline, marks = self.timeline, self._marks
+        if len(marks) == 1:
+            return None
+        through = marks[max(1, bisect_right(marks, marks[0].bytes + STEP_BYTES, key=lambda mark: mark.bytes) - 1)]
+        if timeline.closings and timeline.closings[0].through <= through.position:
+            closing = timeline.closings[0]
+            through = marks[bisect_left(marks, closing.through, key=lambda mark: mark.position)]
+            return Bounds(timeline.archived, through.position, through.time, closing.until)
+        if through != marks[-1] or (self.unarchived_events and through.time - marks[0].time >= self._step_interval()):
+            return Bounds(timeline.archived, through.position, through.time, timeline.exact_until)
+        return None
+
+    def _step_interval(self) -> int:
+        if not self._late:
+            return STEP_EVERY_MS
+        return QUIET_AMEND_EVERY_MS if self.unarchived_bytes < QUIET_BYTES else AMEND_EVERY_MS
+
+    def _supported(self) -> bool:
+        timeline = self.timeline
+        epochs = [epoch for _, epoch in timeline.schedule] + ([timeline.replay.epoch] if timeline.replay else [])
+        return all(supports(epoch) for epoch in epochs)
