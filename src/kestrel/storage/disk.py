@@ -47,3 +47,13 @@ def uncache(descriptor: int, offset: int = 0, length: int = 0) -> None:
     """Give cold bytes' place in the page cache back to live work."""
     if hasattr(os, "posix_fadvise"):
         os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_DONTNEED)
+
+
+def sync_or_stop(descriptor: int, path: Path) -> None:
+    """For a file that is thrown away on failure, so that a lack of space can be left to the caller."""
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if is_full(error):
+            raise
+        stop_node(f"syncing {path} failed: {error}")

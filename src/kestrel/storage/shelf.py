@@ -48,7 +48,7 @@ def partition_of_file(name: str) -> int:
 
 
 class Shelf:
-    """A file's modification time tells when it was last written, received or used; garbage collection respects it."""
+    """Writing, receiving or using a file changes its modification time, which restarts garbage collection's wait."""
 
     def __init__(self, root: str | Path) -> None:
         self.root = Path(root)
@@ -113,12 +113,9 @@ class Shelf:
         """The partitions that have a folder here."""
         return sorted(int(path.name) for path in self.root.glob("*") if path.name.isdecimal())
 
-    def list_files(self, partition: int) -> dict[str, os.stat_result]:
-        found = {}
+    def names(self, partition: int) -> set[str]:
+        found: set[str] = set()
         for folder, _, names in os.walk(self.root / str(partition)):
             prefix = os.path.relpath(folder, self.root)
-            for name in names:
-                if _NAME.fullmatch(f"{prefix}/{name}"):
-                    with contextlib.suppress(FileNotFoundError):
-                        found[f"{prefix}/{name}"] = os.stat(f"{folder}/{name}")
+            found.update(filter(_NAME.fullmatch, (f"{prefix}/{name}" for name in names)))
         return found

@@ -1,0 +1,143 @@
+"""This node's copies, from the event loop: each step runs on a thread."""
+
+import asyncio
+import contextlib
+import os
+import threading
+import time
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import BinaryIO, TypeVar
+
+from kestrel.errors import NotFound, Unavailable
+from kestrel.limits import MIB
+from kestrel.storage import disk
+from kestrel.storage.shelf import Checksum, DamagedFile, Shelf
+from kestrel.timeline.files import FileRef
+
+T = TypeVar("T")
+
+CHUNK_BYTES = 2 * MIB
+DAMAGED = ".damaged"
+_PARTIAL = ".part"
+_HOT_MINUTES = 60
+
+
+class Copies:
+    def __init__(self, shelf: Shelf) -> None:
+        self.shelf = shelf
+        self._threads = ThreadPoolExecutor(4, "files")
+        self._naming = threading.Lock()
+        """Orders a deletion against the arrival or the claim of the same name."""
+
+    async def run(self, step: Callable[..., T], *arguments: object) -> T:
+        try:
+            return await asyncio.get_running_loop().run_in_executor(self._threads, step, *arguments)
+        except OSError as error:
+            raise Unavailable(f"the disk of {self.shelf.root} failed: {error.strerror}") from error
+
+    async def read(self, ref: FileRef, offset: int) -> bytes:
+        return await self.run(self._read, ref, offset)
+
+    async def intact(self, ref: FileRef, pace: Callable[[int], Awaitable[None]]) -> bool:
+        """Whether there is a copy here, and it matches its checksum."""
+        digest = Checksum()
+
+        def add(offset: int) -> None:
+            digest.update(self._read(ref, offset))
+
+        try:
+            for offset in range(0, max(1, ref.size), CHUNK_BYTES):
+                await self.run(add, offset)
+                await pace(min(CHUNK_BYTES, ref.size - offset))
+        except (NotFound, DamagedFile):
+            return False
+        return digest.digest() == ref.checksum
+
+    async def write(self, ref: FileRef, chunk_at: Callable[[int], Awaitable[memoryview]]) -> None:
+        """The copy appears only once it is whole, verified and durable. Raises `DamagedFile` if the chunks are not."""
+        partial, digest = self.shelf.path(ref.name + _PARTIAL), Checksum()
+
+        def create() -> BinaryIO:
+            disk.make_directory(partial.parent)
+            return partial.open("wb")
+
+        def add(chunk: memoryview) -> None:
+            digest.update(chunk)
+            file.write(chunk)
+            file.flush()
+            # Syncing as it goes keeps a large file from holding up the log's next sync.
+            disk.sync_or_stop(file.fileno(), partial)
+            if _is_cold(ref):
+                disk.uncache(file.fileno())
+
+        def publish() -> None:
+            with self._naming:
+                partial.replace(self.shelf.path(ref.name))
+            disk.sync_path(partial.parent)
+
+        file = await self.run(create)
+        try:
+            for offset in range(0, ref.size, CHUNK_BYTES):
+                await self.run(add, await chunk_at(offset))
+            if digest.digest() != ref.checksum:
+                raise DamagedFile(ref.name)
+            await self.run(publish)
+        except BaseException:
+            partial.unlink(missing_ok=True)
+            raise
+        finally:
+            with contextlib.suppress(OSError):
+                file.close()
+
+    def claim(self, name: str) -> bool:
+        """Blocks. Whether the file is here; if so its name is durable, and no deletion decided earlier takes it."""
+        path = self.shelf.path(name)
+        try:
+            with self._naming:
+                os.utime(path)
+        except FileNotFoundError:
+            return False
+        disk.sync_path(path.parent)
+        return True
+
+    def stamp(self, name: str) -> int | None:
+        """Blocks. It changes whenever the file is written, used or claimed."""
+        try:
+            return self.shelf.path(name).stat().st_mtime_ns
+        except FileNotFoundError:
+            return None
+
+    def delete(self, name: str, stamp: int) -> bool:
+        """Blocks. Deletes the file unless it was touched since `stamp`."""
+        with self._naming:
+            if self.stamp(name) != stamp:
+                return False
+            self.shelf.path(name).unlink(missing_ok=True)
+            return True
+
+    def set_aside(self, name: str, stamp: int | None) -> None:
+        """Blocks. A damaged copy is kept until a good one has come: it may be the best that is left."""
+        with self._naming:
+            if stamp is not None and self.stamp(name) == stamp:
+                self.shelf.path(name).replace(self.shelf.path(name + DAMAGED))
+
+    def _read(self, ref: FileRef, offset: int) -> bytes:
+        try:
+            file = self.shelf.path(ref.name).open("rb", buffering=0)
+        except FileNotFoundError:
+            raise NotFound(f"{ref.name} is not on that node") from None
+        with file:
+            if os.fstat(file.fileno()).st_size != ref.size:
+                raise DamagedFile(ref.name)
+            try:
+                chunk = os.pread(file.fileno(), CHUNK_BYTES, offset)
+            except OSError as error:
+                raise DamagedFile(ref.name) from error
+            if _is_cold(ref):
+                disk.uncache(file.fileno(), offset, CHUNK_BYTES)
+            return chunk
+
+
+def _is_cold(ref: FileRef) -> bool:
+    return ref.kind == "archive" and ref.end < time.time() / 60 - _HOT_MINUTES

@@ -1,0 +1,167 @@
+"""Which files this node must hold, as the partitions' keepers tell it, and the upkeep of those copies."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from kestrel.errors import KestrelError
+from kestrel.limits import MIB
+from kestrel.storage.copies import Copies
+from kestrel.storage.shelf import partition_of_file
+from kestrel.storage.transfer import Suspect, Transfers
+from kestrel.timeline.files import FileRef
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+
+log = logging.getLogger(__name__)
+
+FORGET_S = 120.0
+"""A keeper that has been silent for this long has nothing here any more, or will send its whole list again."""
+REPAIR_RETRY_S = 2.0
+SCRUB_BYTES_PER_S = 32 * MIB
+SCRUB_REST_S = 20.0
+SCRUB_SHARE = 0.1
+"""Of the time."""
+_REPAIRS_AT_ONCE = 8
+_MOST_SUSPECTS = 1024
+
+
+class Assign(Struct, frozen=True):
+    """Changes the list that the keeper numbered `basis` (0: the empty list) into the one numbered `serial`."""
+
+    partition: int
+    basis: int
+    serial: int
+    held: list[FileRef]
+    released: list[str]
+
+
+class Assigned(Struct, frozen=True):
+    understood: bool
+    missing: int = 0
+
+
+@dataclass(slots=True)
+class Duty:
+    serial: int = 0
+    heard: float = 0.0
+    refs: dict[str, FileRef] = field(default_factory=dict)
+    missing: set[str] = field(default_factory=set)
+
+
+class Duties:
+    """Only repairs follow from these lists. Deleting always takes the leader's word."""
+
+    def __init__(self, node: Node, copies: Copies, transfers: Transfers) -> None:
+        self.of: dict[int, Duty] = {}
+        self.damaged = 0
+        self.repaired = 0
+        self.scrubbed_bytes = 0
+        self._node = node
+        self._copies = copies
+        self._transfers = transfers
+        self._suspects: dict[str, FileRef] = {}
+        self._work = asyncio.Event()
+        node.network.handle(Assign, self._assign)
+        node.network.listen(Suspect, self._suspect)
+
+    def ref(self, name: str) -> FileRef | None:
+        duty = self.of.get(partition_of_file(name))
+        return duty.refs.get(name) if duty else None
+
+    def forget_silent_keepers(self) -> None:
+        self.of = {partition: duty for partition, duty in self.of.items() if duty.heard > time.monotonic() - FORGET_S}
+
+    def lacks(self, name: str) -> None:
+        duty = self.of.get(partition_of_file(name))
+        if duty and name in duty.refs:
+            duty.missing.add(name)
+            self._work.set()
+
+    async def check(self, ref: FileRef, essential: bool = True) -> bool:
+        """Whether the local copy is intact. If not, it is set aside, and replaced if this node must hold it."""
+        stamp = await self._copies.run(self._copies.stamp, ref.name)
+        if await self._copies.intact(ref, partial(self._transfers.pace, essential)):
+            return True
+        await self.set_aside(ref.name, stamp)
+        return False
+
+    async def set_aside(self, name: str, stamp: int | None) -> None:
+        if stamp is not None:
+            log.error("the copy of %s is damaged, and will be replaced from another node", name)
+            self.damaged += 1
+            await self._copies.run(self._copies.set_aside, name, stamp)
+        self.lacks(name)
+
+    async def repair(self) -> None:
+        while True:
+            await self._work.wait()
+            self._work.clear()
+            while self._suspects:
+                await _logged(self.check(self._suspects.popitem()[1]))
+            missing = [(duty, name) for duty in self.of.values() for name in sorted(duty.missing, reverse=True)]
+            for start in range(0, len(missing), _REPAIRS_AT_ONCE):
+                if not self._node.wal.full:
+                    turn = missing[start : start + _REPAIRS_AT_ONCE]
+                    await asyncio.gather(*(_logged(self._restore(duty, name)) for duty, name in turn))
+            if any(duty.missing for duty in self.of.values()):
+                await asyncio.sleep(REPAIR_RETRY_S + len(missing) / 100)
+                self._work.set()
+
+    async def scrub(self) -> None:
+        rest = SCRUB_REST_S
+        while True:
+            await asyncio.sleep(rest)
+            working = 0.0
+            for ref in [ref for duty in self.of.values() for ref in duty.refs.values()]:
+                if self.ref(ref.name):
+                    await _logged(self.check(ref, essential=False))
+                    self.scrubbed_bytes += ref.size
+                    seconds = (ref.size + MIB / 16) / SCRUB_BYTES_PER_S
+                    await asyncio.sleep(seconds)
+                    working += seconds
+            rest = max(SCRUB_REST_S, working / SCRUB_SHARE)
+
+    async def _restore(self, duty: Duty, name: str) -> None:
+        if ref := duty.refs.get(name):
+            if not await self._copies.intact(ref, partial(self._transfers.pace, True)):
+                await self._transfers.download(ref, essential=True)
+                self.repaired += 1
+            duty.missing.discard(name)
+
+    async def _assign(self, message: Assign) -> Assigned:
+        shelf = self._copies.shelf
+        absent = await self._copies.run(lambda: [ref.name for ref in message.held if not shelf.has(ref)])
+        duty = self.of.get(message.partition) if message.basis else Duty()
+        if duty is None or duty.serial != message.basis:
+            return Assigned(False)
+        self.of[message.partition] = duty
+        duty.serial, duty.heard = message.serial, time.monotonic()
+        duty.refs.update((ref.name, ref) for ref in message.held)
+        for name in message.released:
+            duty.refs.pop(name, None)
+            duty.missing.discard(name)
+        for name in absent:
+            self.lacks(name)
+        return Assigned(True, len(duty.missing))
+
+    def _suspect(self, sender: str, message: Suspect) -> None:
+        if len(self._suspects) < _MOST_SUSPECTS:
+            self._suspects[message.ref.name] = message.ref
+            self._work.set()
+
+
+async def _logged(step: Awaitable[object]) -> None:
+    try:
+        await step
+    except KestrelError as error:
+        log.debug("a file's upkeep failed, and will be tried again: %s", error)

@@ -1,0 +1,152 @@
+"""A node's immutable files: fetching them, spreading new ones, and keeping the shelf sound and tidy."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Iterable, Sequence
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from kestrel.errors import KestrelError, NotLeader, Overloaded, Unavailable
+from kestrel.storage.copies import DAMAGED, Copies
+from kestrel.storage.duties import Duties
+from kestrel.storage.garbage import AskNeed, Collector, Verdicts
+from kestrel.storage.shelf import DamagedFile, Shelf
+from kestrel.storage.transfer import Transfers
+from kestrel.timeline.files import FileRef
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+    from kestrel.storage.keeper import Keeper
+
+log = logging.getLogger(__name__)
+
+ROUND_S = 10.0
+"""How often the shelf is listed, to notice missing files and to collect garbage."""
+STRAGGLER_S = 0.25
+"""How long `spread` waits for a third copy, if that node was on time before. Otherwise the keeper lists it later."""
+_MOST_STRAGGLERS = 256
+
+
+class Files:
+    def __init__(self, node: Node) -> None:
+        self.shelf = Shelf(node.config.dir / "files")
+        self.keepers: dict[int, Keeper] = {}
+        self._node = node
+        self._copies = Copies(self.shelf)
+        self.transfers = Transfers(node, self._copies)
+        self.duties = Duties(node, self._copies, self.transfers)
+        self.collector = Collector(node, self._copies, self.transfers)
+        self._storing: set[asyncio.Task[set[str]]] = set()
+        self._late: set[str] = set()
+        self._tidying: dict[int, asyncio.Task[None]] = {}
+        node.network.handle(AskNeed, self._answer_need)
+
+    def missing_copies(self, partition: int) -> int:
+        """Of a partition that is led here."""
+        keeper = self.keepers.get(partition)
+        return keeper.missing_copies if keeper else 0
+
+    async def fetch(self, refs: Iterable[FileRef], essential: bool = True) -> None:
+        """Makes the files local. Raises `Unavailable` if no holder can supply one."""
+        wanted = list(refs)
+        absent = await self._copies.run(lambda: [ref for ref in wanted if not self.shelf.has(ref)])
+        # The keeper may have moved a file since the caller's copy of the timeline.
+        downloads = (self.transfers.download(self.duties.ref(ref.name) or ref, essential) for ref in absent)
+        for outcome in await asyncio.gather(*downloads, return_exceptions=True):
+            if outcome is not None:
+                raise outcome
+
+    async def spread(
+        self, refs: Sequence[FileRef], nodes: Iterable[str], essential: bool = True
+    ) -> tuple[FileRef, ...]:
+        """Copies sealed local files to `nodes`, and returns them with their holders.
+
+        Raises `Unavailable` unless two machines have them all, and `MissingFiles` or `DamagedFile` if the originals
+        are no good, so that they must be made again.
+        """
+        if not refs:
+            return ()
+        if len(self._storing) > _MOST_STRAGGLERS:
+            raise Overloaded(f"node {self._node.name} is sending too many files")
+        await self._copies.run(self.shelf.need, refs)
+        targets = list(dict.fromkeys(nodes))
+        calls = {name: self._store_on(name, refs, essential) for name in targets if name != self._node.name}
+
+        def holders() -> tuple[str, ...]:
+            # A copy that passed the checksum elsewhere has verified the original too.
+            done = {name for name, call in calls.items() if call.done() and len(call.result()) == len(refs)}
+            return tuple(name for name in targets if name in done or name not in calls)
+
+        while len({self._node.view.machine_of(name) for name in holders()}) < 2:
+            if not (pending := [call for call in calls.values() if not call.done()]):
+                for ref in refs:
+                    if not await self.duties.check(ref):
+                        raise DamagedFile(ref.name)
+                failed = ", ".join(name for name in targets if name not in holders())
+                raise Unavailable(f"new files need copies on two machines, but these nodes took none: {failed}")
+            await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        if awaited := [call for name, call in calls.items() if name not in self._late]:
+            await asyncio.wait(awaited, timeout=STRAGGLER_S)
+        self._late = (self._late | calls.keys()) - set(holders())
+        return tuple(replace(ref, holders=holders()) for ref in refs)
+
+    async def discard(self, name: str) -> None:
+        """A reader found the local copy damaged. One that this node must hold is checked before it is given up."""
+        if ref := self.duties.ref(name):
+            await self.duties.check(ref)
+        else:
+            await self.duties.set_aside(name, await self._copies.run(self._copies.stamp, name))
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self.duties.repair())
+                group.create_task(self.duties.scrub())
+                while True:
+                    await asyncio.sleep(ROUND_S * random.uniform(0.9, 1.1))
+                    self.duties.forget_silent_keepers()
+                    for partition in {*self.duties.of, *await self._copies.run(self.shelf.partitions)}:
+                        if partition not in self._tidying or self._tidying[partition].done():
+                            self._tidying[partition] = group.create_task(self.tidy(partition))
+        finally:
+            self.transfers.cancel()
+            for call in self._storing:
+                call.cancel()
+
+    async def tidy(self, partition: int) -> None:
+        """One round: has missing files fetched, and moves the others a step towards deletion."""
+        duty = self.duties.of.get(partition)
+        held = set(duty.refs) if duty else set()
+        try:
+            local = await self._copies.run(self.shelf.names, partition)
+            for name in held - local:
+                self.duties.lacks(name)
+            remains = {name + DAMAGED for name in held - local}
+            await self.collector.collect(partition, local - held - remains)
+        except KestrelError as error:
+            log.debug("tidying partition %d must wait: %s", partition, error)
+
+    def _store_on(self, name: str, refs: Sequence[FileRef], essential: bool) -> asyncio.Task[set[str]]:
+        started = time.monotonic()
+
+        async def store() -> set[str]:
+            stored = await self.transfers.store_on(name, refs, essential)
+            if stored and time.monotonic() - started < 4 * STRAGGLER_S:
+                self._late.discard(name)
+            return stored
+
+        call = asyncio.create_task(store())
+        self._storing.add(call)
+        call.add_done_callback(self._storing.discard)
+        return call
+
+    async def _answer_need(self, question: AskNeed) -> Verdicts:
+        keeper = self.keepers.get(question.partition)
+        if keeper is None:
+            raise NotLeader(f"node {self._node.name} does not keep the files of partition {question.partition}")
+        return await keeper.judge(question.holder, question.names)
