@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Coroutine
 from functools import partial
 from typing import Any, TypeVar
@@ -18,6 +19,7 @@ from kestrel.errors import NotLeader
 from kestrel.gateway import service
 from kestrel.gateway.api import Api
 from kestrel.gateway.leaders import Leaders
+from kestrel.log.timing import Now
 from kestrel.net.rpc import Network
 from kestrel.node import epochs
 from kestrel.node.pacer import Pacer
@@ -74,6 +76,9 @@ class Node:
         if self.wal.unsynced_bytes > UNSYNCED_BYTES:
             return f"disk: {self.name} is not keeping up"
         return f"memory: {self.name} has no room for more ids" if self._short_of_memory else ""
+
+    def now(self) -> Now:
+        return Now(time.monotonic(), time.time_ns() // 1_000_000)
 
     def leading(self, number: int) -> Partition:
         partition = self.partitions.get(number)

@@ -13,8 +13,8 @@ from typing import TYPE_CHECKING
 
 import psutil
 
+from kestrel import metrics
 from kestrel.errors import Invalid
-from kestrel.node import clock
 from kestrel.node.budget import MIB, Budget
 
 if TYPE_CHECKING:
@@ -90,12 +90,13 @@ class Pacer:
             tick = BUSY_TICK_S if self._paced else IDLE_TICK_S
             began = time.monotonic()
             await asyncio.sleep(tick)
-            now = clock.now()
+            now = self.node.now()
             self.loop_lag = max(0.0, now.monotonic - began - tick)
             partitions = self.node.partitions.values()
             waits = [partition.intake.waited(now) for partition in partitions]
             overloaded = any(partition.leading and partition.pressure().level >= 0.5 for partition in partitions)
             self.budget.observe(now.monotonic, max(self.loop_lag, self.node.wal.sync_seconds, *waits), overloaded)
+            metrics.REPLAY_BUDGET.set(0 if self.budget.paused else self.budget.rate)
             for paced in self._paced:
                 with contextlib.suppress(psutil.Error):
                     self.budget.spend(paced.newly_moved())

@@ -5,12 +5,12 @@ from __future__ import annotations
 import asyncio
 import logging
 import secrets
-import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 import numpy as np
 
+from kestrel import metrics
 from kestrel.counting.fold import Fold
 from kestrel.errors import NotLeader, Unavailable, Unconfirmed
 from kestrel.log.entry import Entry
@@ -18,7 +18,6 @@ from kestrel.log.leader import Leader
 from kestrel.log.replica import Replica
 from kestrel.log.route import Route
 from kestrel.log.timing import Now
-from kestrel.node import clock
 from kestrel.node.admission import Pressure, pressure
 from kestrel.node.duties import lead
 from kestrel.node.intake import Intake
@@ -45,7 +44,7 @@ class Partition:
         self.node = node
         self.number = route.partition
         self.log = node.wal.log(self.number)
-        self.replica = Replica(node.name, secrets.token_hex(8), self.log, route, clock.now(), node.view.machine_of)
+        self.replica = Replica(node.name, secrets.token_hex(8), self.log, route, self.node.now(), node.view.machine_of)
         self.state = State(node.view.settings, self.log.snapshot())
         self.intake = Intake(node.view.settings)
         self.observers: list[Callable[[Record], None]] = []
@@ -55,7 +54,7 @@ class Partition:
         self.trouble: dict[str, str] = {}
         """Why each background duty that is failing does so."""
         self.missing_copies = 0
-        self.rate = Rate(time.monotonic())
+        self.rate = Rate(self.node.now().monotonic)
         self._serving: Leader | None = None
         self._duties: asyncio.Task[None] | None = None
         self._warming: asyncio.Task[None] | None = None
@@ -80,11 +79,11 @@ class Partition:
         replica = self.replica
         if replica.leader:
             return self.leading
-        return replica.in_touch(clock.now()) and (replica.warm or not replica.should_fold)
+        return replica.in_touch(self.node.now()) and (replica.warm or not replica.should_fold)
 
     def age_ms(self) -> int:
         """An upper bound on the age of `timeline.time` that no single wrong clock can lower."""
-        return max(0, self._leader().clocks(clock.now()).latest - self.timeline.time)
+        return max(0, self._leader().clocks(self.node.now()).latest - self.timeline.time)
 
     def tail(self, after: int) -> Located:
         return self.log.locate(after, self.state.position)
@@ -111,7 +110,7 @@ class Partition:
 
     async def propose(self, record: Record) -> bool:
         """Append a control record, and return whether it took effect."""
-        leader, now = self._leader(), clock.now()
+        leader, now = self._leader(), self.node.now()
         entry = leader.append(now, leader.stamp(now), encode_record(record))
         waiter = self._proposals[entry.position] = asyncio.get_running_loop().create_future()
         self.node.replication.wake(self)
@@ -119,9 +118,9 @@ class Partition:
 
     async def warm(self) -> None:
         """Build a fast path here for a while, so that this replica can answer while there is no leader."""
-        self._wanted_warm_until = time.monotonic() + WARM_ON_DEMAND_S
+        self._wanted_warm_until = self.node.now().monotonic + WARM_ON_DEMAND_S
         while not self.fold:
-            if not self.state.able or time.monotonic() > self._wanted_warm_until:
+            if not self.state.able or self.node.now().monotonic > self._wanted_warm_until:
                 raise Unavailable(f"{self.node.name} can't count partition {self.number} at present")
             await asyncio.sleep(0.02)
 
@@ -165,7 +164,7 @@ class Partition:
     def _apply(self, deadline: float) -> bool:
         commit = self.replica.commit
         while self.state.position < commit:
-            if time.monotonic() > deadline:
+            if self.node.now().monotonic > deadline:
                 return True
             for entry in self.log.read(self.state.position + 1, APPLY_BYTES):
                 if entry.last > commit:
@@ -188,6 +187,7 @@ class Partition:
             if isinstance(outcome, Cutover) and not self._warming:
                 self.log.checkpoint(self.timeline.snapshot())
         if self.state.differences > differences:
+            metrics.PATH_DIFFERENCES.inc()
             logger.error("partition %d: fast and exact counts differ at position %d", self.number, entry.position)
         if (waiter := self._proposals.pop(entry.position, None)) and not waiter.done():
             waiter.set_result(outcome is not None)

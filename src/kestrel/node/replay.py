@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import time
 from collections import Counter
 from collections.abc import AsyncIterator
 from typing import TYPE_CHECKING
@@ -93,9 +92,9 @@ async def caught_up(node: Node, partition: Partition, replay: Replay) -> AsyncIt
     """Stage what was archived since the last round, and hold the slow path so that nothing more is."""
     async with partition.replaying:
         for _ in range(CATCH_UP_ROUNDS):
-            began = time.monotonic()
+            began = node.now().monotonic
             await _Round(node, partition, replay).run()
-            if time.monotonic() - began < QUICK_ROUND_S:
+            if node.now().monotonic - began < QUICK_ROUND_S:
                 break
         if replay.done:
             raise Conflict(f"epoch {replay.epoch.number} was changed while it was catching up; try again")
@@ -129,16 +128,16 @@ class _Round:
             return
         width = min(MOST_TASKS, max(1, len({holder for file in files for holder in file.holders})))
         workers = [asyncio.create_task(self._work(ranges)) for _ in range(width)]
+        together = asyncio.gather(*workers)
         try:
-            running = set(workers)
-            while running and self._order == orders.known(self.node.view, self.replay.epoch.number):
-                done, running = await asyncio.wait(running, timeout=0.2, return_when=asyncio.FIRST_EXCEPTION)
-                for worker in done:
-                    worker.result()
+            while not together.done() and self._order == orders.known(self.node.view, self.replay.epoch.number):
+                await asyncio.wait([together], timeout=0.2)
+            if together.done():
+                together.result()
         finally:
             for worker in workers:
                 worker.cancel()
-            await asyncio.gather(*workers, return_exceptions=True)
+            await asyncio.gather(together, *workers, return_exceptions=True)
 
     async def _work(self, ranges: list[tuple[int, int]]) -> None:
         while ranges:
@@ -150,12 +149,12 @@ class _Round:
     async def _attempt(self, task: Task) -> Staged | None:
         executor = self._choose(task)
         self._busy[executor] += 1
-        began = time.monotonic()
+        began = self.node.now().monotonic
         try:
             return await self.node.network.call(executor, task, Staged, self._timeout, bulk=True)
         except Unavailable as error:
-            self._avoid_until[executor] = time.monotonic() + AVOID_S
-            if isinstance(error, Unconfirmed) and time.monotonic() - began >= self._timeout:
+            self._avoid_until[executor] = self.node.now().monotonic + AVOID_S
+            if isinstance(error, Unconfirmed) and self.node.now().monotonic - began >= self._timeout:
                 self._timeout *= 2
             return None
         finally:
@@ -166,7 +165,7 @@ class _Round:
         held: Counter[str] = Counter()
         for file in task.files:
             held.update(dict.fromkeys(file.holders, file.size))
-        now = time.monotonic()
+        now = self.node.now().monotonic
         usable = {node: size for node, size in held.items() if self._avoid_until.get(node, 0.0) <= now}
         near = [node for node, size in usable.items() if 2 * size >= max(usable.values())]
         return min(near, key=lambda node: (self._busy[node], node != self.node.name), default=self.node.name)

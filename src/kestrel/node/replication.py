@@ -13,7 +13,6 @@ from msgspec import Struct
 from kestrel.errors import Damaged, KestrelError
 from kestrel.log.messages import Append, Canvass, Fence, Message, MetaRequest, SwapRoute
 from kestrel.log.route import Route
-from kestrel.node import clock
 from kestrel.node.partition import Partition
 from kestrel.node.submit import Archived, Result, Submit, Submitted
 
@@ -38,7 +37,7 @@ class Replication:
         self.node = node
         self.partitions: dict[int, Partition] = {}
         self._loop = asyncio.get_running_loop()
-        self._woken: set[Partition] = set()
+        self._woken: dict[Partition, None] = {}
         self._last_write = 0.0
         self._write_due = False
         self._unwanted_since: dict[int, float] = {}
@@ -63,7 +62,7 @@ class Replication:
     def wake(self, partition: Partition) -> None:
         if not self._woken:
             self._loop.call_soon(self._pump)
-        self._woken.add(partition)
+        self._woken[partition] = None
 
     def wake_all(self) -> None:
         for partition in self.partitions.values():
@@ -87,7 +86,7 @@ class Replication:
         return self.node.name in route.nodes or (plan is not None and self.node.name in plan.nodes)
 
     def _follow_view(self) -> None:
-        view, now = self.node.view, clock.now()
+        view, now = self.node.view, self.node.now()
         for number, route in view.routes.items():
             if partition := self.partitions.get(number):
                 partition.replica.plan = view.plans.get(number, partition.replica.plan)
@@ -101,7 +100,7 @@ class Replication:
         node = self.node
         while True:
             await asyncio.sleep(RETIRE_AFTER_S / 6)
-            now = clock.now().monotonic
+            now = self.node.now().monotonic
             held = {*self.partitions, *node.wal.partitions()} & node.view.routes.keys()
             unwanted = [number for number in held if not self._wanted(node.view.routes[number])]
             self._unwanted_since = {number: self._unwanted_since.get(number, now) for number in unwanted}
@@ -113,7 +112,7 @@ class Replication:
                         node.wal.drop(number)
 
     def _receive(self, sender: str, bundle: Bundle) -> None:
-        now = clock.now()
+        now = self.node.now()
         for message in bundle.messages:
             partition = self.partitions.get(message.route.partition)
             if partition is None:
@@ -133,7 +132,7 @@ class Replication:
         ]
         if not self._write_due:
             self._write_due = True
-            self._loop.call_later(max(0.0, self._last_write + GROUP_COMMIT_S - clock.now().monotonic), self._write)
+            self._loop.call_later(max(0.0, self._last_write + GROUP_COMMIT_S - self.node.now().monotonic), self._write)
         return Submitted([await waiter if waiter else Result("not_leader") for waiter in waiters])
 
     async def _archived(self, request: Archived) -> int:
@@ -142,7 +141,7 @@ class Replication:
         return partition.timeline.archived
 
     def _write(self) -> None:
-        now = clock.now()
+        now = self.node.now()
         self._write_due, self._last_write = False, now.monotonic
         for partition in self.partitions.values():
             if partition.intake.queued:
@@ -150,14 +149,14 @@ class Replication:
                 self.wake(partition)
 
     def _pump(self) -> None:
-        woken, self._woken = self._woken, set()
+        woken, self._woken = self._woken, {}
         outgoing: dict[str, list[Message]] = defaultdict(list)
         for partition in woken:
             if self.partitions.get(partition.number) is not partition:
                 continue
             replica = partition.replica
             try:
-                if partition.poll(clock.now()):
+                if partition.poll(self.node.now()):
                     self.wake(partition)
             except Damaged as error:
                 self.rejoin(partition, error)
@@ -199,5 +198,5 @@ class Replication:
             return
         finally:
             self._asking.discard(partition.number)
-        partition.replica.route_read(route, clock.now())
+        partition.replica.route_read(route, self.node.now())
         self.wake(partition)

@@ -7,7 +7,6 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from kestrel.control.reports import PartitionReport
-from kestrel.node import clock
 from kestrel.node.admission import CLOCKS_DISAGREE
 
 if TYPE_CHECKING:
@@ -17,7 +16,7 @@ UNABLE = "this node lacks a counting definition or custom rule that an epoch nam
 
 
 def describe(partition: Partition) -> PartitionReport:
-    replica, state, timeline, now = partition.replica, partition.state, partition.timeline, clock.now()
+    replica, state, timeline, now = partition.replica, partition.state, partition.timeline, partition.node.now()
     alarms = [f"{duty} is waiting: {cause}" for duty, cause in partition.trouble.items()]
     if state.differences:
         alarms.append(f"fast and exact counts differed {state.differences} times; exact counts stand. This is a bug")
