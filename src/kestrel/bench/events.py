@@ -124,7 +124,8 @@ def scramble(values: NDArray[Any]) -> NDArray[np.uint64]:
     for multiplier in (0xBF58476D1CE4E5B9, 0x94D049BB133111EB):
         mixed ^= mixed >> np.uint64(30)
         mixed *= np.uint64(multiplier)
-    return mixed ^ (mixed >> np.uint64(31))
+    mixed ^= mixed >> np.uint64(31)
+    return mixed
 
 
 class Zipf:
@@ -174,7 +175,7 @@ class EventSource:
         self._lane, self._lanes = lane, lanes
         self._agents = Zipf(len(USER_AGENTS), 1.0)
         self._publishers = Zipf(PUBLISHERS, 1.0)
-        self._serial = (seed + (phase << 60) + (lane << 40)) % 2**63
+        self._serial = (xxhash.xxh64_intdigest(str(seed).encode()) + (phase << 60) + (lane << 40)) % 2**63
         self._agent_text = pa.array([f'","user_agent":"{agent}","publisher":"p' for agent in USER_AGENTS])
         quote = "" if shape.ids == "numeric" else '"'
         self._opening = '{"id":' + quote + (_LONG_ID_PREFIX if shape.ids == "long" else "")

@@ -1,0 +1,96 @@
+"""The benchmark's occasional requests. Events and streams use the cheaper connections of `wire`."""
+
+import asyncio
+import itertools
+import time
+from typing import Any, Self
+
+import aiohttp
+import msgspec
+
+from kestrel.bench.plan import Access
+from kestrel.errors import KestrelError, Unavailable
+
+_RETRY_S = 0.25
+
+
+class Declined(KestrelError):
+    """The cluster answered with a problem that asking again won't solve."""
+
+    def __init__(self, status: int, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class Counts(msgspec.Struct, gc=False):
+    impressions: int
+    clicks: int
+    invalid_impressions: int
+    invalid_clicks: int
+
+
+class Window(msgspec.Struct, gc=False):
+    start: str
+    end: str
+    kind: str
+    version: int
+    epoch: int
+    campaigns: msgspec.Raw
+    epochs: tuple[int, ...] = ()
+
+
+class Answer(msgspec.Struct, gc=False):
+    as_of: str | None
+    stale: bool
+    cursor: int
+    windows: list[Window]
+
+
+decode_answer = msgspec.json.Decoder(Answer).decode
+decode_campaigns = msgspec.json.Decoder(dict[str, Counts]).decode
+
+
+class Api:
+    """Takes the gateways in turn."""
+
+    def __init__(self, access: Access, first: int = 0) -> None:
+        self._gateways = access.gateways
+        self._turn = itertools.count(first)
+        self._session = aiohttp.ClientSession(
+            headers={"Authorization": f"Bearer {access.token}"}, connector=aiohttp.TCPConnector(limit=0)
+        )
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._session.close()
+
+    async def request(self, method: str, path: str, body: Any = None, patience: float = 60.0) -> bytes:
+        """Tries other gateways for `patience` seconds while the cluster is unreachable, overloaded or unavailable."""
+        deadline = time.monotonic() + patience
+        timeout = aiohttp.ClientTimeout(total=max(patience / 2, 5.0), sock_connect=2.0)
+        for attempt in itertools.count():
+            url = self._gateways[next(self._turn) % len(self._gateways)] + path
+            try:
+                async with self._session.request(method, url, json=body, timeout=timeout) as response:
+                    content = await response.read()
+            except (aiohttp.ClientError, TimeoutError) as error:
+                cause = f"{method} {url}: {str(error) or 'timed out'}"
+            else:
+                if response.status < 300:
+                    return content
+                cause = f"{method} {url}: {response.status} {content[:500].decode(errors='replace')}"
+                if response.status not in (429, 503):
+                    raise Declined(response.status, cause)
+            if time.monotonic() > deadline:
+                break
+            await asyncio.sleep(_RETRY_S if attempt else 0)
+        raise Unavailable(cause)
+
+    async def json(self, method: str, path: str, body: Any = None, patience: float = 60.0) -> Any:
+        return msgspec.json.decode(await self.request(method, path, body, patience))
+
+    async def counts(self, advertiser: str, start: int, end: int, step: str, patience: float = 60.0) -> Answer:
+        path = f"/v1/counts?advertiser={advertiser}&from={start * 60_000}&to={end * 60_000}&step={step}"
+        return decode_answer(await self.request("GET", path, patience=patience))

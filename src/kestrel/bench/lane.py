@@ -1,0 +1,68 @@
+"""One generator process during the load: its senders, streams and queries."""
+
+import asyncio
+import gc
+import time
+from contextlib import suppress
+
+import numpy as np
+
+from kestrel.bench.api import Api
+from kestrel.bench.ledger import Ledger
+from kestrel.bench.measures import Measures
+from kestrel.bench.plan import Access, Lane, Plan, sleep_until
+from kestrel.bench.readers import Queries, Stream
+from kestrel.bench.receipts import Receipts
+from kestrel.bench.traffic import Traffic
+from kestrel.bench.wire import Gateway
+
+CONNECT_S = 3.0
+"""Connections open this long before the load begins."""
+
+
+async def run_lane(plan: Plan, lane: Lane, access: Access) -> tuple[Measures, list[Ledger]]:
+    measures = Measures()
+    streams = [Stream(plan, number, measures) for number in lane.share(plan.load.streams)]
+    async with Api(access, lane.number) as api, asyncio.TaskGroup() as tasks:
+        receipts = Receipts(api, measures)
+        traffic = Traffic(plan, lane, access, [stream.probes for stream in streams], receipts, measures)
+        # A full collection over thousands of connections would show up in every latency.
+        gc.freeze()
+        gc.set_threshold(20_000, 20, 1000)
+        await sleep_until(plan.begin - CONNECT_S)
+        rng = np.random.default_rng([plan.seed, lane.number, 1])
+        queries = tasks.create_task(Queries(plan, api, measures).run(plan.load.queries / lane.total, rng))
+        jobs = (traffic.sender.run(), receipts.run(), _open(streams, access), _note_cpu(plan, measures))
+        background = [queries, *map(tasks.create_task, jobs)]
+        await traffic.run()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(plan.deadline - time.time()):
+                while traffic.sender.unfinished or not queries.done() or any(stream.waiting for stream in streams):
+                    await asyncio.sleep(0.05)
+                await receipts.drain()
+        for task in background:
+            task.cancel()
+    if traffic.sender.unfinished:
+        traffic.note_pause(time.time())
+        measures.fail(f"{traffic.sender.unfinished:,} events got no final outcome; a longer --settle waits longer")
+    receipts.finish()
+    for stream in streams:
+        stream.finish()
+    return measures, [traffic.tally.finish()]
+
+
+async def _open(streams: list[Stream], access: Access) -> None:
+    gateways = [Gateway(url, access.token) for url in access.gateways]
+    async with asyncio.TaskGroup() as tasks:
+        for stream in streams:
+            tasks.create_task(stream.run(gateways))
+            await asyncio.sleep(CONNECT_S / len(streams))
+
+
+async def _note_cpu(plan: Plan, measures: Measures) -> None:
+    await sleep_until(plan.start)
+    before = time.process_time()
+    await sleep_until(plan.end - 0.01)
+    used = time.process_time() - before
+    measures.add("generator_cpu", used)
+    measures.peak("generator_busiest", used / plan.load.duration)

@@ -1,0 +1,108 @@
+"""What a run does, and when. Moments are Unix times in seconds, so that machines with synchronised clocks agree."""
+
+import asyncio
+import math
+import time
+
+from msgspec import Struct
+
+from kestrel.bench.events import Shape, tag_of
+from kestrel.bench.ledger import Span
+
+STANDARD_RATE = 400_000
+STANDARD_SENDERS = 3000
+REQUESTS_PER_SENDER = 4
+STANDARD_STREAMS = 2000
+STREAMS_PER_EXTRA_SCALE = 5000
+STANDARD_QUERIES = 100
+
+GATHER_S = 0.25
+"""An ad server gathers events for this long, so an event's time lies up to this far before its request."""
+
+
+class Load(Struct, frozen=True):
+    """The load of all shards together. Rates are per second, and durations in seconds."""
+
+    shape: Shape
+    rate: float
+    requests: float
+    senders: int
+    streams: int
+    queries: float
+    resent: float = 0.01
+    late: float = 0.01
+    too_late: float = 0.0001
+    too_late_by: float = 120.0
+    give_up: float = 20.0
+    lateness: float = 10.0
+    ahead: float = 5.0
+    warm_up: float = 10.0
+    duration: float = 90.0
+    settle: float = 120.0
+
+    @property
+    def reach(self) -> float:
+        """The oldest that an event can be when it is first due."""
+        return GATHER_S + self.lateness + 60 + self.too_late_by
+
+    def processes_needed(self, shards: int) -> int:
+        """Enough that each is under half busy, since a busy generator adds its own delay to every latency."""
+        return math.ceil((self.rate / 500_000 + self.requests / 12_000 + self.streams / 2500) / shards)
+
+
+class Access(Struct, frozen=True):
+    gateways: tuple[str, ...]
+    token: str
+
+
+class Lane(Struct, frozen=True):
+    """One generator process among those of all shards."""
+
+    number: int
+    total: int
+
+    def share(self, amount: int) -> range:
+        return range(self.number, amount, self.total)
+
+
+class Plan(Struct, frozen=True):
+    load: Load
+    seed: int
+    start: float
+    """When the measured time begins. The load begins `warm_up` earlier."""
+
+    @property
+    def begin(self) -> float:
+        return self.start - self.load.warm_up
+
+    @property
+    def end(self) -> float:
+        return self.start + self.load.duration
+
+    @property
+    def deadline(self) -> float:
+        """Whatever has not happened by now is reported as not having happened."""
+        return self.end + self.load.settle
+
+    @property
+    def interval(self) -> float:
+        return max(10.0, self.load.duration / 30)
+
+    @property
+    def span(self) -> Span:
+        return Span(tag_of(self.seed), int(self.begin - self.load.reach) // 60, int(self.end) // 60 + 1)
+
+    def measures(self, moment: float) -> bool:
+        return 0 <= moment - self.start < self.load.duration
+
+    def series(self, name: str, moment: float) -> str:
+        return f"{name}@{int((moment - self.start) / self.interval)}"
+
+    def closing(self, minute: int) -> float:
+        return (minute + 1) * 60 + self.load.lateness
+
+
+async def sleep_until(moment: float) -> None:
+    """Timers have a resolution of a millisecond, and may fire early. Nothing may be sent before it is due."""
+    while (remaining := moment - time.time()) > 0:
+        await asyncio.sleep(max(remaining, 0.001))

@@ -1,0 +1,140 @@
+"""Turns measures into figures, and figures into lines. Scripts depend on the names and on the last lines."""
+
+import math
+from typing import Any
+
+import msgspec
+
+from kestrel.bench.ledger import Ledger
+from kestrel.bench.measures import Histogram, Measures
+from kestrel.bench.plan import Plan
+from kestrel.bench.readers import QUERIES
+from kestrel.bench.usage import REPLAY
+
+_BEHIND_MS = 50.0
+_TALLIES = (
+    "given_up",
+    "unconfirmed",
+    "connections_broken",
+    "stream_messages",
+    "streams_broken",
+    "streams_silent",
+    "stale_answers",
+    "silently_old",
+    "reads_failed",
+    "closings_missing",
+    "probes_missing",
+    "rows_checked",
+    "events_checked",
+)
+Figures = dict[str, Any]
+
+
+def _latency(histogram: Histogram) -> Figures:
+    shares = {"p50": 0.5, "p99": 0.99, "p999": 0.999, "max": 1.0}
+    if not histogram.count:
+        return {"samples": 0, **dict.fromkeys(shares)}
+    return {"samples": histogram.count, **{name: round(histogram.quantile(s) * 1000, 1) for name, s in shares.items()}}
+
+
+def _under(prefix: str, measures: Measures) -> dict[str, float]:
+    return {
+        name.removeprefix(prefix): value for name, value in sorted(measures.sums.items()) if name.startswith(prefix)
+    }
+
+
+def _ratio(amount: float, divisor: float) -> int | None:
+    return round(amount / divisor) if divisor else None
+
+
+def _over_time(plan: Plan, measures: Measures) -> list[Figures]:
+    rows = []
+    for index in range(math.ceil(plan.load.duration / plan.interval)):
+        seconds = min(plan.interval, plan.load.duration - index * plan.interval)
+        rows.append(
+            {
+                "second": round(index * plan.interval),
+                "saved_per_s": _ratio(measures.sums.get(f"saved@{index}", 0), seconds),
+                "freshness_p99_ms": _latency(measures.histogram(f"freshness@{index}"))["p99"],
+                "acknowledgement_p99_ms": _latency(measures.histogram(f"acknowledgement@{index}"))["p99"],
+                "memory_mib": _ratio(measures.sums.get(f"memory@{index}", 0), 2**20) or None,
+            }
+        )
+    return rows
+
+
+def _replay(plan: Plan, measures: Measures) -> Figures | None:
+    sums, cutover = measures.sums, measures.peaks.get("cutover_at")
+    if "replays" not in sums:
+        return None
+    return {
+        "started": int(sums["replays"]),
+        "events_per_s": _ratio(sums.get("replayed", 0), plan.load.duration),
+        "events_per_cpu_second": _ratio(sums.get("replayed", 0), sums.get(f"cpu:{REPLAY}", 0)),
+        "progressing_percent": round(min(100, 100 * sums["replay_progressing_s"] / plan.load.duration)),
+        "cutover_at_s": cutover and round(cutover, 1),
+    }
+
+
+def figures_of(plan: Plan, measures: Measures, ledgers: list[Ledger]) -> Figures:
+    """A run with a failure has no score: its freshness and its events per CPU-second are null."""
+    sums, duration = measures.sums, plan.load.duration
+    differences = [ledger.differences(plan.load.shape.advertisers) for ledger in ledgers]
+    wrong = sum(count for count, _ in differences)
+    ok = not wrong and not measures.failures
+    saved, cpu = sum(_under("saved@", measures).values()), _under("cpu:", measures)
+    lag = _latency(measures.overall("generator_lag"))
+    latencies = ("acknowledgement", "closed_to_exact", "pending_to_saved", *(f"read_{kind}" for kind in QUERIES))
+    return {
+        "ok": ok,
+        "wrong_groups": wrong,
+        "failures": [*measures.failures, *(example for _, examples in differences for example in examples)],
+        "seed": plan.seed,
+        "load": msgspec.to_builtins(plan.load),
+        "over_time": _over_time(plan, measures),
+        "generator": {
+            "fell_behind": (lag["p99"] or 0) > _BEHIND_MS,
+            "lag_p99_ms": lag["p99"],
+            "lag_max_ms": lag["max"],
+            "cores": round(sums.get("generator_cpu", 0) / duration, 2),
+            "busiest_percent": round(100 * measures.peaks.get("generator_busiest", 0)),
+        },
+        "offered_per_s": _ratio(sums.get("offered", 0), duration),
+        "saved_per_s": _ratio(saved, duration),
+        "refused_percent": round(100 * sums.get("refused", 0) / max(1, sums.get("attempted", 0)), 4),
+        "longest_pause_ms": round(1000 * measures.peaks.get("pause", duration), 1),
+        **{name: int(sums.get(name, 0)) for name in _TALLIES},
+        **{f"{name}_ms": _latency(measures.overall(name)) for name in latencies},
+        "replay": _replay(plan, measures),
+        "disk_bytes": {kind: int(size) for kind, size in _under("disk:", measures).items()},
+        "cores": {kind: round(seconds / duration, 3) for kind, seconds in cpu.items()},
+        "freshness_ms": _latency(measures.overall("freshness")) if ok else None,
+        "saved_events_per_cpu_second": _ratio(saved, sum(cpu.values()) - cpu.get(REPLAY, 0)) if ok else None,
+    }
+
+
+def _text(value: Any) -> str:
+    if isinstance(value, dict):
+        return " ".join(f"{name}={_text(each)}" for name, each in value.items()) or "none"
+    return "none" if value is None else str(value).lower()
+
+
+def lines_of(figures: Figures) -> list[str]:
+    rest = dict(figures)
+    ok, failures, load, rows = (rest.pop(name) for name in ("ok", "failures", "load", "over_time"))
+    freshness, efficiency = rest.pop("freshness_ms"), rest.pop("saved_events_per_cpu_second")
+    lines = ["load: " + _text({name: load[name] for name in ("rate", "requests", "senders", "streams", "queries")})]
+    lines.append("  ".join(rows[0]))
+    lines += ["  ".join(_text(value).rjust(len(name)) for name, value in row.items()) for row in rows]
+    lines += [f"{name}: {_text(value)}" for name, value in rest.items()]
+    if figures["generator"]["fell_behind"]:
+        lines.append("WARNING: the generator fell behind, and its delay is in every latency; give it more --processes")
+    if not ok:
+        return [*lines, *(f"FAILED: {failure}" for failure in failures), "NO SCORE"]
+    return [
+        *lines,
+        "every count is right",
+        f"freshness_samples: {freshness['samples']}",
+        *(f"freshness_{name}_ms: {_text(freshness[name])}" for name in ("p50", "p99", "max")),
+        f"saved_events_per_cpu_second: {_text(efficiency)}",
+    ]

@@ -1,0 +1,129 @@
+"""A run from start to end: rules, history, the load, and fetching what is served."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
+from typing import Any
+
+from kestrel.bench.api import Api
+from kestrel.bench.check import fetch_lane
+from kestrel.bench.cluster import LocalCluster
+from kestrel.bench.history import History, seed_lane
+from kestrel.bench.lane import CONNECT_S, run_lane
+from kestrel.bench.ledger import Ledger, PackedLedger, Span
+from kestrel.bench.measures import Measures
+from kestrel.bench.plan import Access, Lane, Load, Plan, sleep_until
+from kestrel.bench.processes import in_process, say
+from kestrel.bench.replays import Replays, enforce_rules
+from kestrel.bench.results import Seeded, read_file, write_file
+from kestrel.bench.usage import watch_usage
+from kestrel.errors import Invalid
+from kestrel.times import format_time
+
+_SPAWN_S = 3.0
+_HISTORY_FILE = "bench-history"
+
+
+@dataclass(frozen=True)
+class Options:
+    load: Load
+    seed: int
+    processes: int
+    history: int = 0
+    history_minutes: int = 0
+    replay: bool = True
+    start_at: float | None = None
+    """None waits for a whole minute, so that every run sees the same closings. 0 starts as soon as possible."""
+    shard: int = 0
+    shards: int = 1
+    kill_at: float | None = None
+    kill_node: int = 0
+    pids: list[int] = field(default_factory=list)
+
+
+class Run:
+    def __init__(self, options: Options, access: Access, cluster: LocalCluster | None) -> None:
+        self._options, self._access, self._cluster = options, access, cluster
+        first, total = options.shard * options.processes, options.shards * options.processes
+        self._lanes = [Lane(number, total) for number in range(first, first + options.processes)]
+        self.measures = Measures()
+        self.ledgers: dict[Span, Ledger] = {}
+
+    async def perform(self) -> Plan:
+        options, load = self._options, self._options.load
+        async with Api(self._access) as api:
+            ruled_from = await enforce_rules(api, load.ahead, load.settle) if options.shard == 0 else 0.0
+            await self._provide_history()
+            plan = Plan(load, options.seed, self._choose_start(ruled_from))
+            say(f"seed {plan.seed}: measuring for {load.duration:g} s from {format_time(int(plan.start * 1000))}")
+            await self._apply_load(plan, api)
+        if options.shards > 1:
+            # Shards don't talk, so only the clock tells one that the others have finished.
+            await sleep_until(plan.deadline)
+        say("checking every count")
+        await self._in_lanes(fetch_lane, list(self.ledgers), load.shape.advertisers)
+        return plan
+
+    async def _in_lanes(
+        self, work: Callable[..., Coroutine[Any, Any, tuple[Measures, list[Ledger]]]], *job: Any
+    ) -> None:
+        async def run(lane: Lane) -> None:
+            measures, ledgers = await in_process(work, *job, lane, self._access)
+            self.measures.merge(measures)
+            for ledger in ledgers:
+                if self.ledgers.setdefault(ledger.span, ledger) is not ledger:
+                    self.ledgers[ledger.span].merge(ledger)
+
+        async with asyncio.TaskGroup() as tasks:
+            for lane in self._lanes:
+                tasks.create_task(run(lane))
+
+    async def _provide_history(self) -> None:
+        options, load = self._options, self._options.load
+        path = self._cluster.directory / _HISTORY_FILE if self._cluster else None
+        if path and path.exists():
+            seeded = read_file(path, Seeded)
+            if seeded.history.shape.advertisers != load.shape.advertisers or seeded.history.seed == options.seed:
+                raise Invalid(f"the history in {path.parent} needs the same --advertisers, and another --seed")
+            say(f"reusing a history of {seeded.history.events:,} events")
+            self.ledgers = {packed.span: packed.unpack() for packed in seeded.ledgers}
+        elif options.history:
+            end = int((options.start_at or time.time()) - load.warm_up - load.reach) // 60
+            history = History(load.shape, options.seed, options.history, end - options.history_minutes, end)
+            say(f"seeding a history of {history.events:,} events")
+            began = time.time()
+            await self._in_lanes(seed_lane, history)
+            self.measures.peak("history_s", time.time() - began)
+            say(f"the history is saved, at {history.events / (time.time() - began):,.0f} events/s")
+            if path:
+                write_file(path, Seeded(history, [PackedLedger.of(ledger) for ledger in self.ledgers.values()]))
+
+    def _choose_start(self, ruled_from: float) -> float:
+        start_at = self._options.start_at
+        earliest = time.time() + _SPAWN_S + CONNECT_S + self._options.load.warm_up
+        if start_at is None:
+            return math.ceil(max(earliest, ruled_from) / 60) * 60
+        if 0 < start_at < earliest:
+            raise Invalid(f"this shard was ready {earliest - start_at:.0f} s too late for --start-at; give a later one")
+        return start_at or earliest
+
+    async def _apply_load(self, plan: Plan, api: Api) -> None:
+        options, cluster = self._options, self._cluster
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._in_lanes(run_lane, plan))
+            if options.replay and options.shard == 0:
+                first_minute = min(span.start for span in (plan.span, *self.ledgers))
+                tasks.create_task(Replays(api, plan, first_minute, self.measures).run())
+            if roots := [cluster.pid] if cluster else options.pids:
+                tasks.create_task(watch_usage(plan, roots, self.measures))
+            if cluster and options.kill_at is not None:
+                await sleep_until(plan.start + options.kill_at)
+                cluster.kill(options.kill_node)
+                say(f"killed node {options.kill_node}")
+            await sleep_until(plan.end)
+            say("the load has ended; waiting for pending events, closings and the replay")
+        if cluster:
+            for kind, size in cluster.disk_bytes().items():
+                self.measures.add(f"disk:{kind}", size)

@@ -1,0 +1,84 @@
+"""A bare HTTP/1.1 client connection. With a general client, a request would cost more to send than to serve."""
+
+import asyncio
+import ssl
+import time
+from collections.abc import Callable
+from functools import cache, partial
+from typing import TypeVar, cast
+from urllib.parse import urlsplit
+
+import httptools
+
+_CONNECT_S = 2.0
+_SHUN_S = 0.5
+
+
+class Connection(asyncio.Protocol):
+    """Subclasses take httptools' callbacks, such as `on_body`, and `connection_lost`."""
+
+    transport: asyncio.Transport
+
+    def __init__(self, gateway: "Gateway") -> None:
+        self.gateway = gateway
+        self.parser = httptools.HttpResponseParser(self)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            self.parser.feed_data(data)
+        except httptools.HttpParserCallbackError:
+            raise
+        except httptools.HttpParserError:
+            self.transport.abort()
+
+
+C = TypeVar("C", bound=Connection)
+
+
+@cache
+def _tls() -> ssl.SSLContext:
+    return ssl.create_default_context()
+
+
+class Gateway:
+    def __init__(self, url: str, token: str) -> None:
+        self._url = urlsplit(url)
+        self._headers = f"Host: {self._url.netloc}\r\nAuthorization: Bearer {token}\r\n"
+        self._shunned_until = 0.0
+
+    def head(self, method: str, path: str) -> bytes:
+        """A request's first lines, without the blank one that ends them."""
+        return f"{method} {self._url.path}{path} HTTP/1.1\r\n{self._headers}".encode()
+
+    @property
+    def shunned(self) -> bool:
+        return time.monotonic() < self._shunned_until
+
+    async def connect(self, factory: Callable[[], C]) -> C | None:
+        """None if the gateway can't be reached, in which case it is shunned for a moment."""
+        secure = self._url.scheme == "https"
+        try:
+            async with asyncio.timeout(_CONNECT_S):
+                _, connection = await asyncio.get_running_loop().create_connection(
+                    factory,
+                    self._url.hostname or "",
+                    self._url.port or (443 if secure else 80),
+                    ssl=_tls() if secure else None,
+                )
+        except OSError:
+            self._shunned_until = time.monotonic() + _SHUN_S
+            return None
+        return connection
+
+
+async def connect_any(gateways: list[Gateway], first: int, factory: Callable[[Gateway], C]) -> C:
+    """Connects to gateway `first`, or else to the next that answers, however long that takes."""
+    while True:
+        for offset in range(len(gateways)):
+            gateway = gateways[(first + offset) % len(gateways)]
+            if not gateway.shunned and (connection := await gateway.connect(partial(factory, gateway))):
+                return connection
+        await asyncio.sleep(_SHUN_S)
