@@ -46,11 +46,6 @@ class Files:
         self._tidying: dict[int, asyncio.Task[None]] = {}
         node.network.handle(AskNeed, self._answer_need)
 
-    def missing_copies(self, partition: int) -> int:
-        """Of a partition that is led here."""
-        keeper = self.keepers.get(partition)
-        return keeper.missing_copies if keeper else 0
-
     async def fetch(self, refs: Iterable[FileRef], essential: bool = True) -> None:
         """Makes the files local. Raises `Unavailable` if no holder can supply one."""
         wanted = list(refs)
