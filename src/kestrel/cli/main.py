@@ -5,11 +5,13 @@ A command's module has a docstring (its help, with an example), `add_arguments(p
 
 import argparse
 import importlib
+import io
 import os
 import signal
 import sys
 from collections.abc import Sequence
 
+from kestrel.cli.output import printable
 from kestrel.errors import KestrelError
 
 COMMANDS = {
@@ -58,7 +60,7 @@ def _parser(chosen: str | None) -> argparse.ArgumentParser:
 
 
 def _fail(message: str, status: int) -> int:
-    print(f"kestrel: {message}", file=sys.stderr)
+    print(f"kestrel: {printable(message)}", file=sys.stderr)
     return status
 
 
@@ -66,6 +68,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     arguments = list(sys.argv[1:] if argv is None else argv)
     # NumPy would otherwise start a thread for each core on import, in every process.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         parser = _parser(arguments[0] if arguments else None)
         args = parser.parse_args(arguments)

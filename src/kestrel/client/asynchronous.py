@@ -24,7 +24,7 @@ LOG_SILENCE_S = 120.0
 
 
 class AsyncClient:
-    """`gateways` is an `Access`, or addresses to go with `token`. A call gives up after `timeout` seconds of retries."""
+    """`gateways` is an `Access`, or addresses to go with `token`. A call is retried for `timeout` seconds."""
 
     def __init__(
         self,

@@ -30,8 +30,9 @@ class AsyncReader:
         self.cursor = cursor
 
     async def counts(self, start: Time, end: Time, **options: Unpack[CountsOptions]) -> Counts:
-        query: dict[str, Any] = {"advertiser": self.advertiser, "from": time_text(start), "to": time_text(end)}
-        request = Request("GET", "/v1/counts", {**query, **options, "after": self.cursor})
+        span = {"from": time_text(start), "to": time_text(end)}
+        query: dict[str, Any] = {"advertiser": self.advertiser, **span, **options, "after": self.cursor}
+        request = Request("GET", "/v1/counts", query)
         return self._seen((await self._transport.call(request, self._timeout)).json())
 
     async def stream(self, start: Time | None = None, campaign: str | None = None) -> AsyncGenerator[Counts]:

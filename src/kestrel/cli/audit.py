@@ -1,0 +1,96 @@
+"""Recount a range from the raw log, and compare it with the exact counts that are served.
+
+The exit status is 1 if any count differs. Minutes that are still provisional are not compared.
+
+examples:
+  kestrel audit --from 1d --dir data
+  kestrel audit acme --from 2026-12-01 --to 2027-01-01 --json
+"""
+
+import argparse
+from itertools import pairwise
+from typing import Any
+
+from kestrel.cli import options
+from kestrel.cli.output import plural, print_json, print_table, say
+from kestrel.cli.progress import Progress
+from kestrel.client import Client
+from kestrel.settings import DAY_MINUTES
+from kestrel.times import format_minute, parse_minute
+
+LISTED = 100
+RECOUNT_S = 6 * 3600
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("advertiser", nargs="?", help="default: all")
+    options.add_range(parser, default_start="1h")
+    options.add_cluster(parser)
+
+
+def run(args: argparse.Namespace) -> int:
+    start, end = options.range_of(args)
+    with Client(options.access(args)) as client:
+        result = _audit(client, args.advertiser, start, end)
+    if args.json:
+        print_json(result)
+    else:
+        _print_result(result, start, end)
+    return 0 if result["ok"] else 1
+
+
+def _audit(client: Client, advertiser: str | None, start: int, end: int) -> dict[str, Any]:
+    """Asks a day at a time, which keeps each request short and shows progress."""
+    result: dict[str, Any] = {
+        "ok": True,
+        "advertiser": advertiser,
+        "from": format_minute(start),
+        "to": format_minute(end),
+    }
+    result |= {"exact_until": result["to"], "rows": 0, "events": 0, "different": 0, "differences": []}
+    midnights = range((start // DAY_MINUTES + 1) * DAY_MINUTES, end, DAY_MINUTES)
+    with Progress("auditing") as progress:
+        for first, last in pairwise([start, *midnights, end]):
+            body = {"from": format_minute(first), "to": format_minute(last), "advertiser": advertiser}
+            day = client.call("POST", "/v1/audit", body, silence=RECOUNT_S)
+            result["ok"] &= day["ok"]
+            for key in "rows", "events", "different", "differences":
+                result[key] += day[key]
+            del result["differences"][LISTED:]
+            progress.show(last - start, end - start, plural(result["events"], "event"))
+            if parse_minute(day["exact_until"]) < last:
+                result["exact_until"] = min(result["exact_until"], day["exact_until"])
+            if parse_minute(day["exact_until"]) + DAY_MINUTES < last:
+                break
+    return result
+
+
+def _print_result(result: dict[str, Any], start: int, end: int) -> None:
+    if result["differences"]:
+        print_table(
+            ("advertiser", "campaign", "minute", ">epoch", "count", ">served", ">recounted"),
+            (
+                (
+                    each["advertiser"],
+                    each["campaign"],
+                    each["start"],
+                    each["epoch"],
+                    name,
+                    served,
+                    each["recounted"][name],
+                )
+                for each in result["differences"]
+                for name, served in each["served"].items()
+                if served != each["recounted"][name]
+            ),
+        )
+    compared = f"{plural(result['rows'], 'row')} of counts, from {plural(result['events'], 'event')}"
+    exact_until = parse_minute(result["exact_until"])
+    if not result["ok"]:
+        say(f"FAILED: {result['different']:,} of {compared}, differ from the recount.")
+    elif exact_until <= start:
+        say("Nothing was compared: no minute of this range is exact yet.")
+    else:
+        say(f"OK: {compared}, equal the recount.")
+    if start < exact_until < end:
+        say(f"Minutes from {result['exact_until']} on are provisional, and were not compared.")

@@ -1,0 +1,93 @@
+"""Run a local three-node cluster with made-up traffic, and show what Kestrel does in about two minutes.
+
+It seeds a week of history, sends live traffic with late and resent events, lets a bot attack an advertiser, and
+replays history to take the bot off the bill. It then keeps running. Ctrl-C stops it and deletes its data.
+
+example:
+  kestrel demo
+"""
+
+import argparse
+import asyncio
+import signal
+import socket
+import sys
+import tempfile
+from collections.abc import AsyncIterator
+from contextlib import ExitStack, asynccontextmanager, suppress
+from pathlib import Path
+
+from kestrel.cli.demostory import Story
+from kestrel.cli.output import say
+from kestrel.client import Access, AsyncClient
+from kestrel.errors import KestrelError, Unavailable
+
+NODES = 3
+PORTS = 10 * NODES + 1
+FIRST_PORT = 7400
+SETTINGS = ("--partitions", "3", "--lateness", "5s", "--ahead", "2s")
+STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--port", type=int, help=f"the first of {PORTS} ports (default: {FIRST_PORT}, or the next free)"
+    )
+    parser.add_argument("--once", action="store_true", help="stop when the story is told")
+
+
+def run(args: argparse.Namespace) -> int:
+    with tempfile.TemporaryDirectory(prefix="kestrel-demo-") as folder:
+        asyncio.run(_until_signalled(Path(folder), args.port or _free_ports(), args.once))
+    say("The demo has stopped, and its data is deleted.")
+    return 0
+
+
+def _free_ports() -> int:
+    for first in range(FIRST_PORT, FIRST_PORT + 5000, 100):
+        with suppress(OSError), ExitStack() as held:
+            for port in range(first, first + PORTS):
+                held.enter_context(socket.create_server(("127.0.0.1", port)))
+            return first
+    raise Unavailable(f"found no {PORTS} free ports in a row; name the first with --port")
+
+
+async def _until_signalled(folder: Path, port: int, once: bool) -> None:
+    stop = asyncio.Event()
+    for number in STOP_SIGNALS:
+        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    say(f"Starting {NODES} nodes in {folder} ...")
+    async with _cluster(folder, port) as up:
+        story = asyncio.create_task(_tell(folder / "data", once))
+        ends = [story, asyncio.create_task(stop.wait()), asyncio.create_task(up.wait())]
+        done, _ = await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
+        for task in ends:
+            task.cancel()
+        await asyncio.gather(*ends, return_exceptions=True)
+    if story in done and not stop.is_set():
+        story.result()
+    elif not stop.is_set():
+        last_lines = (folder / "up.log").read_text(errors="replace").strip().splitlines()[-1:]
+        raise KestrelError(f"the cluster stopped: {''.join(last_lines).removeprefix('kestrel: ')}")
+
+
+@asynccontextmanager
+async def _cluster(folder: Path, port: int) -> AsyncIterator[asyncio.subprocess.Process]:
+    command = ["-m", "kestrel", "up", "--dir", str(folder / "data"), "--nodes", str(NODES), "--port", str(port)]
+    with (folder / "up.log").open("wb") as log:
+        up = await asyncio.create_subprocess_exec(
+            sys.executable, *command, *SETTINGS, stdin=asyncio.subprocess.DEVNULL, stdout=log, stderr=log
+        )
+    try:
+        yield up
+    finally:
+        with suppress(ProcessLookupError):
+            up.terminate()
+        await up.wait()
+
+
+async def _tell(data: Path, once: bool) -> None:
+    while not (data / "cluster.json").exists():
+        await asyncio.sleep(0.1)
+    async with AsyncClient(Access.from_dir(data)) as client:
+        await Story(client, data).tell(once)

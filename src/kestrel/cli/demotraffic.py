@@ -1,0 +1,77 @@
+"""The made-up advertisers, people and bots of `kestrel demo`."""
+
+import math
+import random
+from collections.abc import Iterator
+from typing import Any
+
+from kestrel.settings import DAY_MINUTES, MINUTE_MS
+
+VICTIM = "northwind-shoes"
+BOT_PUBLISHER = "free-prizes.example"
+CAMPAIGNS = {
+    VICTIM: ("winter boots", "running", "clearance", "brand", "kids", "retargeting"),
+    "harbor-coffee": ("subscriptions", "cold brew", "gift cards"),
+    "lumen-travel": ("city breaks", "ski week", "last minute"),
+}
+RATES = {
+    VICTIM: {"currency": "USD", "cpm": "2.50", "cpc": "0.40", "campaigns": {"retargeting": {"cpc": "0.55"}}},
+    "harbor-coffee": {"currency": "USD", "cpm": "1.80", "cpc": "0.25"},
+    "lumen-travel": {"currency": "EUR", "tz": "Europe/Berlin", "cpm": "4.00", "cpc": "0.90"},
+}
+CLICK_RATE = 0.02
+_PAIRS = [(advertiser, campaign) for advertiser, campaigns in CAMPAIGNS.items() for campaign in campaigns]
+_WEIGHTS = [1 / (rank + 2) for rank in range(len(_PAIRS))]
+_PUBLISHERS = ("daily-news.example", "recipes.example", "weather.example", "games.example")
+_BROWSERS = (
+    "Mozilla/5.0 (iPhone) Safari/605.1",
+    "Mozilla/5.0 (Windows NT 10.0) Chrome/140.0",
+    "Mozilla/5.0 Firefox/143.0",
+)
+
+Event = dict[str, Any]
+
+
+class Traffic:
+    def __init__(self) -> None:
+        self._random = random.Random()
+
+    def visit(self, time: int) -> Iterator[Event]:
+        """An impression, and now and then its click."""
+        advertiser, campaign = self._random.choices(_PAIRS, _WEIGHTS)[0]
+        impression = self._event("impression", advertiser, campaign, time, self._random.choice(_PUBLISHERS))
+        yield impression
+        if self._random.random() < CLICK_RATE:
+            yield {**impression, "type": "click"}
+
+    def bot(self, time: int) -> Iterator[Event]:
+        """A bot clicks on everything that it is shown."""
+        impression = self._event("impression", VICTIM, self._random.choice(CAMPAIGNS[VICTIM][:2]), time, BOT_PUBLISHER)
+        yield impression
+        yield {**impression, "type": "click"}
+
+    def history(self, start: int, end: int, bot_since: int) -> Iterator[Event]:
+        """Minutes with a daily rhythm. The last hour is busier, to lead up to the live traffic."""
+        for minute in range(start, end):
+            daytime = 1 + 0.6 * math.sin(minute / DAY_MINUTES * math.tau)
+            usual = 600 if end - minute <= 60 else 10 * daytime
+            for _ in range(round(usual * self._random.uniform(0.85, 1.15))):
+                yield from self.visit(self._within(minute))
+            for _ in range(self._random.randrange(4) if minute >= bot_since else 0):
+                yield from self.bot(self._within(minute))
+
+    def _within(self, minute: int) -> int:
+        return minute * MINUTE_MS + self._random.randrange(MINUTE_MS)
+
+    def _event(self, kind: str, advertiser: str, campaign: str, time: int, publisher: str) -> Event:
+        return {
+            "id": self._random.randbytes(12).hex(),
+            "type": kind,
+            "advertiser": advertiser,
+            "campaign": campaign,
+            "time": time,
+            "user": f"u{self._random.randrange(50_000)}",
+            "ip": f"198.51.100.{self._random.randrange(256)}",
+            "user_agent": self._random.choice(_BROWSERS),
+            "publisher": publisher,
+        }

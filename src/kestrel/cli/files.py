@@ -1,0 +1,185 @@
+"""What `send` and `import` share: the options that describe a file, and the run itself."""
+
+import argparse
+import asyncio
+import shlex
+import sys
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from kestrel.cli import options
+from kestrel.cli.output import note, plural, print_json, say
+from kestrel.cli.progress import Progress
+from kestrel.client import AsyncClient
+from kestrel.client.tasks import task_group
+from kestrel.errors import Invalid, KestrelError
+from kestrel.loading.loader import BODY_BYTES, Loader, usable_parts
+from kestrel.loading.mapping import FIELDS, Mapping
+from kestrel.loading.rejects import Rejects
+from kestrel.loading.rows import column_key
+from kestrel.loading.source import FORMATS, Layout, Source
+from kestrel.loading.timeformat import TimeFormat
+from kestrel.times import parse_duration
+
+
+def add_arguments(parser: argparse.ArgumentParser, patience: str) -> None:
+    parser.add_argument(
+        "files", nargs="+", metavar="FILE", help="NDJSON, JSON, CSV, TSV or Parquet; - for standard input"
+    )
+    options.add_cluster(parser)
+
+    add = parser.add_argument_group("the file").add_argument
+    add("--format", choices=FORMATS, help="default: from the content")
+    add("--delimiter", metavar="CHARACTER", help="default: whichever of comma, semicolon, tab and bar the file uses")
+    add("--no-header", action="store_true", help="the first line is data; columns are numbered from 1")
+    add("--encoding", default="utf-8-sig", help="default: UTF-8")
+    add("--replace-bad-bytes", action="store_true", help="read bytes that aren't text as U+FFFD instead of stopping")
+
+    add = parser.add_argument_group("the mapping", f"The fields are {', '.join(FIELDS)}.").add_argument
+    add("--map", action="append", default=[], metavar="FIELD=COLUMN,...", help="a field's column; A+B joins two")
+    add("--set", action="append", default=[], metavar="FIELD=VALUE", help="give a field one value in every row")
+    add("--value", action="append", default=[], metavar="FIELD:OLD=NEW", help="replace a value: type:1=impression")
+    add("--null", action="append", default=[], metavar="TEXT", help="a text that means 'no value', such as NA")
+    add("--click-column", metavar="COLUMN", help="each row is an impression, and also a click where this is 1")
+    add("--drop-unmapped", action="store_true", help="leave other columns out of the raw log")
+    add("--verbatim", action="store_true", help="don't trim spaces, and accept names such as 2.0 and 1E+5")
+    add("--time-format", metavar="FORMAT", help="s, ms, us, ns, or a pattern such as '%%d/%%m/%%Y %%H:%%M:%%S'")
+    add("--tz", metavar="ZONE", help="the zone of times without an offset: UTC, Asia/Shanghai or +08:00")
+    add("--shift", metavar="DURATION", default="0", help="move every time later, to try an old sample: 4800d")
+
+    add = parser.add_argument_group("the run").add_argument
+    add("--dry-run", action="store_true", help="print the events as NDJSON and send nothing")
+    add("--rejects", metavar="FILE", help="where rejected rows go (default: NAME.rejects.ndjson, in this folder)")
+    add("--from-line", type=options.positive, default=1, metavar="N", help="start the first file at this line")
+    add("--concurrency", type=options.positive, default=8, metavar="N", help="requests in flight (default: 8)")
+    add("--timeout", default=patience, metavar="DURATION", help=f"give up after no progress for this long ({patience})")
+
+
+def run(args: argparse.Namespace, wait: bool) -> int:
+    layout, mapping = _layout(args), _mapping(args)
+    sources = [Source(name, layout, mapping) for name in args.files]
+    stem = "stdin" if args.files[0] == "-" else Path(args.files[0]).name
+    path = Path(args.rejects or f"{stem}.rejects.ndjson")
+    if path.exists() and any(name != "-" and path.samefile(name) for name in args.files):
+        raise Invalid(f"{path} is an input file; name another with --rejects")
+    rejects = Rejects(path, append=args.from_line > 1)
+    try:
+        if args.dry_run:
+            _print_events(sources, args.from_line, rejects)
+        else:
+            asyncio.run(_load(args, sources, rejects, wait))
+    finally:
+        rejects.close()
+        for name, reject in rejects.examples:
+            note(f"{name}, line {reject.line:,}: {reject.reason}")
+        if rejects.count:
+            note(f"{plural(rejects.count, 'row')} rejected; {rejects.path} has each with its line and reason.")
+    return 1 if rejects.count else 0
+
+
+def _pair(text: str, flag: str, shape: str) -> tuple[str, str]:
+    left, equals, right = text.partition("=")
+    if not (left and equals):
+        raise Invalid(f"{flag} {text!r} should look like {flag} {shape}")
+    return left, right
+
+
+def _field(name: str) -> str:
+    """An event's own fields may be spelled loosely. Any other name makes a new field of just that name."""
+    return column_key(name) if column_key(name) in FIELDS else name.strip()
+
+
+def _mapping(args: argparse.Namespace) -> Mapping:
+    pairs = [_pair(item, "--map", "campaign=creative_id") for items in args.map for item in items.split(",")]
+    constants = [_pair(item, "--set", "advertiser=acme") for item in args.set]
+    values: dict[str, dict[str, str]] = {}
+    for item in args.value:
+        name, colon, change = item.partition(":")
+        old, equals, new = change.rpartition("=")
+        if not (colon and equals):
+            raise Invalid(f"--value {item!r} should look like --value type:1=impression")
+        values.setdefault(_field(name), {})[old] = new
+    return Mapping(
+        columns={_field(name): tuple(columns.split("+")) for name, columns in pairs},
+        constants={_field(name): value for name, value in constants},
+        values=values,
+        nulls=tuple(args.null),
+        click_column=args.click_column,
+        time=TimeFormat(args.time_format, args.tz, parse_duration(args.shift, "--shift")),
+        drop_unmapped=args.drop_unmapped,
+        verbatim=args.verbatim,
+    )
+
+
+def _layout(args: argparse.Namespace) -> Layout:
+    delimiter = "\t" if args.delimiter in ("tab", r"\t") else args.delimiter
+    if delimiter is not None and not (len(delimiter) == 1 and delimiter.isascii() and delimiter not in '"\r\n'):
+        raise Invalid(f"--delimiter {delimiter!r} must be one ASCII character, or `tab`")
+    return Layout(args.format, delimiter, not args.no_header, args.encoding, args.replace_bad_bytes)
+
+
+def _print_events(sources: Sequence[Source], from_line: int, rejects: Rejects) -> None:
+    for source in sources:
+        for part in usable_parts(source, from_line):
+            events = part.convert().since(from_line)
+            rejects.add(source.name, events.rejects)
+            for body, _ in events.bodies(BODY_BYTES):
+                sys.stdout.buffer.write(body)
+        from_line = 1
+
+
+async def _load(args: argparse.Namespace, sources: Sequence[Source], rejects: Rejects, wait: bool) -> None:
+    began = time.monotonic()
+    async with AsyncClient(options.access(args)) as client:
+        loader = Loader(client, rejects, args.concurrency, parse_duration(args.timeout, "--timeout") / 1000)
+        try:
+            async with task_group() as tasks:
+                showing = tasks.create_task(_show_progress(loader, sources))
+                await loader.load(sources, args.from_line, wait)
+                showing.cancel()
+        except (KestrelError, OSError, asyncio.CancelledError):
+            _explain_stop(loader, sources)
+            raise
+    seconds = time.monotonic() - began
+    if args.json:
+        summary = {"saved": loader.saved, "pending": loader.pending, "rejected": rejects.count}
+        print_json(
+            {**summary, "rejects_file": str(rejects.path) if rejects.count else None, "seconds": round(seconds, 3)}
+        )
+        return
+    say(f"{loader.saved:,} saved, {loader.pending:,} pending, {rejects.count:,} rejected, in {seconds:.1f} s")
+    if loader.pending:
+        note("Pending events came late. They are durable, and are counted shortly whether or not anyone waits.")
+    elif not (loader.saved or rejects.count):
+        note(f"No events were found in {', '.join(args.files)}.")
+
+
+def _explain_stop(loader: Loader, sources: Sequence[Source]) -> None:
+    if not loader.sending:
+        note(
+            f"Everything was sent and is durable. The last {plural(loader.pending, 'event')} will be counted by itself."
+        )
+    elif loader.saved or loader.pending:
+        index, line = loader.resume_at
+        first = "" if index == 0 else f"leave out the files before {shlex.quote(sources[index].name)} and "
+        note(
+            f"Stopped after {plural(loader.saved + loader.pending, 'event')}. Running this again is safe. "
+            f"To skip what was sent, {first}add --from-line {line}"
+        )
+
+
+async def _show_progress(loader: Loader, sources: Sequence[Source]) -> None:
+    began = time.monotonic()
+    total = None if any(source.size is None for source in sources) else sum(source.size or 0 for source in sources)
+    with Progress("sending") as progress:
+        while loader.sending:
+            sent = loader.saved + loader.pending
+            rate = sent / (time.monotonic() - began + 0.001)
+            detail = f"{sent:,} events, {rate:,.0f}/s, {loader.rejects.count:,} rejected"
+            progress.show(sum(source.bytes_read for source in sources), total, detail)
+            await asyncio.sleep(0.2)
+    with Progress("waiting until counted") as progress:
+        while True:
+            progress.show(loader.saved, loader.saved + loader.pending, f"{loader.pending:,} pending")
+            await asyncio.sleep(0.2)

@@ -1,0 +1,249 @@
+"""Recount history under new fraud rules: stage out of sight, preview the change, then switch.
+
+  kestrel replay RULES --from TIME   stage a new epoch, show its preview, and ask before activating it
+  kestrel replay list                every epoch
+  kestrel replay show [N]            one epoch, with its rules and preview (N is the newest by default)
+  kestrel replay watch|resume [N]    follow an epoch through staging, the question and the switch
+  kestrel replay activate|pause|cancel [N]
+  kestrel replay rollback [N]        a further epoch with the rules of epoch N (default: those before the last change)
+
+RULES is a JSON or TOML file with the whole rule set. Ctrl-C stops watching, not the replay.
+
+example:
+  echo '{"block_publishers": ["p7"], "max_clicks_per_user": 5}' > rules.json
+  kestrel replay rules.json --from 30d --note 'click farm on p7' --dir data
+"""
+
+import argparse
+import sys
+import time
+from collections.abc import Collection
+from difflib import get_close_matches
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from kestrel.cli import options
+from kestrel.cli.documents import read_document
+from kestrel.cli.output import note, plural, print_json, print_table, say
+from kestrel.cli.progress import Progress
+from kestrel.client import Client
+from kestrel.counting.epoch import Rules
+from kestrel.errors import Conflict, Invalid, KestrelError
+from kestrel.times import format_minute
+
+ACTIONS = ("list", "show", "watch", "activate", "pause", "resume", "cancel", "rollback")
+EXAMPLE = '{"block_publishers": ["p7"], "max_clicks_per_user": 5}'
+POLL_S = 0.5
+PREVIEW_S = 600.0
+
+Epoch = dict[str, Any]
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("action", metavar="RULES|ACTION", help=f"a rules file, or one of: {', '.join(ACTIONS)}")
+    parser.add_argument(
+        "epoch", nargs="?", type=options.positive, metavar="N", help="the epoch that an action is about"
+    )
+    parser.add_argument("--from", dest="start", metavar="TIME", help=f"{options.TIME_HELP} (default: new windows only)")
+    parser.add_argument("--note", help="why the rules change; advertisers see it")
+    parser.add_argument("--definition", type=options.positive, metavar="V", help="a version of the counting definition")
+    parser.add_argument("-y", "--yes", action="store_true", help="activate without asking")
+    parser.add_argument("--no-wait", action="store_true", help="return at once, and leave the work to the cluster")
+    options.add_cluster(parser)
+
+
+def run(args: argparse.Namespace) -> int:
+    if args.action in ACTIONS and args.action != "rollback" and (args.start or args.note or args.definition):
+        raise Invalid(f"--from, --note and --definition describe a new epoch, so they don't go with {args.action}")
+    rules = None if args.action in ACTIONS else read_rules(args.action)
+    with Client(options.access(args)) as client:
+        if args.action == "list":
+            _print_list(_epochs(client), args.json)
+            return 0
+        if rules is not None:
+            number = _create(client, args, {"rules": rules, "note": ""})
+        elif args.action == "rollback":
+            number = _create(client, args, _rollback(_epochs(client), args.epoch, args.start))
+        else:
+            number = args.epoch or _epochs(client)[-1]["epoch"]
+            if args.action not in ("show", "watch"):
+                client.call("POST", f"/v1/epochs/{number}/{args.action}")
+        epoch = client.call("GET", f"/v1/epochs/{number}")
+        if args.action == "show":
+            epoch = _show(client, epoch, args.json)
+        elif args.action not in ("pause", "cancel") and not args.no_wait:
+            epoch = _see_through(client, epoch, args)
+    if args.json:
+        print_json(epoch)
+    else:
+        say(_standing(epoch))
+    return 1 if epoch["state"] == "failed" or (epoch["state"] == "cancelled" and args.action not in ACTIONS) else 0
+
+
+def read_rules(name: str) -> dict[str, Any]:
+    if not Path(name).exists():
+        raise Invalid(f"{name} is neither a rules file nor one of: {', '.join(ACTIONS)}")
+    rules = read_document(name, EXAMPLE)
+    if rules.keys() == {"rules"} and isinstance(rules["rules"], dict):
+        rules = rules["rules"]
+    known = Rules.__struct_fields__
+    for key in rules:
+        if key not in known:
+            guess = get_close_matches(key, known, 1)
+            advice = f"did you mean {guess[0]!r}?" if guess else f"the rules are {', '.join(known)}"
+            raise Invalid(f"{name} has {key!r}, which is not a rule; {advice}")
+    try:
+        msgspec.convert(rules, Rules)
+    except msgspec.ValidationError as error:
+        raise Invalid(f"{name}: {error}. It should look like {EXAMPLE}") from None
+    return rules
+
+
+def _epochs(client: Client) -> list[Epoch]:
+    return sorted(client.call("GET", "/v1/epochs")["epochs"], key=lambda epoch: epoch["epoch"])
+
+
+def _create(client: Client, args: argparse.Namespace, body: dict[str, Any]) -> int:
+    given = {"note": args.note, "definition": args.definition}
+    if args.start:
+        given["replay_from"] = format_minute(options.minute_of(args.start, "--from"))
+    body |= {key: value for key, value in given.items() if value is not None}
+    body["activate"] = args.yes and args.no_wait
+    number: int = client.call("POST", "/v1/epochs", body, repeatable=False)["epoch"]
+    reach = (
+        f"recounts from {body['replay_from']}" if "replay_from" in body else "applies only to new windows (no --from)"
+    )
+    note(f"Epoch {number} {reach}.")
+    return number
+
+
+def _rollback(epochs: list[Epoch], number: int | None, start: str | None) -> dict[str, Any]:
+    """The new epoch reaches back as far as any that it undoes."""
+    used = [epoch for epoch in epochs if epoch["state"] == "active"]
+    if number is None:
+        if len(used) < 2:
+            raise Conflict("the rules have never changed, so there is nothing to roll back")
+        number = used[-2]["epoch"]
+    target = next((epoch for epoch in used if epoch["epoch"] == number), None)
+    if target is None:
+        raise Invalid(f"epoch {number} was never active; `kestrel replay list` shows those that were")
+    reaches = [epoch["replay_from"] for epoch in used if epoch["epoch"] > number]
+    if not reaches:
+        raise Conflict(f"the rules of epoch {number} are the current ones; name the epoch to go back to")
+    body = {"rules": target["rules"], "definition": target["definition"], "note": f"rollback to epoch {number}"}
+    if start is None:
+        if None in reaches:
+            raise Invalid("an epoch to undo applied only to new windows; say how far back to recount with --from")
+        body["replay_from"] = min(reaches)
+    return body
+
+
+def _see_through(client: Client, epoch: Epoch, args: argparse.Namespace) -> Epoch:
+    number = epoch["epoch"]
+    try:
+        if not epoch["activated"]:
+            epoch = _watch(client, number, "staging", while_in=("replaying",))
+        if epoch["state"] == "staged" and not epoch["activated"]:
+            preview = _preview(client, epoch)
+            if preview and not args.json:
+                print_preview(preview)
+            if not (args.yes or _confirm(f"Activate epoch {number}? After this it only rolls forward.")):
+                return {**epoch, "preview": preview}
+            client.call("POST", f"/v1/epochs/{number}/activate")
+            return {**_watch(client, number, "switching", while_in=("replaying", "staged")), "preview": preview}
+        if epoch["activated"]:
+            epoch = _watch(client, number, "switching", while_in=("replaying", "staged"))
+        return epoch
+    except (KeyboardInterrupt, KestrelError):
+        note(f"Epoch {number} carries on in the cluster. Follow it with: kestrel replay watch {number}")
+        raise
+
+
+def _watch(client: Client, number: int, title: str, while_in: Collection[str]) -> Epoch:
+    with Progress(title) as progress:
+        while (epoch := client.call("GET", f"/v1/epochs/{number}"))["state"] in while_in:
+            done, total = epoch["events_done"], epoch["events_total"]
+            details = [f"{done:,} of {total:,} events", done < total and progress.rate and f"{progress.rate:,.0f}/s"]
+            details.append(epoch["waiting"] or (epoch["switch_after"] and f"switches after {epoch['switch_after']}"))
+            progress.show(done, total, ", ".join(str(detail) for detail in details if detail))
+            time.sleep(POLL_S)
+    return dict(epoch)
+
+
+def _preview(client: Client, epoch: Epoch) -> dict[str, Any] | None:
+    if epoch["state"] != "staged" or epoch["activated"] or not epoch["replay_from"]:
+        return None
+    return dict(client.call("GET", f"/v1/epochs/{epoch['epoch']}/preview", silence=PREVIEW_S))
+
+
+def _confirm(question: str) -> bool:
+    if not sys.stdin.isatty():
+        return False
+    print(f"{question} [y/N] ", end="", file=sys.stderr, flush=True)
+    return sys.stdin.readline().strip().lower() in ("y", "yes")
+
+
+def print_preview(preview: dict[str, Any]) -> None:
+    total = preview["total"]
+    money = "".join(f", {amount} {currency}" for currency, amount in total["money"].items())
+    say(
+        f"Preview: {total['impressions']:+,} impressions, {total['clicks']:+,} clicks{money}; "
+        f"{plural(preview['advertisers_affected'], 'advertiser')} affected."
+    )
+    if preview["advertisers"]:
+        print_table(
+            ("advertiser", ">impressions", ">clicks", ">money"),
+            (
+                (
+                    each["advertiser"],
+                    f"{each['impressions']:+,}",
+                    f"{each['clicks']:+,}",
+                    f"{each['amount']} {each['currency']}" if each["currency"] else "no rates",
+                )
+                for each in preview["advertisers"]
+            ),
+        )
+
+
+def _show(client: Client, epoch: Epoch, as_json: bool) -> Epoch:
+    preview = _preview(client, epoch)
+    if not as_json:
+        say(f"note:        {epoch['note']}")
+        say(f"rules:       {msgspec.json.format(msgspec.json.encode(epoch['rules']), indent=0).decode()}")
+        say(f"definition:  {epoch['definition']}")
+        say(f"replay from: {epoch['replay_from'] or 'new windows only'}")
+        say(f"events:      {epoch['events_done']:,} of {epoch['events_total']:,}")
+        if preview:
+            print_preview(preview)
+    return {**epoch, "preview": preview}
+
+
+def _standing(epoch: Epoch) -> str:
+    number, state = epoch["epoch"], epoch["state"]
+    text = f"Epoch {number} is {state}" + (f": {epoch['waiting']}." if epoch["waiting"] else ".")
+    if state == "staged" and not epoch["activated"]:
+        return f"{text} No answer changes until: kestrel replay activate {number} (or cancel {number})"
+    advice = {"paused": "resume", "replaying": "watch", "staged": "watch"}.get(state)
+    return f"{text} Next: kestrel replay {advice} {number}" if advice else text
+
+
+def _print_list(epochs: list[Epoch], as_json: bool) -> None:
+    if as_json:
+        print_json({"epochs": epochs})
+        return
+    print_table(
+        (">epoch", "state", "replay from", ">events done", ">of", "note"),
+        (
+            (
+                each["epoch"],
+                each["state"],
+                each["replay_from"] or "-",
+                each["events_done"],
+                each["events_total"],
+                each["note"],
+            )
+            for each in epochs
+        ),
+    )

@@ -1,0 +1,95 @@
+"""Show the cluster's health: what is wrong and what to do about it, then partitions, nodes and background work.
+
+example:
+  kestrel status --dir data
+"""
+
+import argparse
+
+import msgspec
+
+from kestrel.cli import options
+from kestrel.cli.output import print_json, print_table, say
+from kestrel.client import Client
+from kestrel.control.status import Status
+from kestrel.limits import MIB
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--all-nodes", action="store_true", help="list every node, not only the 100 worst")
+    parser.add_argument("--check", action="store_true", help="exit with 1 unless the cluster is healthy")
+    options.add_cluster(parser)
+
+
+def run(args: argparse.Namespace) -> int:
+    with Client(options.access(args)) as client:
+        answer = client.call("GET", "/v1/status", query={"nodes": "all" if args.all_nodes else None})
+    if args.json:
+        print_json(answer)
+    else:
+        status = msgspec.convert(answer, Status)
+        _print_summary(status)
+        _print_partitions(status)
+        _print_nodes(status)
+    return 1 if args.check and answer["state"] != "healthy" else 0
+
+
+def _print_summary(status: Status) -> None:
+    summary = status.summary
+    say(
+        f"The cluster is {status.state}: {summary.nodes_up} of {summary.nodes} nodes up, "
+        f"{summary.partitions_available} of {summary.partitions} partitions available."
+    )
+    say(
+        f"{summary.events_per_s:,.0f} events/s, lag {summary.lag_ms:,} ms, exact until {summary.exact_until or '?'}, "
+        f"{summary.pending_events:,} pending, {summary.missing_copies:,} missing copies."
+    )
+    for problem in status.problems:
+        say(f"{problem.severity.upper()} {problem.subject}: {problem.what}")
+        if problem.action:
+            say(f"  {problem.action}")
+    for work in status.background:
+        say(f"partition {work.partition}: {work.what}")
+
+
+def _print_partitions(status: Status) -> None:
+    say()
+    print_table(
+        (">partition", "state", "replicas", ">events/s", ">lag ms", "exact until", ">pending", ">epoch", ">files MiB"),
+        (
+            (
+                each.partition,
+                each.state,
+                ", ".join(f"{replica.node} {replica.state}" for replica in each.replicas),
+                round(each.events_per_s),
+                each.lag_ms,
+                each.exact_until or "?",
+                each.pending_events,
+                each.epoch,
+                each.file_bytes // MIB,
+            )
+            for each in status.partitions
+        ),
+    )
+
+
+def _print_nodes(status: Status) -> None:
+    say()
+    print_table(
+        ("node", "state", "machine", "address", ">leads", ">follows", ">memory MiB", ">free disk MiB"),
+        (
+            (
+                node.name,
+                node.state,
+                node.machine,
+                node.url,
+                len(node.leads),
+                len(node.follows),
+                node.memory_bytes // MIB,
+                node.disk_free_bytes // MIB,
+            )
+            for node in status.nodes
+        ),
+    )
+    if status.summary.nodes > len(status.nodes):
+        say(f"{status.summary.nodes - len(status.nodes):,} more; --all-nodes lists them.")

@@ -1,0 +1,171 @@
+"""CSV, TSV and their relatives.
+
+Arrow parses a piece of the file whose every line is one row. A piece with anything else in it (a short row, a line
+break inside quotes) goes through the `csv` module instead, which is slower but can say what is wrong, and where.
+"""
+
+import csv
+from collections import Counter, deque
+from collections.abc import Iterator
+from itertools import islice
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+
+from kestrel.errors import Invalid
+from kestrel.limits import KIB
+from kestrel.loading.mapping import Mapping
+from kestrel.loading.rows import Reject, Rows, column_key, mask_of
+from kestrel.loading.text import Text
+
+DELIMITERS = ("\t", ",", ";", "|")
+HEAD_LINES = 100
+LINES_IN_ROW = 200
+
+
+def read_delimited(text: Text, mapping: Mapping, delimiter: str | None, has_header: bool) -> Iterator[Rows]:
+    head = text.read_lines(256 * KIB)
+    if not head.strip():
+        return
+    lines = head.split("\n", HEAD_LINES)[:HEAD_LINES]
+    delimiters = DELIMITERS if delimiter is None else (delimiter,)
+    if has_header:
+        skipped, delimiter, names = _find_header(lines, delimiters, mapping)
+    else:
+        skipped, (delimiter, width) = 0, _steadiest(lines, delimiters)
+        names = [str(number + 1) for number in range(width)]
+        mapping.check_columns(names, "in a file without a header")
+    text.give_back(head.split("\n", skipped)[-1])
+    table = _Table(text, delimiter, names)
+    # A title is skipped, but a full row above the header is probably data.
+    above = [
+        Reject(number, f"lies above the header, which is on line {skipped}", line)
+        for number, line in enumerate(lines[: max(0, skipped - 1)], 1)
+        if sum(map(bool, cells := _cells(line, delimiter))) == len(names) and any(map(_has_digit, cells))
+    ]
+    while piece := text.read_lines():
+        first = text.line - piece.count("\n")
+        rows = table.parse_regular(piece, first) or table.parse_any(piece, first)
+        rows.rejects[:0], above = above, []
+        yield rows
+
+
+def _has_digit(cell: str) -> bool:
+    return any(map(str.isdigit, cell))
+
+
+def _cells(line: str, delimiter: str) -> list[str]:
+    try:
+        return [cell.strip() for cell in next(csv.reader([line], delimiter=delimiter, skipinitialspace=True), [])]
+    except csv.Error:
+        return []
+
+
+def _find_header(lines: list[str], delimiters: tuple[str, ...], mapping: Mapping) -> tuple[int, str, list[str]]:
+    """The first line that names the most of the needed columns: its number, its delimiter and its cells."""
+    needed = mapping.needed_keys
+    candidates = [
+        (n, delimiter, _cells(line, delimiter)) for n, line in enumerate(lines, 1) for delimiter in delimiters
+    ]
+
+    def merit(candidate: tuple[int, str, list[str]]) -> tuple[int, int, int]:
+        number, _, cells = candidate
+        found = len(needed.intersection(map(column_key, cells)))
+        return (found, -number, len(cells)) if found else (0, len(cells), -number)
+
+    number, delimiter, names = max(candidates, key=merit)
+    try:
+        mapping.check_columns(names, f"on line {number}")
+    except Invalid as error:
+        if needed.intersection(map(column_key, names)):
+            raise
+        raise Invalid(f"{error}. If the file has no header, pass --no-header and map columns by number") from None
+    return number, delimiter, names
+
+
+def _steadiest(lines: list[str], delimiters: tuple[str, ...]) -> tuple[str, int]:
+    """The delimiter that cuts the most lines into the same number of cells, and that number."""
+    shapes = Counter((d, len(_cells(line, d))) for d in delimiters for line in lines if line.strip())
+    return max(shapes, key=lambda shape: (shape[1] > 1, shapes[shape], shape[1]))
+
+
+class _Table:
+    def __init__(self, text: Text, delimiter: str, names: list[str]) -> None:
+        self._text = text
+        self._delimiter = delimiter
+        self._least_width = max((index + 1 for index, name in enumerate(names) if name), default=0)
+        self._names: list[str] = []
+        for number, name in enumerate(names, 1):
+            key = column_key(name or str(number))
+            self._names.append(f"{key}_{number}" if key in self._names else key)
+
+    def parse_regular(self, piece: str, first: int) -> Rows | None:
+        last_line = piece[piece.rfind("\n", 0, -1) + 1 :]
+        if last_line.count('"') % 2 or ('"' in piece and f'{self._delimiter} "' in piece):
+            return None
+        data = piece.encode()
+        try:
+            table = pyarrow.csv.read_csv(
+                pa.BufferReader(data),
+                pyarrow.csv.ReadOptions(column_names=self._names, use_threads=False, block_size=len(data) + 1),
+                pyarrow.csv.ParseOptions(delimiter=self._delimiter, ignore_empty_lines=False),
+                pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(self._names, pa.string()), check_utf8=False),
+            )
+        except pa.ArrowInvalid:
+            return None
+        if table.num_rows != self._text.line - first:
+            return None
+        blank = np.ones(table.num_rows, np.bool_)
+        for column in table.columns:
+            blank &= mask_of(pc.equal(pc.utf8_trim_whitespace(column.combine_chunks()), ""))
+            if not blank.any():
+                break
+        else:
+            table = table.filter(~blank)
+        return Rows(first + np.flatnonzero(~blank), {name: table[name].combine_chunks() for name in self._names})
+
+    def parse_any(self, piece: str, first: int) -> Rows:
+        waiting = deque(piece.split("\n")[:-1])
+        number, left = first, len(waiting)
+        numbers, rows, rejects = [], [], []
+        while number < first + left:
+            line = waiting[0]
+            cells, used = self._quoted(waiting) if '"' in line else (line.split(self._delimiter), 1)
+            if cells is None:
+                rejects.append(Reject(number, "a quote is not closed, or text follows the closing quote", line))
+            elif any(map(str.strip, cells)):
+                if self._fits(cells):
+                    numbers.append(number)
+                    rows.append((cells + [""] * len(self._names))[: len(self._names)])
+                else:
+                    reason = f"has {len(cells)} columns, not {self._least_width}"
+                    hint = f"; put quotes around text that holds {self._delimiter!r}"
+                    rejects.append(Reject(number, reason + hint * (len(cells) > self._least_width), line))
+            number += used
+            for _ in range(used):
+                waiting.popleft()
+        self._text.give_back("".join(line + "\n" for line in waiting))
+        columns = zip(self._names, zip(*rows, strict=True), strict=False)
+        return Rows(
+            np.array(numbers, np.int64), {name: pa.array(cells, pa.string()) for name, cells in columns}, rejects
+        )
+
+    def _fits(self, cells: list[str]) -> bool:
+        return len(cells) >= self._least_width and not any(map(str.strip, cells[len(self._names) :]))
+
+    def _quoted(self, waiting: deque[str]) -> tuple[list[str] | None, int]:
+        """The row that starts on the first waiting line, and how many lines it takes."""
+        if len(waiting) < LINES_IN_ROW:
+            waiting.extend(self._text.read_lines(64 * KIB).split("\n")[:-1])
+        lines = (line + "\n" for line in islice(waiting, LINES_IN_ROW))
+        reader = csv.reader(lines, delimiter=self._delimiter, skipinitialspace=True, strict=True)
+        try:
+            cells = next(reader)
+            if reader.line_num == 1 or self._fits(cells):
+                return cells, reader.line_num
+        except csv.Error:
+            pass
+        # Servers write tab-separated logs without any quoting, so there a stray quote is just a character.
+        return (waiting[0].split("\t") if self._delimiter == "\t" else None), 1

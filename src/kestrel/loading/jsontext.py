@@ -1,0 +1,58 @@
+"""Turns columns into JSON objects, a whole column at a time."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from kestrel.loading.rows import layout_of
+
+_encoder = msgspec.json.Encoder(decimal_format="number", enc_hook=str)
+
+
+def dumps(value: Any) -> str:
+    return _encoder.encode(value).decode()
+
+
+def objects(members: Iterable[tuple[str, pa.Array]], rest: pa.Array | None) -> pa.Array:
+    """One line of JSON for each row. Null values are left out, except that the first member must have none."""
+    pieces: list[Any] = []
+    for name, column in members:
+        if column.null_count == len(column) and pieces:
+            continue
+        quote, values = _values(column)
+        member = [f"{',' if pieces else '{'}{dumps(name)}:{quote}", values, quote]
+        if values.null_count:
+            member = [pc.binary_join_element_wise(*member, "")]
+        elif pieces and isinstance(pieces[-1], str):
+            member[0] = pieces.pop() + member[0]
+        pieces += member
+    if rest is not None:
+        pieces.append(rest)
+    return pc.binary_join_element_wise(*pieces, "}\n", "", null_handling="replace")
+
+
+def _values(column: pa.Array) -> tuple[str, pa.Array]:
+    """The values as JSON, and the quote that goes around each."""
+    kind = column.type
+    if pa.types.is_string(kind):
+        return '"', _escaped(column)
+    if pa.types.is_floating(kind):
+        return "", pc.if_else(pc.is_finite(column), column.cast(pa.string()), None)
+    if pa.types.is_integer(kind) or pa.types.is_boolean(kind) or pa.types.is_decimal(kind):
+        return "", column.cast(pa.string())
+    if pa.types.is_temporal(kind):
+        return '"', column.cast(pa.string())
+    return "", pa.array([None if value is None else dumps(value) for value in column.to_pylist()], pa.string())
+
+
+def _escaped(text: pa.Array) -> pa.Array:
+    _, data = layout_of(text)
+    special = data[(data < 0x20) | (data == ord('"')) | (data == ord("\\"))]
+    # From the highest code down, so that backslashes are doubled before new ones come in.
+    for code in np.unique(special)[::-1].tolist():
+        text = pc.replace_substring(text, chr(code), dumps(chr(code))[1:-1])
+    return text

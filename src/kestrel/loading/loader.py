@@ -1,0 +1,106 @@
+"""Sends files to a cluster: one thread reads, others convert, and several requests are in flight."""
+
+import asyncio
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+from kestrel.client import AsyncClient
+from kestrel.client.delivery import Parcel
+from kestrel.client.receipts import POLL_S, Receipts
+from kestrel.client.tasks import task_group
+from kestrel.errors import Invalid
+from kestrel.limits import MIB
+from kestrel.loading.rejects import Rejects
+from kestrel.loading.rows import Reject
+from kestrel.loading.source import Part, Source
+
+BODY_BYTES = 2 * MIB
+"""Large enough to make a request's own cost nothing, and small enough not to delay live events behind it."""
+
+
+def usable_parts(source: Source, from_line: int = 1) -> Iterator[Part]:
+    """The parts that reach `from_line`. Stops at once if no row at the start of the file can be read.
+
+    That means wrong options rather than bad rows, and one message serves better than a million rejects.
+    """
+    with closing(source.parts()) as parts:
+        for index, part in enumerate(parts):
+            if part.last_line < from_line:
+                continue
+            if index == 0:
+                first = part.convert()
+                if not len(first.lines):
+                    reject = first.rejects[0]
+                    raise Invalid(f"{source.name}, line {reject.line:,}: {reject.reason}")
+            yield part
+
+
+class Loader:
+    def __init__(self, client: AsyncClient, rejects: Rejects, concurrency: int, patience: float) -> None:
+        self._client = client
+        self._concurrency = concurrency
+        self._patience = patience
+        self._receipts = Receipts(client.transport, patience)
+        self._saved = 0
+        self._unfinished: list[tuple[int, int]] = []
+        self._next = (0, 1)
+        self.rejects = rejects
+        self.sending = True
+
+    @property
+    def saved(self) -> int:
+        return self._saved + self._receipts.saved
+
+    @property
+    def pending(self) -> int:
+        return self._receipts.pending
+
+    @property
+    def resume_at(self) -> tuple[int, int]:
+        """The index of a source and a line in it. All before that is durable or among the rejects."""
+        return min([*self._unfinished, self._next])
+
+    async def load(self, sources: Sequence[Source], from_line: int, wait: bool) -> None:
+        self._next = (0, from_line)
+        async with task_group() as tasks:
+            following = tasks.create_task(self._follow_receipts())
+            await self._send_all(sources)
+            self.sending = False
+            if not wait:
+                following.cancel()
+
+    async def _follow_receipts(self) -> None:
+        while self.sending:
+            await self._receipts.collect()
+            await asyncio.sleep(POLL_S / 5 if not self.pending else POLL_S)
+        await self._receipts.settle()
+
+    async def _send_all(self, sources: Sequence[Source]) -> None:
+        loop = asyncio.get_running_loop()
+        slots = asyncio.Semaphore(self._concurrency)
+        with ThreadPoolExecutor(1, "kestrel-read") as reader:
+            async with task_group() as tasks:
+                for index, source in enumerate(sources):
+                    self._next = max(self._next, (index, 1))
+                    parts = usable_parts(source, self._next[1])
+                    while part := await loop.run_in_executor(reader, next, parts, None):
+                        await slots.acquire()
+                        while self._receipts.full:
+                            await asyncio.sleep(POLL_S)
+                        # Not the line after: a line of a JSON document may go on in the next part.
+                        start, self._next = self._next, (index, part.last_line)
+                        self._unfinished.append(start)
+                        tasks.create_task(self._send(source, part, start)).add_done_callback(lambda _: slots.release())
+
+    async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
+        events = (await asyncio.to_thread(part.convert)).since(start[1])
+        rejects = list(events.rejects)
+        for body, lines in events.bodies(BODY_BYTES):
+            delivery = await Parcel(body, len(lines)).deliver(self._client.transport, self._patience)
+            self._saved += delivery.saved
+            self._receipts.add(delivery.receipts)
+            for each in delivery.rejected:
+                rejects.append(Reject(int(lines[each.index or 0]), each.reason, each.event.decode()))
+        self.rejects.add(source.name, sorted(rejects, key=lambda reject: reject.line))
+        self._unfinished.remove(start)

@@ -1,0 +1,40 @@
+"""Keeps the rows that were not loaded."""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from kestrel.loading.rows import Reject
+
+EXAMPLES = 5
+
+
+class Rejects:
+    """Writes NDJSON with `file`, `line`, `reason` and `content`. The file appears with the first rejected row."""
+
+    def __init__(self, path: Path, append: bool = False) -> None:
+        self.path = path
+        self.count = 0
+        self.examples: list[tuple[str, Reject]] = []
+        """The earliest few."""
+        self._append = append
+        self._file: BinaryIO | None = None
+
+    def add(self, name: str, rejects: Iterable[Reject]) -> None:
+        printable_name = name.encode(errors="replace").decode()
+        for reject in rejects:
+            if self._file is None:
+                self._file = self.path.open("ab") if self._append else self.path.open("wb")
+            record = {"file": printable_name, "line": reject.line, "reason": reject.reason, "content": reject.content}
+            self._file.write(msgspec.json.encode(record) + b"\n")
+            self.count += 1
+            if len(self.examples) < EXAMPLES:
+                self.examples.append((name, reject))
+        if self._file is not None:
+            self._file.flush()
+
+    def close(self) -> None:
+        if self._file is not None:
+            self._file.close()
