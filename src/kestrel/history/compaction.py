@@ -1,0 +1,153 @@
+"""Keeps each day's files few. Files of about one size are merged, so a record is rewritten only a few times."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import accumulate
+
+import pyarrow as pa
+from msgspec import Struct
+
+from kestrel.counting.columns import Columns
+from kestrel.counting.definition import id_keys
+from kestrel.history import index, schema
+from kestrel.history.block import COMBINE, Kind, read_pages, write_block
+from kestrel.history.epochs import governed
+from kestrel.history.layout import Records, write_archive
+from kestrel.history.merge import merge_pages
+from kestrel.history.scan import Selection, as_mask
+from kestrel.history.series import Series, sort_order
+from kestrel.history.splice import splice
+from kestrel.settings import DAY_MINUTES, END_OF_TIME
+from kestrel.storage.shelf import Shelf, partition_of_file
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.records import Rewrite
+from kestrel.timeline.timeline import Timeline
+
+MOST_INPUTS = 32
+QUIET_MINUTES = 60
+"""A day that has got no file for this long is merged as far as it goes, even from files of unlike sizes."""
+REWRITE_ROWS = 1_000_000
+REWRITE_BYTES = 48 * 1024 * 1024
+SPLICE_ROWS = 32_768
+"""Archives that average this many records have good row groups already, and are joined without decoding them."""
+
+
+class _Tiers(Struct, frozen=True):
+    """A file's tier is the logarithm of its rows to the base `fan`. That many files of one tier are merged."""
+
+    fan: int
+    least_rows: int
+    most_rows: int
+    most_bytes: int
+
+    def is_full(self, file: FileRef) -> bool:
+        return 2 * file.rows > self.most_rows or 2 * file.size > self.most_bytes
+
+    def tier_of(self, file: FileRef) -> int:
+        return -(-(file.rows // self.least_rows).bit_length() // (self.fan.bit_length() - 1))
+
+    def fitting(self, files: Sequence[FileRef]) -> list[FileRef]:
+        rows, sizes = accumulate(file.rows for file in files), accumulate(file.size for file in files)
+        totals = zip(files[:MOST_INPUTS], rows, sizes, strict=False)
+        return [file for file, count, size in totals if count <= self.most_rows and size <= self.most_bytes]
+
+
+_ARCHIVES = _Tiers(fan=16, least_rows=2048, most_rows=32_000_000, most_bytes=2**30)
+_BLOCKS = _Tiers(fan=4, least_rows=1024, most_rows=128_000_000, most_bytes=2**30)
+
+
+class Job(Struct, frozen=True):
+    files: tuple[FileRef, ...]
+    """Blocks of one epoch, or archives with their indexes. All lie in one day."""
+    start: int = 0
+    end: int = END_OF_TIME
+    """Block rows outside these minutes are hidden for good."""
+
+
+def plan_compaction(timeline: Timeline) -> Job | None:
+    archives: dict[int, list[FileRef]] = defaultdict(list)
+    blocks: dict[tuple[int, int], list[FileRef]] = defaultdict(list)
+    for file in timeline.files.values():
+        if file.kind == "archive":
+            archives[file.start // DAY_MINUTES].append(file)
+        elif file.kind == "block" and not _is_staged(timeline, file):
+            blocks[file.start // DAY_MINUTES, file.epoch].append(file)
+    quiet_since = timeline.span_of(timeline.exact_until - QUIET_MINUTES) if timeline.spans else None
+    quiet = quiet_since.version if quiet_since and quiet_since.start <= timeline.exact_until - QUIET_MINUTES else 0
+
+    # The newest days come first: most files arrive there, and most reads go there.
+    for (_, epoch), files in sorted(blocks.items(), reverse=True):
+        start, end = governed(timeline.schedule, epoch, timeline.floor, END_OF_TIME)
+        if chosen := [file for file in files if not file.overlaps(start, end)] or _choose(files, _BLOCKS, quiet):
+            return Job(tuple(chosen), start, end)
+    for _, files in sorted(archives.items(), reverse=True):
+        if chosen := _choose(files, _ARCHIVES, quiet):
+            return Job((*chosen, *(timeline.files[index.index_name(file.name)] for file in chosen)))
+    return None
+
+
+def _is_staged(timeline: Timeline, block: FileRef) -> bool:
+    replay = timeline.replay
+    if replay is None or replay.epoch.number != block.epoch:
+        return False
+    return replay.governs is None or block.start < replay.governs
+
+
+def _choose(day: list[FileRef], tiers: _Tiers, quiet: int) -> list[FileRef]:
+    """Files to merge, or none. The day is quiet if it has had no new file since position `quiet`."""
+    files = [file for file in day if not tiers.is_full(file)]
+    if len(files) < 2:
+        return []
+    by_tier = defaultdict(list)
+    for file in sorted(files, key=lambda file: file.end):
+        by_tier[tiers.tier_of(file)].append(file)
+    for _, alike in sorted(by_tier.items()):
+        chosen = tiers.fitting(alike)
+        if len(chosen) >= tiers.fan or len(chosen) < len(alike):
+            return chosen
+    if any(file.version > quiet and not file.level for file in day):
+        return []
+    files = tiers.fitting(sorted(files, key=lambda file: file.rows))
+    # A few stragglers are not worth copying a large file again.
+    while files and files[-1].rows > max(8 * sum(file.rows for file in files[:-1]), 16 * tiers.least_rows):
+        files.pop()
+    return files if len(files) > 1 else []
+
+
+def compact(shelf: Shelf, job: Job) -> Rewrite:
+    level = max(file.level for file in job.files) + 1
+    merge = _merge_blocks if job.files[0].kind == "block" else _merge_archives
+    return Rewrite(
+        tuple(file.name for file in job.files), merge(shelf, job, partition_of_file(job.files[0].name), level)
+    )
+
+
+def _merge_blocks(shelf: Shelf, job: Job, partition: int, level: int) -> tuple[FileRef, ...]:
+    blocks = [block for block in job.files if block.overlaps(job.start, job.end)]
+    paths = shelf.need(blocks)
+
+    def pieces(kind: Kind) -> Iterator[Series]:
+        sources = [read_pages(path, block, kind) for path, block in zip(paths, blocks, strict=True)]
+        return (piece.during(job.start, job.end) for piece in merge_pages(sources, COMBINE[kind]))
+
+    return write_block(shelf, partition, job.files[0].epoch, {kind: pieces(kind) for kind in COMBINE}, level)
+
+
+def _merge_archives(shelf: Shelf, job: Job, partition: int, level: int) -> tuple[FileRef, ...]:
+    shelf.need(job.files)
+    for file in job.files:
+        shelf.verify(file)
+    archives = [file for file in job.files if file.kind == "archive"]
+    rows, size = sum(file.rows for file in archives), sum(file.size for file in archives)
+    if rows >= SPLICE_ROWS * len(archives) or rows > REWRITE_ROWS or size > REWRITE_BYTES:
+        return splice(shelf, partition, archives, level)
+
+    everything = Selection()
+    parts = everything.parts(shelf, archives)
+    fields = [*schema.EVENT_FIELDS, "position", "duplicate"]
+    table = pa.concat_tables(schema.plain(everything.read(part, fields)) for part in parts).combine_chunks()
+    columns, position = Columns.from_arrow(table), table["position"].to_numpy()
+    records = Records(columns, id_keys(columns), position, as_mask(table["duplicate"]))
+    versions = {part.group.definition for part in parts}
+    definition = versions.pop() if len(versions) == 1 else 0
+    return write_archive(shelf, partition, records, sort_order(position), definition, index.RICH_BITS, level)

@@ -1,0 +1,111 @@
+"""Recounts history under a new epoch, in small tasks."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from kestrel.counting.definition import Counter, Counts
+from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.history.block import read_range
+from kestrel.history.epochs import governed
+from kestrel.history.minutes import Minutes
+from kestrel.history.repeats import find_duplicates
+from kestrel.history.scan import Part, Selection
+from kestrel.history.series import Sum, split_key
+from kestrel.history.tally import caps_clicks, count_parts, prime_parts, write_blocks
+from kestrel.settings import DAY_MINUTES, MINUTE_MS, Settings
+from kestrel.storage.shelf import Shelf
+from kestrel.timeline.files import FileRef
+
+TASK_RECORDS = 64_000_000
+LONG_TASK_RECORDS = 3_000_000
+"""The most for a task of over an hour. Its counts are held in memory, and quiet minutes have nearly one per record."""
+FEW_RECORDS = 50_000
+"""A task ends with its day, whose files lie together, unless it would have fewer records than this."""
+
+
+def plan_tasks(
+    files: Iterable[FileRef], gaps: Iterable[tuple[int, int]], after: int, through: int
+) -> list[tuple[int, int]]:
+    """Ranges of minutes that tile the gaps, sized by the records that they hold in the positions (after, through]."""
+    archives = [file for file in files if file.kind == "archive" and after < file.last and file.first <= through]
+    if not archives:
+        return list(gaps)
+    minutes, totals = _records_until(archives, after, through)
+
+    def reach(records: float) -> int:
+        return int(np.interp(records, totals, minutes, right=2**31))
+
+    tasks = []
+    for start, gap_end in gaps:
+        while start < gap_end:
+            before = np.interp(start, minutes, totals)
+            day_end = (reach(before + FEW_RECORDS) // DAY_MINUTES + 1) * DAY_MINUTES
+            end = min(day_end, reach(before + TASK_RECORDS), max(start + 60, reach(before + LONG_TASK_RECORDS)))
+            end = gap_end if end >= minutes[-1] else min(gap_end, max(start + 1, end))
+            tasks.append((start, end))
+            start = end
+    return tasks
+
+
+def _records_until(archives: Sequence[FileRef], after: int, through: int) -> tuple[np.ndarray, np.ndarray]:
+    """Minutes, and about how many records lie before each, if every file's records are spread evenly."""
+    rows, start, end, first, last = np.array([(f.rows, f.start, f.end, f.first, f.last) for f in archives], float).T
+    share = (np.minimum(last, through) - np.maximum(first - 1, after)) / (last - first + 1)
+    rate = rows * share / (end - start)
+    minutes, at = np.unique(np.append(start, end), return_inverse=True)
+    rates = np.bincount(at, np.append(rate, -rate)).cumsum()[:-1].clip(0)
+    return minutes, np.append(0, (rates * np.diff(minutes)).cumsum())
+
+
+def count_range(
+    shelf: Shelf,
+    partition: int,
+    settings: Settings,
+    files: Sequence[FileRef],
+    epoch: Epoch,
+    after: int,
+    through: int,
+    start: int,
+    end: int,
+) -> tuple[tuple[FileRef, ...], int]:
+    """Blocks of what the records in (after, through] and [start, end) add under the epoch, and how many there are."""
+    schedule, counter = [(0, epoch)], Counter()
+    selection = Selection(Minutes(start, end), after, through)
+    parts = selection.parts(shelf, files)
+    verdicts = None
+    if any(part.group.definition != epoch.definition for part in parts):
+        verdicts = find_duplicates(shelf, settings, files, _narrow(selection, parts) if after else selection)
+    if after and caps_clicks(schedule):
+        clicks = _narrow(selection, [part for part in parts if part.group.clicks])
+        earlier = replace(clicks, after=0, through=after, only_clicks=True)
+        prime_parts(counter, earlier, earlier.parts(shelf, files), schedule, verdicts)
+    events = count_parts(counter, selection, parts, schedule, verdicts)
+    return write_blocks(shelf, partition, schedule, counter.table()), events
+
+
+def _narrow(selection: Selection, parts: Sequence[Part]) -> Selection:
+    """To the minutes in which the parts have selected records. In a later round there are few."""
+    minutes = [np.unique(selection.read(part, ["time"])["time"].to_numpy() // MINUTE_MS) for part in parts]
+    return replace(selection, minutes=Minutes.of(np.concatenate([np.empty(0, np.int64), *minutes])))
+
+
+def preview(
+    shelf: Shelf, blocks: Sequence[FileRef], schedule: Schedule, new_epoch_number: int, start: int, end: int
+) -> dict[str, dict[str, Counts]]:
+    """What a staged epoch would add to each campaign's counts in the exact minutes [start, end), where not zero."""
+    shown = {epoch.number: governed(schedule, epoch.number, start, end) for _, epoch in schedule}
+    shown[new_epoch_number] = start, min(end, shown.get(new_epoch_number, (0, 0))[0] or end)
+    blocks = [block for block in blocks if block.overlaps(*shown.get(block.epoch, (0, 0)))]
+    total = Sum(np.add)
+    for block, path in zip(blocks, shelf.need(blocks), strict=True):
+        for rows in read_range(path, block, "counts", np.array(shown[block.epoch])):
+            total.add(rows if block.epoch == new_epoch_number else replace(rows, values=-rows.values))
+    changes: dict[str, dict[str, Counts]] = {}
+    if change := total.result():
+        for key, counts in zip(change.keys, zip(*change.values.tolist(), strict=True), strict=True):
+            if any(counts):
+                advertiser, campaign = split_key(key)
+                changes.setdefault(advertiser, {})[campaign] = counts
+    return changes

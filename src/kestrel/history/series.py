@@ -1,0 +1,179 @@
+"""Counts in memory, in the order that blocks store them: by advertiser, campaign and minute."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from kestrel.settings import DAY_MINUTES
+
+SEPARATOR = b"\xff"
+"""Stands between advertiser and campaign in a key. UTF-8 never holds this byte."""
+
+Integers = NDArray[np.int64]
+
+
+def key_range(advertiser: str, campaign: str | None = None) -> tuple[bytes, bytes]:
+    """The half-open range of the keys of one advertiser, or of one campaign."""
+    prefix = advertiser.encode() + SEPARATOR
+    if campaign is None:
+        return prefix, prefix + SEPARATOR
+    return prefix + campaign.encode(), prefix + campaign.encode() + b"\0"
+
+
+def split_key(key: bytes) -> tuple[str, str]:
+    advertiser, _, campaign = key.partition(SEPARATOR)
+    return advertiser.decode(), campaign.decode()
+
+
+def run_starts(ordered: NDArray[np.integer]) -> Integers:
+    """Where each run of equal values begins."""
+    changes = np.ones(len(ordered), np.bool_)
+    np.not_equal(ordered[1:], ordered[:-1], out=changes[1:])
+    return np.flatnonzero(changes)
+
+
+def sort_order(values: Integers) -> Integers:
+    """A stable argsort of non-negative values. Sorting value and index as one word is several times quicker."""
+    index_bits = len(values).bit_length()
+    if int(values.max(initial=0)).bit_length() + index_bits > 63:
+        return np.argsort(values, kind="stable")
+    words = values << index_bits
+    words |= np.arange(len(values))
+    words.sort()
+    words &= (1 << index_bits) - 1
+    return words
+
+
+def group_rows(values: Integers) -> Iterator[tuple[int, Integers]]:
+    """Each distinct value, with the ascending indexes at which it occurs."""
+    if not len(values):
+        return
+    order = sort_order(values)
+    for rows in np.split(order, run_starts(values.take(order))[1:]):
+        yield int(values[rows[0]]), rows
+
+
+def rank_texts(column: pa.Array | pa.ChunkedArray) -> tuple[pa.Array, Integers]:
+    """The distinct values in byte order, and each row's index among them."""
+    encoded = pc.dictionary_encode(column)
+    if isinstance(encoded, pa.ChunkedArray):
+        encoded = encoded.combine_chunks()
+    distinct = pc.unique(encoded.dictionary).sort()
+    ranks: Integers = pc.index_in(encoded.dictionary, distinct).to_numpy().astype(np.int64)
+    return distinct, ranks.take(encoded.indices.to_numpy())
+
+
+@dataclass(frozen=True, slots=True)
+class Series:
+    """Row i holds `values[:, i]` for `keys[key[i]]` and `minute[i]`. Rows and keys are sorted and distinct."""
+
+    keys: list[bytes]
+    key: Integers
+    minute: Integers
+    values: Integers
+
+    def __len__(self) -> int:
+        return len(self.minute)
+
+    @classmethod
+    def from_table(cls, table: pa.Table, value_names: Sequence[str], combine: np.ufunc) -> "Series":
+        """From columns `advertiser`, `minute`, the values, and optionally `campaign`."""
+        advertisers, key = rank_texts(pc.cast(table["advertiser"], _binary_like(table["advertiser"].type)))
+        if "campaign" in table.column_names:
+            campaigns, campaign = rank_texts(pc.cast(table["campaign"], _binary_like(table["campaign"].type)))
+        else:
+            campaigns, campaign = pa.array([b""]), np.zeros(len(table), np.int64)
+        pairs = pc.dictionary_encode(pa.array(key * len(campaigns) + campaign))
+        left, right = np.divmod(pairs.dictionary.to_numpy(), max(1, len(campaigns)))
+        keys, ranks = rank_texts(pc.binary_join_element_wise(advertisers.take(left), campaigns.take(right), SEPARATOR))
+        values = np.stack([table[name].to_numpy() for name in value_names], dtype=np.int64, casting="unsafe")
+        minute = table["minute"].to_numpy().astype(np.int64)
+        return cls._arrange(keys.to_pylist(), ranks.take(pairs.indices.to_numpy()), minute, values, combine)
+
+    @classmethod
+    def merge(cls, parts: Sequence["Series"], combine: np.ufunc) -> "Series":
+        """Needs at least one part. The parts' rows may be in any order, and may repeat."""
+        keys = sorted({key for part in parts for key in part.keys})
+        rank = {key: index for index, key in enumerate(keys)}
+        key = np.concatenate([np.array([rank[key] for key in part.keys], np.int64).take(part.key) for part in parts])
+        minute = np.concatenate([part.minute for part in parts])
+        return cls._arrange(keys, key, minute, np.concatenate([part.values for part in parts], axis=1), combine)
+
+    @classmethod
+    def _arrange(
+        cls, keys: list[bytes], key: Integers, minute: Integers, values: Integers, combine: np.ufunc
+    ) -> "Series":
+        if not len(minute):
+            return cls([], key, minute, values)
+        first = minute.min()
+        order = sort_order(key * (minute.max() - first + 1) + (minute - first))
+        return cls(keys, key.take(order), minute.take(order), values.take(order, axis=1)).collapse(combine)
+
+    def collapse(self, combine: np.ufunc) -> "Series":
+        """Combine neighbouring rows that share key and minute."""
+        starts = run_starts(self.key << 32 | self.minute)
+        if len(starts) == len(self):
+            return self
+        values = combine.reduceat(self.values, starts, axis=1)
+        return Series(self.keys, self.key.take(starts), self.minute.take(starts), values)
+
+    def at(self, minute: Integers) -> "Series":
+        """The same rows under other minutes, such as those of coarser windows."""
+        return Series(self.keys, self.key, minute, self.values)
+
+    def take(self, rows: Integers) -> "Series":
+        """The rows at some ascending indexes."""
+        if len(rows) == len(self):
+            return self
+        key = self.key.take(rows)
+        starts = run_starts(key)
+        keys = [self.keys[used] for used in key.take(starts).tolist()]
+        renumbered = np.arange(len(keys)).repeat(np.diff(starts, append=len(key)))
+        return Series(keys, renumbered, self.minute.take(rows), self.values.take(rows, axis=1))
+
+    def during(self, start: int, end: int) -> "Series":
+        return self.take(((self.minute >= start) & (self.minute < end)).nonzero()[0])
+
+    def by_day(self) -> Iterator[tuple[int, "Series"]]:
+        return ((day, self.take(rows)) for day, rows in group_rows(self.minute // DAY_MINUTES))
+
+    def cut(self, low: int, high: int) -> "Series":
+        """The rows of `keys[low:high]`."""
+        begin, end = self.key.searchsorted((low, high))
+        return Series(self.keys[low:high], self.key[begin:end] - low, self.minute[begin:end], self.values[:, begin:end])
+
+
+def _binary_like(kind: pa.DataType) -> pa.DataType:
+    return pa.dictionary(kind.index_type, pa.binary()) if pa.types.is_dictionary(kind) else pa.binary()
+
+
+class Sum:
+    """Combines many series in memory proportional to the result. Raises `OverflowError` past `most_rows`."""
+
+    SLACK_ROWS = 500_000
+    SMALL_ROWS = 256
+
+    def __init__(self, combine: np.ufunc, most_rows: float = float("inf")) -> None:
+        self._combine = combine
+        self._most_rows = most_rows
+        self._parts: list[Series] = []
+        self._room = self.SLACK_ROWS
+
+    def add(self, part: Series) -> None:
+        self._parts.append(part.collapse(self._combine) if len(part) > self.SMALL_ROWS else part)
+        self._room -= len(self._parts[-1])
+        if self._room < 0:
+            self._room = self.SLACK_ROWS + len(self.result() or ())
+
+    def result(self) -> Series | None:
+        if not self._parts:
+            return None
+        total = Series.merge(self._parts, self._combine)
+        if len(total) > self._most_rows:
+            raise OverflowError(len(total))
+        self._parts = [total]
+        return total
