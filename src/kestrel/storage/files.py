@@ -15,6 +15,7 @@ from kestrel.errors import KestrelError, NotLeader, Overloaded, Unavailable
 from kestrel.storage.copies import DAMAGED, Copies
 from kestrel.storage.duties import Duties
 from kestrel.storage.garbage import AskNeed, Collector, Verdicts
+from kestrel.storage.logscrub import scrub_logs
 from kestrel.storage.shelf import DamagedFile, Shelf
 from kestrel.storage.transfer import Transfers
 from kestrel.timeline.files import FileRef
@@ -102,6 +103,7 @@ class Files:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self.duties.repair())
                 group.create_task(self.duties.scrub())
+                group.create_task(scrub_logs(self._node))
                 while True:
                     await asyncio.sleep(ROUND_S * random.uniform(0.9, 1.1))
                     self.duties.forget_silent_keepers()

@@ -60,13 +60,14 @@ class Keeper:
         self._catalog = Catalog(partition.number, partition.timeline.files)
         self._replicas: tuple[str, ...] = ()
         self._homes: dict[int, tuple[str, ...]] = {}
+        self._offered: dict[int, tuple[str, ...]] = {}
         self._gone: set[str] = set()
         self._draining: set[str] = set()
         self._down: set[str] = set()
         self._review_at = self._health_at = 0.0
         self._lacking: dict[str, int] = {}
-        self._misplaced: dict[str, None] = {}
-        """The files whose holders are not their targets, as a queue."""
+        self._misplaced: dict[bool, dict[str, None]] = {True: {}, False: {}}
+        """Queues of the files whose holders are not their targets: those that lack copies, and the others."""
         self._moving: set[str] = set()
         self._not_before: dict[str, float] = {}
         """Nodes that lately failed to take files."""
@@ -111,31 +112,42 @@ class Keeper:
         else:
             # Without homes, as while the coordinator is down, a cold file stays where it is.
             staying = (name for name in ref.holders if name not in self._draining)
-            preferred = (*self._homes.get(day, ()), *staying, *self._replicas)
+            homes = (name for name in self._homes.get(day, ()) if name not in self._draining)
+            preferred = (*homes, *staying, *self._replicas)
         return placement.targets(preferred, self._gone, self._node.view.machine_of)
 
     async def _look_around(self) -> bool:
-        now = time.monotonic()
-        if now >= self._health_at:
-            self._health_at = now + HEALTH_S
-            homes = (name for names in self._homes.values() for name in names)
-            health = await self._node.control.health(sorted({*self._catalog.holders, *self._replicas, *homes}))
-            gone, draining, self._down = (
-                {name for name in health if health[name] == state} for state in ("gone", "draining", "down")
-            )
-            if (gone, draining) != (self._gone, self._draining):
-                self._gone, self._draining, self._review_at = gone, draining, 0.0
-                self._catalog.changed.update(self._catalog.files)
-        if now >= self._review_at:
-            self._review_at = now + RETRY_S
-            exact_until, before = self._partition.timeline.exact_until, self._review_at
-            days = {placement.cold_day(ref, exact_until) for ref in self._catalog.files.values()}
-            cold = sorted(day for day in days if day is not None)
-            homes_of = await self._node.control.homes(self._partition.number, cold) if cold else {}
-            self._homes = {day: tuple(names) for day, names in homes_of.items()}
-            self._review_at = before + REVIEW_S
+        if time.monotonic() >= self._health_at:
+            self._health_at = time.monotonic() + HEALTH_S
+            await self._ask_health()
+        if time.monotonic() >= self._review_at:
+            self._review_at = time.monotonic() + RETRY_S
+            await self._ask_homes()
+            self._review_at = time.monotonic() + REVIEW_S
             self._catalog.changed.update(self._catalog.files)
         return False
+
+    async def _ask_health(self) -> None:
+        homes = (name for names in self._homes.values() for name in names)
+        health = await self._node.control.health(sorted({*self._catalog.holders, *self._replicas, *homes}))
+        gone, draining, self._down = (
+            {name for name in health if health[name] == state} for state in ("gone", "draining", "down")
+        )
+        if (gone, draining) != (self._gone, self._draining):
+            self._gone, self._draining, self._review_at = gone, draining, 0.0
+            self._catalog.changed.update(self._catalog.files)
+
+    async def _ask_homes(self) -> None:
+        exact_until = self._partition.timeline.exact_until
+        days = {placement.cold_day(ref, exact_until) for ref in self._catalog.files.values()}
+        cold = sorted(day for day in days if day is not None)
+        offered = await self._node.control.homes(self._partition.number, cold) if cold else {}
+        leaving = self._gone | self._draining
+        self._homes = {
+            day: placement.homes(self._homes.get(day, ()), self._offered.get(day, ()), names, self._down, leaving)
+            for day, names in offered.items()
+        }
+        self._offered = offered
 
     async def _review(self) -> bool:
         catalog, replicas = self._catalog, self._partition.replica.route.nodes
@@ -151,47 +163,36 @@ class Keeper:
 
     def _examine(self, name: str) -> None:
         self._lacking.pop(name, None)
-        self._misplaced.pop(name, None)
+        for queue in self._misplaced.values():
+            queue.pop(name, None)
         if ref := self._catalog.files.get(name):
             if lacking := placement.lacking(ref, self._gone, self._node.view.machine_of):
                 self._lacking[name] = lacking
-            wanted, holders = set(self._targets(ref)), set(ref.holders)
-            if wanted - holders or (holders - wanted and len(wanted) >= placement.COPIES):
-                self._misplaced[name] = None
+            if placement.next_step(ref, self._targets(ref), ()):
+                self._misplaced[bool(lacking)][name] = None
 
     def _next_batch(self, essential: bool) -> dict[FileRef, tuple[str, ...]]:
-        """Files that can make progress now, each with its targets."""
-        now, size = time.monotonic(), 0
+        """Files that can make progress now, each with the nodes that must copy or verify it."""
+        now, size, queue = time.monotonic(), 0, self._misplaced[essential]
         self._not_before = {name: until for name, until in self._not_before.items() if until > now}
         unready = self._down | self._not_before.keys()
         batch: dict[FileRef, tuple[str, ...]] = {}
-        for name in list(itertools.islice(self._misplaced, _FILES_BETWEEN_PAUSES)):
-            self._misplaced[name] = self._misplaced.pop(name)
+        for name in list(itertools.islice(queue, _FILES_BETWEEN_PAUSES)):
+            queue[name] = queue.pop(name)
             ref = self._catalog.files.get(name)
-            if ref is None or name in self._moving or self._is_urgent(ref) != essential:
-                continue
-            wanted = self._targets(ref)
-            if set(wanted) - set(ref.holders) - unready or (
-                len(wanted) >= placement.COPIES and not unready & {*wanted}
-            ):
-                batch[ref] = wanted
+            if ref and name not in self._moving and (nodes := placement.next_step(ref, self._targets(ref), unready)):
+                batch[ref] = nodes
                 size += ref.size
                 if len(batch) >= _BATCH_FILES or size >= _BATCH_BYTES:
                     break
         return batch
 
-    def _is_urgent(self, ref: FileRef) -> bool:
-        return ref.name in self._lacking
-
     async def _copy_batch(self, essential: bool) -> bool:
         batch = self._next_batch(essential)
         shares: dict[str, list[FileRef]] = defaultdict(list)
-        for ref, wanted in batch.items():
-            gives_up_holder = len(wanted) >= placement.COPIES and not set(ref.holders) <= set(wanted)
-            for name in wanted:
-                ready = name not in self._down and name not in self._not_before
-                if ready and (gives_up_holder or name not in ref.holders):
-                    shares[name].append(ref)
+        for ref, nodes in batch.items():
+            for name in nodes:
+                shares[name].append(ref)
         names = {ref.name for ref in batch}
         self._moving |= names
         try:
@@ -199,8 +200,11 @@ class Keeper:
             replies = await asyncio.gather(*(store_on(name, share, essential) for name, share in shares.items()))
             verified = dict(zip(shares, replies, strict=True))
             self._not_before |= {name: time.monotonic() + RETRY_S for name in shares if not verified[name]}
-            after = {ref: placement.holders_after(ref, wanted, verified) for ref, wanted in batch.items()}
-            placed = {ref.name: holders for ref, holders in after.items() if set(holders) != set(ref.holders)}
+            placed = {}
+            for ref, nodes in batch.items():
+                holders = placement.holders_after(ref, [name for name in nodes if ref.name in verified[name]])
+                if set(holders) != set(ref.holders):
+                    placed[ref.name] = holders
             return bool(placed) and await self._partition.propose(Placed(placed))
         finally:
             self._moving -= names

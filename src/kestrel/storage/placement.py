@@ -1,6 +1,6 @@
 """Where a file's copies belong, and which holders it may give up. No I/O."""
 
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from kestrel.settings import DAY_MINUTES
 from kestrel.timeline.files import FileRef
@@ -24,10 +24,31 @@ def targets(preferred: Iterable[str], gone: Collection[str], machine_of: Callabl
     return tuple(chosen.values())
 
 
-def holders_after(ref: FileRef, wanted: Sequence[str], verified: Mapping[str, Collection[str]]) -> tuple[str, ...]:
-    """Until three wanted nodes have just verified their copies no holder is dropped, even one that is gone."""
-    proven = tuple(name for name in wanted if ref.name in verified.get(name, ()))
-    return proven if len(proven) >= COPIES else tuple(dict.fromkeys((*ref.holders, *proven)))
+def homes(
+    present: tuple[str, ...],
+    offered_before: tuple[str, ...],
+    offered: tuple[str, ...],
+    down: Collection[str],
+    leaving: Collection[str],
+) -> tuple[str, ...]:
+    """A day changes homes on a repeated offer only, and not for a node that may merely be restarting."""
+    if len(present) < COPIES or any(name in leaving for name in present):
+        return offered
+    return offered if offered == offered_before and not any(name in down for name in present) else present
+
+
+def next_step(ref: FileRef, wanted: tuple[str, ...], unready: Collection[str]) -> tuple[str, ...]:
+    """Who must store the file next: the targets that lack it, or else all three, before other holders are dropped."""
+    if new := [name for name in wanted if name not in ref.holders]:
+        return tuple(name for name in new if name not in unready)
+    if COPIES == len(wanted) < len(ref.holders) and not any(name in unready for name in wanted):
+        return wanted
+    return ()
+
+
+def holders_after(ref: FileRef, verified: Sequence[str]) -> tuple[str, ...]:
+    """Until three targets have just verified their copies no holder is dropped, not even one that is gone."""
+    return tuple(verified if len(verified) >= COPIES else dict.fromkeys((*ref.holders, *verified)))
 
 
 def lacking(ref: FileRef, gone: Collection[str], machine_of: Callable[[str], str]) -> int:

@@ -16,7 +16,6 @@ from msgspec import Struct
 
 from kestrel.errors import Damaged, KestrelError, Overloaded, Unavailable, Unconfirmed, Unreachable
 from kestrel.limits import MIB
-from kestrel.net.buffer import Buffer
 from kestrel.storage.copies import CHUNK_BYTES, Copies
 from kestrel.timeline.files import FileRef
 
@@ -122,7 +121,7 @@ class Transfers:
         await asyncio.gather(*map(store, request.refs))
         return stored
 
-    async def _serve(self, request: ReadChunk) -> Buffer:
+    async def _serve(self, request: ReadChunk) -> bytes:
         chunk = await self._copies.read(request.ref, request.offset)
         try:
             async with asyncio.timeout(CHUNK_TIMEOUT_S / 2):

@@ -136,13 +136,14 @@ class Wal:
         if batch.obsolete or batch.offset == 0:
             self._segments = [segment for segment in self._segments if segment.entries]
             for log in self._logs.values():
-                if log.head_segment in batch.obsolete:
+                if log.head_segment in (*batch.obsolete, self._writer.lost):
                     log.write_head()
             # It comes last: a torn batch must not stop listing a lost file before the heads have recorded the loss.
             self._tail.add_manifest(Manifest({s.number: s.size for s in self._segments}, list(self._logs)))
         segment = batch.segment
         # Small files give their space back sooner.
-        if segment.size >= (min(self._file_bytes, MIB) if self.full else self._file_bytes):
+        file_bytes = min(self._file_bytes, MIB) if self.full else self._file_bytes
+        if segment.size >= file_bytes or segment is self._writer.lost:
             self._segments.append(segment)
             segment = Segment.new(segment.number + 1)
         return self._tail.take(segment)

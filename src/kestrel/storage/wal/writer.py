@@ -20,6 +20,8 @@ _BUFFERS_IN_WRITE = 1024
 class Writer:
     def __init__(self, directory: Path, space: Space) -> None:
         self.out_of_space = False
+        self.lost: Segment | None = None
+        """A file that someone deleted while it was being written."""
         self._directory = directory
         self._space = space
         self._segment: Segment | None = None
@@ -53,6 +55,8 @@ class Writer:
                 self._sync(batch)
                 done(time.monotonic() - started)
                 self._write_mark(batch)
+                if not os.fstat(self._file).st_nlink:
+                    self.lost = batch.segment
                 for segment in batch.obsolete:
                     self._space.delete(self._directory / segment.name)
         except Exception as error:
