@@ -28,13 +28,8 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
     key: str
     ca: str
 
-    def client_context(self) -> ssl.SSLContext:
+    def etcd_context(self) -> ssl.SSLContext:
         context = ssl.create_default_context(cafile=self.ca)
-        context.load_cert_chain(self.cert, self.key)
-        return context
-
-    def server_context(self) -> ssl.SSLContext:
-        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=self.ca)
         context.load_cert_chain(self.cert, self.key)
         return context
 
@@ -101,7 +96,14 @@ def open_meta(location: str, namespace: str, tls: TlsFiles | None = None) -> Met
     if "://" in location:
         from kestrel.meta.etcd import EtcdStore
 
-        return EtcdStore([url.strip() for url in location.split(",")], tls.client_context() if tls else None, namespace)
+        return EtcdStore([url.strip() for url in location.split(",")], tls.etcd_context() if tls else None, namespace)
     from kestrel.meta.sqlite import SqliteStore
 
     return SqliteStore(Path(location))
+
+
+def etcd_location(text: str) -> str:
+    """Checks what a user gave as etcd's addresses."""
+    if not all(re.fullmatch(r"https?://[^/\s]+/?", url.strip()) for url in text.split(",")):
+        raise Invalid(f"etcd's addresses {text!r} must be URLs with commas between them, like http://10.0.0.1:2379")
+    return text

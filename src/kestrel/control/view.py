@@ -89,6 +89,10 @@ class ClusterView:
         member = self.me if name == self.me.name else self.directory.known(name)
         return member.machine if member else name
 
+    def seated(self) -> set[str]:
+        """The nodes that a route or a plan names."""
+        return {name for where in (self.routes, self.plans) for held in where.values() for name in held.nodes}
+
     async def read_route(self, partition: int) -> Route:
         """Linearizable."""
         route, _ = await self._stored_route(partition)

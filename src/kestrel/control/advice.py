@@ -1,0 +1,135 @@
+"""Says what is wrong, why, and what an operator can do about it."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping
+
+from kestrel import limits
+from kestrel.control.config import Role
+from kestrel.control.placement import COPIES
+from kestrel.control.roster import Liveness, Roster
+from kestrel.control.status import NodeState, PartitionStatus, Problem, Severity
+from kestrel.control.view import ClusterView
+
+_NAMED = 5
+_SLOW_CLOSING_MS = 60_000
+_FLAPPING = 3
+
+_NODE_TROUBLE: dict[NodeState, tuple[Severity, str, str]] = {
+    "down": (
+        "warning",
+        "not answering",
+        "Start it again. If it stays away, its copies are rebuilt elsewhere; `kestrel cluster remove` starts that now.",
+    ),
+    "gone": (
+        "warning",
+        "silent for so long that its copies are rebuilt elsewhere",
+        "Start it again, or forget it with `kestrel cluster remove`.",
+    ),
+    "starting": ("notice", "starting or catching up", ""),
+    "unknown": ("notice", "not heard from yet by this coordinator", ""),
+    "draining": ("notice", "marked as draining", "Once it shows as drained, stop it and run `kestrel cluster remove`."),
+}
+
+
+def about_cluster(view: ClusterView, roster: Roster, no_coordinator: str) -> Iterator[Problem]:
+    if view.meta.problem:
+        yield Problem(
+            "critical",
+            "metadata store",
+            f"{view.meta.problem}. Healthy partitions keep working, but no node can start, rejoin or take over",
+            "Restore the store first, and restart no node meanwhile.",
+        )
+    if no_coordinator:
+        yield Problem(
+            "warning",
+            "coordinator",
+            f"can't be reached ({no_coordinator}), so only the nodes that this gateway knows are covered. "
+            "Saving and reading don't need it",
+            "Another node takes over within seconds, if the metadata store is up.",
+        )
+        return
+    machines = len(
+        {
+            record.member.machine
+            for record in roster.records.values()
+            if Role.STORE in record.member.roles and record.liveness != Liveness.GONE and not record.member.draining
+        }
+    )
+    placed = len(view.routes) == view.settings.partitions
+    if machines < COPIES:
+        yield Problem(
+            "warning" if placed else "critical",
+            "cluster",
+            f"three copies need three machines with the store role, and there are {machines} that are staying",
+            "Start nodes on another machine.",
+        )
+    elif not placed:
+        yield Problem("notice", "cluster", "waiting for more nodes to arrive before placing the partitions")
+
+
+def about_partition(partition: PartitionStatus, roster: Roster) -> Iterator[Problem]:
+    number = partition.partition
+    subject = f"partition {number}"
+    reports = {replica.node: roster.replica(replica.node, number) for replica in partition.replicas}
+    down = [replica.node for replica in partition.replicas if replica.state == "down"]
+    joining = [replica.node for replica in partition.replicas if replica.state == "joining"]
+    reasons = [f"{name} is down" for name in down]
+    reasons += [f"{name}: {report.waiting}" for name, report in reports.items() if report and report.waiting]
+    reasons += [f"{name} is catching up" for name in joining if not ((report := reports[name]) and report.waiting)]
+    why = "; ".join(reasons)
+    if partition.state == "unavailable":
+        last_resort = f"`kestrel cluster trust-disks {number}` goes on with the copies left, and may lose saved events."
+        action = f"Start {' or '.join(down)} again. If that can't be done, " if down else "Wait. If this doesn't pass, "
+        yield Problem("critical", subject, f"has no working leader: {why or 'electing one'}", action + last_resort)
+    elif down or joining:
+        yield Problem("warning", subject, f"can't survive another failure: {why}")
+    elif partition.state == "moving":
+        yield Problem("notice", subject, f"moving to {', '.join(partition.planned)}" + (f": {why}" if why else ""))
+    elif reasons:
+        yield Problem("warning", subject, why)
+    leader = reports.get(partition.leader or "")
+    if leader and leader.missing_copies:
+        yield Problem("warning", subject, f"{leader.missing_copies} copies of files are missing, and are being remade")
+    if partition.lag_ms > limits.STALE_AFTER_MS:
+        yield Problem(
+            "warning",
+            subject,
+            f"answers are {partition.lag_ms / 1000:.0f} s old, and are marked stale",
+            f"Check the load, disks and clocks of {', '.join(reports)}.",
+        )
+    if partition.closing_lag_ms > _SLOW_CLOSING_MS:
+        yield Problem(
+            "warning",
+            subject,
+            f"closed windows have waited {partition.closing_lag_ms / 1000:.0f} s to become exact",
+            f"Check the log, free cores and disk of {partition.leader}.",
+        )
+    for alarm in dict.fromkeys(alarm for report in reports.values() if report for alarm in report.alarms):
+        yield Problem("warning", subject, alarm)
+
+
+def about_nodes(roster: Roster, states: Mapping[str, NodeState], seated: Collection[str], now: float) -> list[Problem]:
+    """Nodes with the same trouble share one entry, so that losing hundreds stays readable."""
+    troubles: dict[tuple[Severity, str, str], list[str]] = defaultdict(list)
+    for name, record in roster.records.items():
+        if trouble := _NODE_TROUBLE.get(states[name]):
+            troubles[trouble].append(name)
+        if record.short_of_disk:
+            troubles["warning", "nearly out of disk, so it gets no new data", "Free some space, or add nodes."].append(
+                name
+            )
+        if record.failures >= _FLAPPING and now < record.suspect_until:
+            troubles[
+                "notice", "failed repeatedly, so it gets no new work for now", "Check its log and network."
+            ].append(name)
+        for alarm in record.report.alarms:
+            troubles["warning", alarm, ""].append(name)
+    problems = []
+    for (severity, what, action), names in troubles.items():
+        if len(names) == 1:
+            problems.append(Problem(severity, f"node {names[0]}", what, action))
+        else:
+            names.sort(key=lambda name: (name not in seated, len(name), name))
+            listed = ", ".join(names[:_NAMED]) + (f" and {len(names) - _NAMED} more" if len(names) > _NAMED else "")
+            problems.append(Problem(severity, f"{len(names)} nodes", f"{what}: {listed}", action))
+    return problems

@@ -1,0 +1,282 @@
+"""Every node's part in the control plane: it reports, stands in as coordinator, and passes questions on."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import secrets
+import shutil
+import threading
+import time
+from collections.abc import Awaitable, Callable, Iterable
+from typing import Any, Protocol, TypeVar
+
+import psutil
+from msgspec.structs import replace
+
+from kestrel.control import election
+from kestrel.control.config import NodeConfig
+from kestrel.control.coordinator import Coordinator
+from kestrel.control.diagnosis import describe
+from kestrel.control.messages import (
+    AskCheckIn,
+    AskHealth,
+    AskHomes,
+    AskMember,
+    AskStatus,
+    CheckedIn,
+    CheckIn,
+    Health,
+    Healths,
+    Homes,
+)
+from kestrel.control.records import Member
+from kestrel.control.reports import NodeReport
+from kestrel.control.roster import SHORTEST_INTERVAL_S, Roster, interval_for
+from kestrel.control.status import Status
+from kestrel.control.view import ClusterView
+from kestrel.errors import Unavailable
+from kestrel.net.rpc import Network
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+LEAVE_S = 5.0
+HURRY = threading.Event()
+"""Set when this process is to stop without handing anything over, as when the whole cluster stops."""
+_ASK_S = 1.0
+_LONGEST_PATIENCE_S = 30.0
+_SOON_S = 0.05
+_USAGE_EVERY_S = 2.0
+
+
+class Reporter(Protocol):
+    """What the control plane needs of a node."""
+
+    @property
+    def config(self) -> NodeConfig: ...
+
+    @property
+    def view(self) -> ClusterView: ...
+
+    @property
+    def network(self) -> Network: ...
+
+    def report(self) -> NodeReport: ...
+
+
+class Controlled(Protocol):
+    @property
+    def control(self) -> "Control": ...
+
+
+async def run_control(node: Controlled) -> None:
+    await node.control.run()
+
+
+class Control:
+    def __init__(self, node: Reporter) -> None:
+        self.coordinator: Coordinator | None = None
+        """Set while this node coordinates."""
+        self._node = node
+        self._view = node.view
+        self._name = node.config.name
+        self._run = secrets.token_hex(4)
+        self._leaving = False
+        self._usage = NodeReport()
+        self._office_term = 0
+        self._seats: list[object] = []
+        self._news = asyncio.Event()
+        self._new_office = asyncio.Event()
+        self._view.on_change(self._view_changed)
+        self._view.directory.ask_coordinator = self._ask_member
+        network = node.network
+        network.handle(AskCheckIn, self._answer_check_in)
+        network.handle(CheckIn, self._as_coordinator(Coordinator.check_in))
+        network.handle(AskHealth, self._as_coordinator(Coordinator.health))
+        network.handle(AskHomes, self._as_coordinator(Coordinator.homes))
+        network.handle(AskMember, self._as_coordinator(lambda coordinator, ask: coordinator.member(ask.name)))
+        network.handle(
+            AskStatus, self._as_coordinator(lambda coordinator, ask: self._describe(coordinator.roster, ask))
+        )
+
+    async def run(self) -> None:
+        self._view_changed()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._serve_terms())
+            tasks.create_task(self._measure_usage())
+            await self._keep_in_touch()
+
+    async def homes(self, partition: int, days: Iterable[int]) -> dict[int, tuple[str, ...]]:
+        """Up to three running history nodes for each day, on different machines. Raises `Unavailable`."""
+        reply = await self._ask(AskHomes(partition, tuple(days)), Homes, 5 * _ASK_S)
+        self._remember(reply.members)
+        return reply.homes
+
+    async def health(self, names: Iterable[str]) -> dict[str, Health]:
+        """Raises `Unavailable`."""
+        reply = await self._ask(AskHealth(tuple(names)), Healths, 5 * _ASK_S)
+        self._remember(reply.members)
+        return reply.health
+
+    async def status(self, all_nodes: bool = False) -> Status:
+        request = AskStatus(all_nodes)
+        try:
+            return await self._ask(request, Status, self._timeout_s())
+        except Unavailable as error:
+            return self._describe(await self._survey(), request, str(error))
+
+    async def leave(self) -> None:
+        """Hands over what this node leads, as far as that can be done in a few seconds. Call it before stopping."""
+        if HURRY.is_set():
+            return
+        self._leaving = True
+        self._news.set()
+        with contextlib.suppress(TimeoutError, Unavailable):
+            async with asyncio.timeout(LEAVE_S):
+                while any(route.leader == self._name for route in self._view.routes.values()):
+                    await asyncio.sleep(_SOON_S)
+                if self.coordinator:
+                    await self.coordinator.resign()
+
+    def _view_changed(self) -> None:
+        view = self._view
+        office = view.office
+        seats: list[object] = [
+            held for where in (view.routes, view.plans) for held in where.values() if self._name in held.nodes
+        ]
+        if office:
+            close = seats or self._name == office.holder.name or self._name in office.deputies
+            # Each silent watch costs the store a request, so the nodes that can wait ask less often.
+            view.meta.patience_s = 2.0 if close else max(2.0, office.size / 100)
+            if office.term != self._office_term:
+                self._office_term = office.term
+                self._new_office.set()
+                self._news.set()
+        if seats != self._seats:
+            self._seats = seats
+            self._news.set()
+        if self.coordinator:
+            self.coordinator.view_changed()
+
+    async def _serve_terms(self) -> None:
+        while True:
+            await self._new_office.wait()
+            self._new_office.clear()
+            if self._view.office and self._view.office.holder.name == self._name:
+                log.info("coordinating the cluster")
+                self.coordinator = Coordinator(self._node.config, self._view)
+                async with asyncio.TaskGroup() as tasks:
+                    serving = tasks.create_task(self.coordinator.run())
+                    await self._new_office.wait()
+                    serving.cancel()
+                self.coordinator = None
+
+    async def _keep_in_touch(self) -> None:
+        interval_s = SHORTEST_INTERVAL_S
+        challenge_at: float | None = None
+        rebuffs = 0
+        while True:
+            office, term = self._view.office, self._office_term
+            self._news.clear()
+            with contextlib.suppress(Unavailable):
+                if office is None:
+                    await election.claim_vacancy(self._view)
+                elif next_in_s := await self._check_in():
+                    interval_s, challenge_at, rebuffs = next_in_s, None, 0
+                elif challenge_at is None:
+                    patience_s = election.patience_s(office, self._name) + min(_LONGEST_PATIENCE_S, 2**rebuffs - 1)
+                    challenge_at = time.monotonic() + patience_s
+                elif time.monotonic() >= challenge_at and office.holder.name != self._name and not self._leaving:
+                    challenge_at = None
+                    await election.challenge(self._view, office)
+                    rebuffs = min(rebuffs + 1, 10)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(interval_s * random.uniform(0.8, 1.0)):
+                    await self._news.wait()
+                # A new coordinator must not hear from everyone in the same instant.
+                await asyncio.sleep(_SOON_S if self._seats else random.uniform(0, interval_s))
+            if term != self._office_term:
+                challenge_at, rebuffs = None, 0
+
+    async def _check_in(self) -> float | None:
+        """Returns when to check in again, or None if the coordinator did not answer."""
+        try:
+            return (await self._ask(self._my_check_in(), CheckedIn, self._timeout_s())).next_in_s
+        except Unavailable:
+            return None
+
+    def _my_check_in(self) -> CheckIn:
+        own = self._node.report()
+        report = replace(self._usage, ready=own.ready, partitions=own.partitions, alarms=own.alarms)
+        return CheckIn(self._name, self._run, report, self._leaving)
+
+    async def _answer_check_in(self, _: AskCheckIn) -> CheckIn:
+        return self._my_check_in()
+
+    async def _measure_usage(self) -> None:
+        process = psutil.Process()
+
+        def measure() -> NodeReport:
+            disk = shutil.disk_usage(self._node.config.dir)
+            return NodeReport(
+                cpu=round(process.cpu_percent() / 100, 3),
+                memory_bytes=process.memory_info().rss,
+                disk_free_bytes=disk.free,
+                disk_total_bytes=disk.total,
+            )
+
+        while True:
+            with contextlib.suppress(OSError):
+                self._usage = await asyncio.to_thread(measure)
+            await asyncio.sleep(max(_USAGE_EVERY_S, interval_for(self._size())))
+
+    def _as_coordinator(self, answer: Callable[[Coordinator, Any], object]) -> Callable[[Any], Awaitable[object]]:
+        async def handler(request: Any) -> object:
+            if coordinator := self.coordinator:
+                if not coordinator.loaded.is_set():
+                    with contextlib.suppress(TimeoutError):
+                        await asyncio.wait_for(coordinator.loaded.wait(), _ASK_S)
+                if coordinator.loaded.is_set():
+                    return answer(coordinator, request)
+            raise Unavailable(f"node {self._name} is not ready to coordinate")
+
+        return handler
+
+    async def _ask(self, request: object, reply_type: type[T], timeout_s: float) -> T:
+        if self._view.office is None:
+            raise Unavailable("the cluster has no coordinator yet")
+        return await self._node.network.call(self._view.office.holder.name, request, reply_type, timeout_s)
+
+    async def _ask_member(self, name: str) -> Member | None:
+        reply_type: Any = Member | None
+        member: Member | None = await self._ask(AskMember(name), reply_type, _ASK_S / 2)
+        return member
+
+    def _remember(self, members: list[Member]) -> None:
+        for member in members:
+            self._view.directory.remember(member)
+
+    def _size(self) -> int:
+        return self._view.office.size if self._view.office else 0
+
+    def _timeout_s(self) -> float:
+        return _ASK_S + self._size() / 2000
+
+    async def _survey(self) -> Roster:
+        """Asks the replicas themselves, for want of a coordinator."""
+        roster = Roster(gone_after_s=float("inf"))
+        for member in self._view.me, *self._view.directory.watched.values():
+            roster.enrol(member, now=float("-inf"))
+
+        async def ask(name: str) -> None:
+            with contextlib.suppress(Unavailable):
+                check_in = await self._node.network.call(name, AskCheckIn(), CheckIn, _ASK_S)
+                roster.hear(check_in, _ASK_S, time.monotonic())
+
+        await asyncio.gather(*map(ask, roster.records))
+        roster.review(time.monotonic())
+        return roster
+
+    def _describe(self, roster: Roster, request: AskStatus, no_coordinator: str = "") -> Status:
+        return describe(self._view, roster, time.monotonic(), request.all_nodes, no_coordinator)

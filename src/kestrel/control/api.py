@@ -1,0 +1,105 @@
+"""The endpoints for operators: status, and changes to a running cluster."""
+
+import contextlib
+from collections import Counter
+from collections.abc import Sequence
+from functools import partial
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from kestrel.control.messages import AskHoldings
+from kestrel.control.records import MEMBERS, PLANS, Member
+from kestrel.control.status import Status
+from kestrel.errors import Conflict, NotFound, Unavailable
+from kestrel.gateway.http import Request, Response, json_response
+from kestrel.log.route import Plan
+from kestrel.meta import codec
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+
+_HOLDINGS_S = 1.0
+
+
+def install(node: "Node") -> None:
+    node.network.handle(AskHoldings, partial(_holdings, node))
+    if api := node.api:
+        api.route("GET", "/v1/status", partial(_status, node))
+        api.route("POST", "/v1/nodes/{name}/drain", partial(_set_draining, node, True))
+        api.route("POST", "/v1/nodes/{name}/undrain", partial(_set_draining, node, False))
+        api.route("DELETE", "/v1/nodes/{name}", partial(_remove, node))
+        api.route("POST", "/v1/partitions/{partition}/trust-disks", partial(_trust_disks, node))
+
+
+async def _status(node: "Node", request: Request) -> Response:
+    status = await node.control.status(all_nodes=request.query.get("nodes") == "all")
+    with contextlib.suppress(Unavailable):
+        status = await _mark_drained(node, status)
+    return json_response(status)
+
+
+async def _mark_drained(node: "Node", status: Status) -> Status:
+    drained = await _emptied(node, [listed.name for listed in status.nodes if listed.state == "draining"])
+    nodes = [replace(listed, state="drained") if listed.name in drained else listed for listed in status.nodes]
+    return replace(status, nodes=nodes)
+
+
+async def _emptied(node: "Node", names: Sequence[str]) -> set[str]:
+    """Those that hold no replica and, by the word of every leader, no file."""
+    unseated = tuple(set(names) - node.view.seated())
+    files: Counter[str] = Counter()
+    if unseated:
+        for held in await node.leaders.each(lambda number: AskHoldings(number, unseated), dict[str, int], _HOLDINGS_S):
+            files.update(held)
+    return {name for name in unseated if not files[name]}
+
+
+async def _holdings(node: "Node", request: AskHoldings) -> dict[str, int]:
+    files = node.leading(request.partition).timeline.files.values()
+    held = Counter(holder for file in files for holder in file.holders)
+    return {name: held[name] for name in request.names if name in held}
+
+
+async def _member(node: "Node", request: Request) -> tuple[Member, int]:
+    name = request.params["name"]
+    item = await node.view.meta.get(MEMBERS + name)
+    if item is None:
+        raise NotFound(f"the cluster has no node named {name[:100]}; `kestrel status` lists the nodes")
+    return codec.decode(item.value, Member, item.key), item.revision
+
+
+async def _set_draining(node: "Node", draining: bool, request: Request) -> Response:
+    while True:
+        member, revision = await _member(node, request)
+        wanted = replace(member, draining=draining)
+        if wanted == member or await node.view.meta.cas(MEMBERS + member.name, codec.encode(wanted), revision):
+            return json_response({"node": member.name, "draining": draining}, 202)
+
+
+async def _remove(node: "Node", request: Request) -> Response:
+    """Destroys nothing: if the node is started again, it joins again with whatever is on its disk."""
+    member, revision = await _member(node, request)
+    name = member.name
+    health = (await node.control.health([name]))[name]
+    if health == "up" or (health == "draining" and not await _emptied(node, [name])):
+        raise Conflict(f"node {name} is running and is not drained yet; run `kestrel cluster drain {name}` first")
+    if not await node.view.meta.delete(MEMBERS + name, revision):
+        raise Conflict(f"node {name} has just changed; look at `kestrel status`, and try again")
+    return json_response({"node": name, "removed": True})
+
+
+async def _trust_disks(node: "Node", request: Request) -> Response:
+    text = request.params["partition"]
+    status = await node.control.status()
+    found = next((partition for partition in status.partitions if str(partition.partition) == text), None)
+    if found is None:
+        raise NotFound(f"there is no partition {text[:20]}; they are numbered 0 to {status.summary.partitions - 1}")
+    if found.state != "unavailable":
+        raise Conflict(f"partition {text} is not waiting for a replica, so there is no need to risk its events")
+    key = f"{PLANS}{found.partition}"
+    while item := await node.view.fetch(key):
+        order = replace(codec.decode(item.value, Plan, key), trust_disks_in_term=found.term)
+        if await node.view.commit({key: item.revision}, {key: codec.encode(order)}):
+            break
+    return json_response({"partition": found.partition, "term": found.term}, 202)

@@ -1,0 +1,282 @@
+"""Gathers the nodes' reports and writes plans. It holds nothing that a successor can't learn again in seconds."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Mapping
+from itertools import islice
+
+from msgspec.structs import replace
+
+from kestrel.control import placement
+from kestrel.control.config import NodeConfig, Role
+from kestrel.control.homes import HomeFinder, Room
+from kestrel.control.messages import AskHealth, AskHomes, CheckedIn, CheckIn, Healths, Homes
+from kestrel.control.placement import Condition, Host, Standing
+from kestrel.control.records import CHALLENGE, COORDINATOR, MEMBERS, PEERS, PLANS, ROSTER, ROUTES, Member, Office
+from kestrel.control.roster import Liveness, Roster, interval_for
+from kestrel.control.view import ClusterView
+from kestrel.errors import Damaged, Unavailable
+from kestrel.log.route import Plan, Route, Seat
+from kestrel.meta import codec
+from kestrel.meta.store import MAX_KEYS_IN_COMMIT, Changes
+
+log = logging.getLogger(__name__)
+
+DEPUTIES = 3
+SMALL_CLUSTER = 32
+"""Up to this size every node knows every other's address, whatever else has failed."""
+QUIET_S = 3.0
+"""A new cluster is placed once no node has arrived for this long, unless it was told how many to expect."""
+REST_S = 20.0
+"""The least time between two moves of one partition for the sake of balance."""
+_STRAGGLERS_S = 60.0
+_BALANCE_EVERY_S = 1.0
+_LOAD_MEMORY_S = 15.0
+_BURDEN_OF_A_NODE = 10.0
+_STALL_S = 0.5
+
+
+class Coordinator:
+    def __init__(self, config: NodeConfig, view: ClusterView) -> None:
+        self.roster = Roster(config.gone_after_ms / 1000)
+        self.loaded = asyncio.Event()
+        self._config = config
+        self._view = view
+        self._wake = asyncio.Event()
+        self._challenge = 0
+        self._seated = view.seated()
+        self._leaders: dict[int, str] = {}
+        self._loads: dict[int, float] = {}
+        self._moved_at: dict[int, float] = {}
+        self._began = self._balanced_at = time.monotonic()
+        self._finder: HomeFinder | None = None
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch_roster())
+            await self.loaded.wait()
+            tasks.create_task(self._keep_time())
+            while True:
+                await self._wake.wait()
+                self._wake.clear()
+                try:
+                    await self._act()
+                except Unavailable:
+                    await asyncio.sleep(1)
+
+    def check_in(self, message: CheckIn) -> CheckedIn:
+        office = self._view.office
+        close = message.node in self._seated or (office is not None and message.node in office.deputies)
+        interval_s = interval_for(len(self._seated if close else self.roster.records))
+        self.roster.hear(message, interval_s, time.monotonic())
+        if message.leaving:
+            self._wake.set()
+        return CheckedIn(interval_s)
+
+    def member(self, name: str) -> Member | None:
+        record = self.roster.records.get(name)
+        return record.member if record else None
+
+    def health(self, request: AskHealth) -> Healths:
+        members = [member for name in request.names if (member := self.member(name))]
+        return Healths({name: self.roster.health(name) for name in request.names}, members)
+
+    def homes(self, request: AskHomes) -> Homes:
+        if self._finder is None:
+            records = [record for record in self.roster.records.values() if Role.HISTORY in record.member.roles]
+            if any(record.liveness == Liveness.UNKNOWN for record in records) and self._new_in_office():
+                raise Unavailable("the coordinator is new, and has not heard from every history node yet")
+            self._finder = HomeFinder(
+                [
+                    Room(record.member, record.report.disk_free_bytes)
+                    for record in records
+                    if self.roster.health(record.member.name) == "up" and not record.short_of_disk
+                ]
+            )
+        chosen = {day: self._finder.homes(request.partition, day) for day in request.days}
+        return Homes(
+            {day: tuple(member.name for member in members) for day, members in chosen.items()},
+            list({member for members in chosen.values() for member in members}),
+        )
+
+    def view_changed(self) -> None:
+        """Blames a leader that lost its partition without being asked to."""
+        self._seated = self._view.seated()
+        if not self.loaded.is_set():
+            return
+        for partition, route in self._view.routes.items():
+            if route.leader and (plan := self._view.plans.get(partition)):
+                # A new coordinator can't know who led before, and assumes that the plan had been carried out.
+                before = self._leaders.get(partition, plan.nodes[0])
+                if before == plan.nodes[0] != route.leader:
+                    self.roster.blame(before, time.monotonic())
+                    self._wake.set()
+            self._leaders[partition] = route.leader or self._leaders.get(partition, "")
+
+    async def resign(self) -> None:
+        office = self._view.office
+        successors = self._deputies(self.roster.hosts(time.monotonic()))
+        if office and successors and (successor := self.member(successors[0])):
+            await self._write(
+                {COORDINATOR: codec.encode(Office(successor, office.term + 1, successors[1:], office.size))}
+            )
+
+    def _new_in_office(self) -> bool:
+        return time.monotonic() - self._began < 4 * interval_for(len(self.roster.records))
+
+    async def _watch_roster(self) -> None:
+        async with contextlib.aclosing(self._view.meta.watch(ROSTER)) as stream:
+            async for changes in stream:
+                self._take_roster(changes)
+                if not self.loaded.is_set():
+                    self.loaded.set()
+                    self.view_changed()
+
+    def _take_roster(self, changes: Changes) -> None:
+        if changes.complete:
+            self._challenge = 0
+            for name in self.roster.records.keys() - {item.key.removeprefix(MEMBERS) for item in changes.items}:
+                del self.roster.records[name]
+        for key, value, revision in changes.items:
+            if key == CHALLENGE:
+                self._challenge = revision if value else 0
+                self._wake.set()
+            elif not value:
+                self.roster.records.pop(key.removeprefix(MEMBERS), None)
+            else:
+                try:
+                    self.roster.enrol(codec.decode(value, Member, key), time.monotonic())
+                except Damaged as error:
+                    log.error("ignoring a record in the metadata store: %s", error)
+
+    async def _keep_time(self) -> None:
+        """Apart from `_act`, so that health stays current while a write to the store hangs."""
+        while True:
+            forming = len(self._view.plans) < self._view.settings.partitions
+            tick_s = max(0.05 if forming else 0.25, len(self.roster.records) / 3000)
+            slept_at = time.monotonic()
+            await asyncio.sleep(tick_s)
+            now = time.monotonic()
+            if (stalled_s := now - slept_at - tick_s) > _STALL_S:
+                self.roster.excuse(stalled_s, now)
+            self.roster.review(now)
+            self._measure_loads(tick_s)
+            self._finder = None
+            self._wake.set()
+
+    def _measure_loads(self, elapsed_s: float) -> None:
+        weight = 1 - math.exp(-elapsed_s / _LOAD_MEMORY_S)
+        for partition, route in self._view.routes.items():
+            if (report := self.roster.replica(route.leader, partition)) and report.leading:
+                load = self._loads.get(partition, report.events_per_s)
+                self._loads[partition] = load + weight * (report.events_per_s - load)
+
+    async def _act(self) -> None:
+        if self._challenge and self.roster.hears_most:
+            challenge, self._challenge = self._challenge, 0
+            await self._view.meta.delete(CHALLENGE, challenge)
+        now = time.monotonic()
+        burden = _BURDEN_OF_A_NODE * len(self.roster.records)
+        hosts = [
+            host._replace(burden=burden) if host.name == self._config.name else host for host in self.roster.hosts(now)
+        ]
+        plans = self._decide(hosts, now)
+        # The revisions must be those that the decision saw: an operator's order may change a plan meanwhile.
+        expect = {key: self._view.revision_of(key) for key in (f"{PLANS}{plan.partition}" for plan in plans)}
+        values = self._peer_changes(plans) | self._office_change(hosts)
+        for plan in plans:
+            values[f"{PLANS}{plan.partition}"] = codec.encode(plan)
+            if plan.partition in self._view.plans:
+                log.info("partition %d is to be on %s", plan.partition, ", ".join(plan.nodes))
+                self._moved_at[plan.partition] = now
+            else:
+                values[f"{ROUTES}{plan.partition}"] = codec.encode(Route(plan.partition, tuple(map(Seat, plan.nodes))))
+        await self._write(values, expect)
+
+    def _decide(self, hosts: list[Host], now: float) -> list[Plan]:
+        view = self._view
+        standings = [self._standing(plan, now) for plan in view.plans.values() if plan.partition in view.routes]
+        unplaced = [partition for partition in range(view.settings.partitions) if partition not in view.plans]
+        if unplaced:
+            return placement.first_plans(hosts, standings, unplaced) if standings or self._gathered(now) else []
+        balance = now - self._balanced_at >= _BALANCE_EVERY_S * max(1, len(standings) / 32) and self.roster.hears_most
+        if balance:
+            self._balanced_at = now
+        return placement.next_plans(hosts, standings, balance)
+
+    def _gathered(self, now: float) -> bool:
+        heard = sum(record.liveness == Liveness.UP for record in self.roster.records.values())
+        quiet_s = now - self.roster.last_arrival
+        if self._config.expected_nodes:
+            return heard >= self._config.expected_nodes or quiet_s > _STRAGGLERS_S
+        return quiet_s > QUIET_S
+
+    def _standing(self, plan: Plan, now: float) -> Standing:
+        route = self._view.routes[plan.partition]
+        reports = [self.roster.replica(name, plan.partition) for name in route.nodes]
+        return Standing(
+            plan,
+            route,
+            self._loads.get(plan.partition, 0.0),
+            led=any(report and report.leading for report in reports),
+            rested=all(report and report.caught_up for report in reports)
+            and now - self._moved_at.get(plan.partition, self._began) > REST_S,
+        )
+
+    def _peer_changes(self, plans: list[Plan]) -> dict[str, bytes]:
+        names = self._seated.union(*(plan.nodes for plan in plans))
+        if names and len(self.roster.records) <= SMALL_CLUSTER:
+            names = names.union(self.roster.records)
+        shown = self._view.directory.watched
+        changes = {PEERS + name: b"" for name in shown.keys() - names}
+        for name in names:
+            if (member := self.member(name)) and shown.get(name) != member:
+                changes[PEERS + name] = codec.encode(member)
+        return changes
+
+    def _office_change(self, hosts: list[Host]) -> dict[str, bytes]:
+        office = self._view.office
+        if office is None:
+            return {}
+        size = 1 << (len(hosts) - 1).bit_length()
+        wanted = replace(office, holder=self._view.me, deputies=self._deputies(hosts), size=size)
+        return {COORDINATOR: codec.encode(wanted)} if wanted != office else {}
+
+    def _deputies(self, hosts: list[Host]) -> tuple[str, ...]:
+        """Present deputies stay while they can. New ones come from other machines, and lead nothing if possible."""
+        present = self._view.office.deputies if self._view.office else ()
+        able = [
+            host
+            for host in hosts
+            if host.name != self._config.name
+            and host.condition <= (Condition.UNKNOWN if host.name in present else Condition.SUSPECT)
+        ]
+        chosen = [host for host in able if host.name in present]
+        chosen.sort(key=lambda host: present.index(host.name))
+        while len(chosen) < min(DEPUTIES, len(able)):
+            machines = {self._config.machine, *(host.machine for host in chosen)}
+            zones = {self._config.zone, *(host.zone for host in chosen)}
+            ranked = (
+                (host.machine in machines, host.zone in zones, host.name in self._seated, host)
+                for host in able
+                if host not in chosen
+            )
+            chosen.append(min(ranked)[-1])
+        return tuple(host.name for host in chosen)
+
+    async def _write(self, values: dict[str, bytes], expect: Mapping[str, int] | None = None) -> None:
+        """Writes in order, in as few commits as possible, each of which reaches a watcher as one message."""
+        view, expect = self._view, expect or {}
+        pending = iter(values.items())
+        while batch := dict(islice(pending, MAX_KEYS_IN_COMMIT - 2)):
+            if next(reversed(batch)).startswith(PLANS):
+                # A new partition's route follows its plan, and must be created with it.
+                batch.update(islice(pending, 1))
+            if view.office is None or view.office.holder.name != self._config.name:
+                return
+            guards = {key: expect[key] for key in batch if key in expect} | {COORDINATOR: view.revision_of(COORDINATOR)}
+            if not await view.commit(guards, batch):
+                return

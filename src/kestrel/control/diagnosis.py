@@ -1,0 +1,172 @@
+"""Turns routes, plans and reports into a `Status`."""
+
+from collections import defaultdict
+from typing import Literal, get_args
+
+import msgspec
+
+from kestrel import limits
+from kestrel.control import advice
+from kestrel.control.reports import PartitionReport
+from kestrel.control.roster import Liveness, Record, Roster
+from kestrel.control.status import (
+    LISTED,
+    NodeState,
+    NodeStatus,
+    PartitionState,
+    PartitionStatus,
+    ReplicaStatus,
+    Severity,
+    Status,
+    Summary,
+    Work,
+)
+from kestrel.control.view import ClusterView
+from kestrel.log.route import Route
+from kestrel.times import format_minute, format_time, now_ms
+
+_IN_STEP = ("leader", "standby", "follower")
+_SILENT: dict[Liveness, NodeState] = {Liveness.UNKNOWN: "unknown", Liveness.DOWN: "down", Liveness.GONE: "gone"}
+_WORST_FIRST: tuple[NodeState, ...] = ("gone", "down", "unknown", "draining", "drained", "starting", "up")
+
+
+def describe(view: ClusterView, roster: Roster, now: float, all_nodes: bool, no_coordinator: str = "") -> Status:
+    routes = [view.routes[partition] for partition in sorted(view.routes)]
+    leaders = {route.partition: _leader_report(roster, route) for route in routes}
+    partitions = [_partition(view, roster, route, leaders[route.partition]) for route in routes]
+    states = {name: _node_state(record) for name, record in roster.records.items()}
+    problems = [
+        *advice.about_cluster(view, roster, no_coordinator),
+        *(problem for partition in partitions for problem in advice.about_partition(partition, roster)),
+        *advice.about_nodes(roster, states, view.seated(), now),
+    ]
+    problems.sort(key=lambda problem: get_args(Severity).index(problem.severity))
+    served = [partition for partition in partitions if partition.leader]
+    summary = Summary(
+        nodes=len(states),
+        nodes_up=sum(record.liveness == Liveness.UP for record in roster.records.values()),
+        machines=len({record.member.machine for record in roster.records.values()}),
+        partitions=view.settings.partitions,
+        partitions_available=len(served),
+        events_per_s=round(sum(partition.events_per_s for partition in served), 1),
+        lag_ms=max((partition.lag_ms for partition in served), default=0),
+        exact_until=min((partition.exact_until for partition in served if partition.exact_until), default=None),
+        missing_copies=sum(partition.missing_copies for partition in partitions),
+        pending_events=sum(partition.pending_events for partition in served),
+        problems=len(problems),
+    )
+    state: Literal["healthy", "forming", "degraded", "unavailable"] = "healthy"
+    if len(routes) < view.settings.partitions or not all(route.leader for route in routes):
+        state = "forming"
+    elif any(partition.state == "unavailable" for partition in partitions):
+        state = "unavailable"
+    elif len(served) < len(partitions) or any(problem.severity != "notice" for problem in problems):
+        state = "degraded"
+    return Status(
+        state=state,
+        cluster=view.cluster.id,
+        time=format_time(now_ms()),
+        coordinator=view.office.holder.name if view.office else None,
+        answered_by=view.me.name,
+        summary=summary,
+        problems=problems[:LISTED],
+        background=[Work(number, what) for number, report in leaders.items() if report for what in report.background],
+        partitions=partitions,
+        nodes=_nodes(roster, states, partitions, now, all_nodes),
+        settings=msgspec.structs.asdict(view.settings),
+    )
+
+
+def _leader_report(roster: Roster, route: Route) -> PartitionReport | None:
+    report = roster.replica(route.leader, route.partition)
+    return report if report and report.leading else None
+
+
+def _partition(view: ClusterView, roster: Roster, route: Route, leader: PartitionReport | None) -> PartitionStatus:
+    replicas = [_replica(roster, route, name) for name in route.nodes]
+    planned = view.plans[route.partition].nodes if route.partition in view.plans else ()
+    absent = sum(replica.state not in (*_IN_STEP, "unknown") for replica in replicas)
+    report = leader or PartitionReport(partition=route.partition)
+    state: PartitionState = "healthy"
+    if leader is None:
+        unheard = any(replica.state == "unknown" and replica.node == route.leader for replica in replicas)
+        state = "unknown" if unheard else "unavailable"
+    elif absent > 1:
+        state, leader = "unavailable", None
+    elif absent or report.missing_copies or report.lag_ms > limits.STALE_AFTER_MS:
+        state = "degraded"
+    elif set(planned) != set(route.nodes) or planned[0] != route.leader:
+        state = "moving"
+    return PartitionStatus(
+        partition=route.partition,
+        state=state,
+        leader=route.leader if leader else None,
+        term=route.term,
+        replicas=replicas,
+        planned=planned,
+        position=max(replica.position for replica in replicas),
+        events_per_s=round(report.events_per_s, 1),
+        lag_ms=report.lag_ms,
+        exact_until=format_minute(report.exact_until) if report.exact_until else None,
+        closing_lag_ms=report.closing_lag_ms,
+        unarchived_bytes=report.unarchived_bytes,
+        pending_events=report.pending_events,
+        files=report.files,
+        file_bytes=report.file_bytes,
+        missing_copies=absent + report.missing_copies,
+        epoch=report.epoch,
+    )
+
+
+def _replica(roster: Roster, route: Route, name: str) -> ReplicaStatus:
+    record = roster.records.get(name)
+    if record is None or record.liveness != Liveness.UP:
+        unheard = record is not None and record.liveness == Liveness.UNKNOWN
+        return ReplicaStatus(node=name, state="unknown" if unheard else "down", position=0)
+    report = roster.replica(name, route.partition) or PartitionReport(partition=route.partition)
+    if report.leading and name == route.leader:
+        return ReplicaStatus(node=name, state="leader", position=report.position)
+    if report.caught_up:
+        return ReplicaStatus(node=name, state="standby" if report.warm else "follower", position=report.position)
+    return ReplicaStatus(node=name, state="joining", position=report.position)
+
+
+def _node_state(record: Record) -> NodeState:
+    if record.liveness != Liveness.UP:
+        return _SILENT[record.liveness]
+    if record.member.draining:
+        return "draining"
+    return "up" if record.report.ready else "starting"
+
+
+def _nodes(
+    roster: Roster, states: dict[str, NodeState], partitions: list[PartitionStatus], now: float, every: bool
+) -> list[NodeStatus]:
+    leads: dict[str, list[int]] = defaultdict(list)
+    follows: dict[str, list[int]] = defaultdict(list)
+    for partition in partitions:
+        for replica in partition.replicas:
+            (leads if replica.state == "leader" else follows)[replica.node].append(partition.partition)
+    names = list(states)
+    if len(names) > LISTED and not every:
+        names.sort(key=lambda name: (_WORST_FIRST.index(states[name]), name not in leads, name not in follows))
+        del names[LISTED:]
+    names.sort(key=lambda name: (_WORST_FIRST.index(states[name]), len(name), name))
+    return [
+        NodeStatus(
+            name=name,
+            state=states[name],
+            machine=record.member.machine,
+            zone=record.member.zone,
+            roles=record.member.roles,
+            url=record.member.url,
+            leads=leads.get(name, []),
+            follows=follows.get(name, []),
+            silent_ms=round(1000 * (now - record.heard_at)) if record.check_in else None,
+            cpu=record.report.cpu,
+            memory_bytes=record.report.memory_bytes,
+            disk_free_bytes=record.report.disk_free_bytes,
+        )
+        for name in names
+        for record in [roster.records[name]]
+    ]

@@ -1,0 +1,61 @@
+"""What nodes and the coordinator say to each other."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from kestrel.control.records import Member
+from kestrel.control.reports import NodeReport
+
+Health = Literal["up", "down", "gone", "draining"]
+
+
+class CheckIn(Struct, frozen=True, gc=False):
+    node: str
+    run: str
+    """Differs after a restart."""
+    report: NodeReport
+    leaving: bool = False
+    """It is about to stop, and wants its partitions led elsewhere."""
+
+
+class CheckedIn(Struct, frozen=True, gc=False):
+    next_in_s: float
+
+
+class AskCheckIn(Struct, frozen=True):
+    """Answered by any node with a `CheckIn`. Status uses it while there is no coordinator."""
+
+
+class AskMember(Struct, frozen=True):
+    name: str
+
+
+class AskHealth(Struct, frozen=True):
+    names: tuple[str, ...]
+
+
+class Healths(Struct, frozen=True):
+    health: dict[str, Health]
+    members: list[Member]
+
+
+class AskHomes(Struct, frozen=True):
+    partition: int
+    days: tuple[int, ...]
+
+
+class Homes(Struct, frozen=True):
+    homes: dict[int, tuple[str, ...]]
+    members: list[Member]
+
+
+class AskStatus(Struct, frozen=True):
+    all_nodes: bool = False
+
+
+class AskHoldings(Struct, frozen=True):
+    """Answered by a partition's leader with the number of its files that each of these nodes holds."""
+
+    partition: int
+    names: tuple[str, ...]

@@ -1,0 +1,259 @@
+"""Decides which nodes hold and lead each partition. Pure: the same input gives the same plans.
+
+Hard rule: copies never share a machine. Then, in order: spread over zones, replace what is gone, even out the load.
+"""
+
+import heapq
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from enum import IntEnum
+from itertools import permutations
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from kestrel.log.route import Plan, Route
+
+COPIES = 3
+SHARES = (1.0, 0.6, 0.25)
+"""What a partition's load costs its leader, its standby and its third replica, which only stores it."""
+IDLE_LOAD = 5000.0
+"""What an idle partition costs, in events a second. It keeps light traffic from causing moves."""
+WORTHWHILE = 0.12
+"""Load moves only if the giver stays this much busier than the taker was, so that noise can't move it back."""
+REPAIRS_AT_ONCE = 8
+_PARTITIONS_FOR_EACH_MOVE = 16
+_TAKERS_IN_ZONE = 4
+
+
+class Condition(IntEnum):
+    FIT = 0
+    SUSPECT = 1
+    """It failed lately, or its disk is nearly full. It keeps what it has, and gets more only for want of others."""
+    UNKNOWN = 2
+    """A new coordinator has not heard from it yet."""
+    LEAVING = 3
+    DOWN = 4
+
+
+class Host(NamedTuple):
+    name: str
+    machine: str
+    zone: str = ""
+    condition: Condition = Condition.FIT
+    retired: bool = False
+    """It must give up its seats: it is gone, draining or no longer a store."""
+    burden: float = 0.0
+    """Other work, in events a second."""
+
+
+class Standing(NamedTuple):
+    plan: Plan
+    route: Route
+    events_per_s: float = 0.0
+    led: bool = True
+    """It has a working leader, without which no plan can be carried out."""
+    rested: bool = True
+    """All its replicas are in step, and it has not moved lately."""
+
+    @property
+    def load(self) -> float:
+        return self.events_per_s + IDLE_LOAD
+
+    @property
+    def reseating(self) -> bool:
+        return self.led and set(self.plan.nodes) != set(self.route.nodes)
+
+    @property
+    def moving(self) -> bool:
+        return self.reseating or (self.led and self.route.leader != self.plan.nodes[0])
+
+
+Nodes = tuple[str, ...]
+
+
+class Layout:
+    """The hosts, and the load that the plans put on each."""
+
+    def __init__(self, hosts: Iterable[Host], standings: Iterable[Standing] = ()) -> None:
+        self._hosts = {host.name: host for host in hosts}
+        self._takers = [
+            host for host in self._hosts.values() if not host.retired and host.condition <= Condition.SUSPECT
+        ]
+        self._cores = Counter(host.machine for host in self._takers)
+        self._on_node: dict[str, float] = defaultdict(float)
+        self._on_machine: dict[str, float] = defaultdict(float)
+        for host in self._hosts.values():
+            if host.burden:
+                self._charge({host.name: host.burden})
+        for standing in standings:
+            self.move((), standing.plan.nodes, standing.load)
+
+    @property
+    def machines(self) -> int:
+        """How many could take a new copy."""
+        return len(self._cores)
+
+    def host(self, name: str) -> Host:
+        return self._hosts.get(name) or Host(name, name, condition=Condition.DOWN, retired=True)
+
+    def move(self, old: Nodes, new: Nodes, load: float) -> None:
+        self._charge(_difference(old, new, load))
+
+    def zones(self, nodes: Nodes) -> int:
+        return len({self.host(name).zone for name in nodes})
+
+    def apart(self, nodes: Nodes) -> bool:
+        return len({self.host(name).machine for name in nodes}) == len(nodes)
+
+    def best_beside(self, others: Nodes) -> str | None:
+        """The best node for one more copy."""
+        machines = {self.host(name).machine for name in others}
+        zones = {self.host(name).zone for name in others}
+        best = min(
+            (host for host in self._takers if host.machine not in machines),
+            key=lambda host: (host.zone in zones, host.condition, self._busyness(host)),
+            default=None,
+        )
+        return best.name if best else None
+
+    def idlest(self) -> list[str]:
+        """A few fit nodes of each zone, each on another machine: all that a move needs to consider."""
+        of_machine: dict[str, tuple[float, str, str]] = {}
+        for host in self._takers:
+            if host.condition == Condition.FIT:
+                entry = self._busyness(host), host.name, host.zone
+                of_machine[host.machine] = min(entry, of_machine.get(host.machine, entry))
+        of_zone = defaultdict(list)
+        for entry in of_machine.values():
+            of_zone[entry[2]].append(entry)
+        best = [entry for entries in of_zone.values() for entry in heapq.nsmallest(_TAKERS_IN_ZONE, entries)]
+        return [name for _, name, _ in heapq.nsmallest(COPIES * _TAKERS_IN_ZONE, best)]
+
+    def gain(self, old: Nodes, new: Nodes, load: float) -> float:
+        """How far a move lowers the sum of squared loads of nodes and machines, beyond what makes it worthwhile."""
+        on_nodes = _difference(old, new, load)
+        on_machines: dict[str, float] = defaultdict(float)
+        for name, change in on_nodes.items():
+            on_machines[self.host(name).machine] += change
+        return sum(_gain(self._on_node[name], change) for name, change in on_nodes.items()) + sum(
+            _gain(self._on_machine[machine], change) / max(1, self._cores[machine])
+            for machine, change in on_machines.items()
+        )
+
+    def _busyness(self, host: Host) -> float:
+        return self._on_node[host.name] + self._on_machine[host.machine] / self._cores[host.machine]
+
+    def _charge(self, changes: Mapping[str, float]) -> None:
+        for name, change in changes.items():
+            self._on_node[name] += change
+            self._on_machine[self.host(name).machine] += change
+
+
+def _difference(old: Nodes, new: Nodes, load: float) -> dict[str, float]:
+    changes: dict[str, float] = defaultdict(float)
+    for sign, nodes in (-1, old), (1, new):
+        for name, share in zip(nodes, SHARES, strict=False):
+            changes[name] += sign * share * load
+    return changes
+
+
+def _gain(had: float, change: float) -> float:
+    toll = 2 * WORTHWHILE * had * max(0.0, -change)
+    return had**2 - (had + change) ** 2 - toll
+
+
+def first_plans(hosts: Sequence[Host], placed: Sequence[Standing], partitions: Sequence[int]) -> list[Plan]:
+    """Plans for partitions that have none, or nothing while there are too few machines."""
+    layout = Layout(hosts, placed)
+    if layout.machines < COPIES:
+        return []
+    chosen: dict[int, Nodes] = dict.fromkeys(partitions, ())
+    # All leaders first, then all standbys, so that each kind is spread evenly.
+    for _ in range(COPIES):
+        for partition, nodes in chosen.items():
+            if node := layout.best_beside(nodes):
+                chosen[partition] = (*nodes, node)
+                layout.move(nodes, chosen[partition], IDLE_LOAD)
+    return [Plan(partition, nodes) for partition, nodes in chosen.items()]
+
+
+def next_plans(hosts: Sequence[Host], standings: Sequence[Standing], balance: bool = True) -> list[Plan]:
+    """The plans that should change now."""
+    layout = Layout(hosts, standings)
+    changed: dict[int, Plan] = {}
+
+    def change(standing: Standing, nodes: Nodes) -> None:
+        layout.move(standing.plan.nodes, nodes, standing.load)
+        changed[standing.plan.partition] = replace(standing.plan, nodes=nodes)
+
+    repairs = REPAIRS_AT_ONCE - sum(standing.reseating for standing in standings)
+    for standing in sorted(standings, key=lambda standing: _urgency(layout, standing)):
+        nodes = standing.plan.nodes
+        if standing.reseating or (standing.led and repairs > 0):
+            nodes = _repaired(layout, standing)
+            repairs -= nodes != standing.plan.nodes and not standing.reseating
+        if (nodes := _ranked(layout, nodes, standing.route)) != standing.plan.nodes:
+            change(standing, nodes)
+    if changed or not balance:
+        return list(changed.values())
+
+    at_once = 1 + len(standings) // _PARTITIONS_FOR_EACH_MOVE
+    for _ in range(at_once - sum(standing.moving for standing in standings)):
+        movable = [s for s in standings if s.led and s.rested and not s.moving and s.plan.partition not in changed]
+        if not (move := _best_move(layout, movable)):
+            break
+        change(*move)
+    return list(changed.values())
+
+
+def _urgency(layout: Layout, standing: Standing) -> tuple[int, float]:
+    return -sum(layout.host(name).condition == Condition.DOWN for name in standing.route.nodes), -standing.load
+
+
+def _repaired(layout: Layout, standing: Standing) -> Nodes:
+    """Replaces one node that can't stay, if there is another to take its place."""
+    nodes, seated = standing.plan.nodes, standing.route.nodes
+    for name in sorted(nodes, key=lambda name: (-layout.host(name).condition, -nodes.index(name))):
+        host = layout.host(name)
+        others = tuple(other for other in nodes if other != name)
+        never_arrived = name not in seated and host.condition >= Condition.LEAVING
+        crowded = any(layout.host(other).machine == host.machine for other in others)
+        if (host.retired or never_arrived or crowded) and (successor := layout.best_beside(others)):
+            return (*others, successor)
+    return nodes
+
+
+def _ranked(layout: Layout, nodes: Nodes, route: Route) -> Nodes:
+    """Failed nodes go last, and whoever took over from a failed leader stays the leader."""
+
+    def unable(name: str) -> int:
+        return max(layout.host(name).condition, Condition.UNKNOWN)
+
+    first = layout.host(nodes[0]).condition
+    stays = first in (Condition.FIT, Condition.UNKNOWN) or not route.leader
+    leader = nodes[0] if stays and first < Condition.LEAVING else route.leader
+    return tuple(sorted(nodes, key=lambda name: (unable(name), name != leader)))
+
+
+def _best_move(layout: Layout, movable: Sequence[Standing]) -> tuple[Standing, Nodes] | None:
+    takers = layout.idlest()
+    best, best_score = None, (0, 0.0)
+    for standing in movable:
+        nodes = standing.plan.nodes
+        if all(layout.host(name).condition == Condition.FIT for name in nodes):
+            for option in _options(nodes, takers):
+                # A new order costs next to nothing, while a new replica copies data.
+                weight = 1.0 if set(option) == set(nodes) else 0.5
+                score = layout.zones(option) - layout.zones(nodes), weight * layout.gain(nodes, option, standing.load)
+                if score > best_score and layout.apart(option):
+                    best, best_score = (standing, option), score
+    return best
+
+
+def _options(nodes: Nodes, takers: Sequence[str]) -> Iterator[Nodes]:
+    yield from permutations(nodes)
+    for taker in takers:
+        if taker not in nodes:
+            for rank in range(len(nodes)):
+                yield (*nodes[:rank], taker, *nodes[rank + 1 :])

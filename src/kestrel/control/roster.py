@@ -1,0 +1,146 @@
+"""What the coordinator knows about each node, and what it concludes. It has no clock: callers pass the time."""
+
+from dataclasses import dataclass
+from enum import Enum
+
+from kestrel import limits
+from kestrel.control.config import Role
+from kestrel.control.messages import CheckIn, Health
+from kestrel.control.placement import Condition, Host
+from kestrel.control.records import Member
+from kestrel.control.reports import NodeReport, PartitionReport
+
+SHORTEST_INTERVAL_S = 0.5
+CHECK_INS_PER_S = 250
+"""The most that replicas send the coordinator in all, and the most that the other nodes do."""
+PROBATION_S = 15.0
+"""How long a node that failed gets no new work. It doubles with each further failure."""
+LONGEST_PROBATION_S = 900.0
+_MISSED_CHECK_INS = 3
+_SLACK_S = 1.0
+_ONE_FAILURE_S = 5.0
+_CAUTION = 5
+
+
+class Liveness(Enum):
+    UNKNOWN = "unknown"
+    UP = "up"
+    DOWN = "down"
+    GONE = "gone"
+
+
+@dataclass(slots=True)
+class Record:
+    member: Member
+    heard_at: float
+    """Or when this roster learned of the node, if it has not heard from it."""
+    interval_s: float = 0.0
+    check_in: CheckIn | None = None
+    liveness: Liveness = Liveness.UNKNOWN
+    failures: int = 0
+    failed_at: float = float("-inf")
+    suspect_until: float = float("-inf")
+
+    @property
+    def report(self) -> NodeReport:
+        """Empty unless the node is up."""
+        return self.check_in.report if self.check_in and self.liveness == Liveness.UP else NodeReport()
+
+    @property
+    def short_of_disk(self) -> bool:
+        report = self.report
+        return report.disk_total_bytes > 0 and report.disk_free_bytes < 4 * limits.FREE_DISK_BYTES
+
+
+def interval_for(nodes: int) -> float:
+    return max(SHORTEST_INTERVAL_S, nodes / CHECK_INS_PER_S)
+
+
+class Roster:
+    def __init__(self, gone_after_s: float) -> None:
+        self.records: dict[str, Record] = {}
+        self.hears_most = True
+        """False if half the nodes are silent. The fault may then be the coordinator's own."""
+        self.last_arrival = float("-inf")
+        self._gone_after_s = gone_after_s
+
+    def enrol(self, member: Member, now: float) -> None:
+        if record := self.records.get(member.name):
+            record.member = member
+        else:
+            self.records[member.name] = Record(member, now)
+
+    def hear(self, check_in: CheckIn, interval_s: float, now: float) -> None:
+        if (record := self.records.get(check_in.node)) is None:
+            return
+        if record.check_in is None:
+            self.last_arrival = now
+        elif record.check_in.run != check_in.run or record.liveness != Liveness.UP:
+            self.blame(check_in.node, now)
+        record.check_in, record.heard_at, record.interval_s, record.liveness = check_in, now, interval_s, Liveness.UP
+
+    def blame(self, name: str, now: float) -> None:
+        """Notes a failure. A takeover, a silence and a restart that come together are one failure."""
+        if record := self.records.get(name):
+            if now - record.suspect_until > LONGEST_PROBATION_S:
+                record.failures = 0
+            if record.failed_at < record.heard_at - _ONE_FAILURE_S:
+                record.failures += 1
+            record.failed_at = now
+            record.suspect_until = now + min(LONGEST_PROBATION_S, PROBATION_S * 2 ** min(record.failures - 1, 10))
+
+    def excuse(self, seconds: float, now: float) -> None:
+        """The coordinator itself stood still for this long, so that silence says nothing about the others."""
+        for record in self.records.values():
+            record.heard_at = min(now, record.heard_at + seconds)
+
+    def review(self, now: float) -> None:
+        slowest_s = interval_for(len(self.records))
+        gone_after_s = self._gone_after_s * (1 if self.hears_most else _CAUTION)
+        silent = counted = 0
+        for record in self.records.values():
+            silent_s = now - record.heard_at
+            if silent_s > _MISSED_CHECK_INS * (record.interval_s or slowest_s) + _SLACK_S:
+                # Passing through DOWN gives `hears_most` its say before anyone is written off.
+                if record.liveness in (Liveness.UNKNOWN, Liveness.UP):
+                    record.liveness = Liveness.DOWN
+                elif silent_s > gone_after_s:
+                    record.liveness = Liveness.GONE
+            counted += record.liveness != Liveness.GONE
+            silent += record.liveness == Liveness.DOWN
+        self.hears_most = 2 * silent < counted
+
+    def health(self, name: str) -> Health:
+        record = self.records.get(name)
+        if record is None or record.liveness == Liveness.GONE:
+            return "gone"
+        if record.liveness != Liveness.UP:
+            return "down"
+        return "draining" if record.member.draining else "up"
+
+    def replica(self, name: str, partition: int) -> PartitionReport | None:
+        reports = self.records[name].report.partitions if name in self.records else ()
+        return next((report for report in reports if report.partition == partition), None)
+
+    def hosts(self, now: float) -> list[Host]:
+        return [
+            Host(
+                record.member.name,
+                record.member.machine,
+                record.member.zone,
+                _condition(record, now),
+                record.member.draining or record.liveness == Liveness.GONE or Role.STORE not in record.member.roles,
+            )
+            for record in self.records.values()
+        ]
+
+
+def _condition(record: Record, now: float) -> Condition:
+    if record.liveness in (Liveness.DOWN, Liveness.GONE):
+        return Condition.DOWN
+    if record.member.draining or (record.check_in and record.check_in.leaving):
+        return Condition.LEAVING
+    suspect = now < record.suspect_until
+    if record.check_in is None:
+        return Condition.DOWN if suspect else Condition.UNKNOWN
+    return Condition.SUSPECT if suspect or record.short_of_disk else Condition.FIT

@@ -1,0 +1,60 @@
+"""Fixtures for tests on real clusters. See `cluster.py`."""
+
+import contextlib
+import shutil
+from collections.abc import Callable, Generator, Iterator
+from pathlib import Path
+
+import pytest
+
+from tests.cluster import Cluster, Etcd
+
+_running: list[Cluster] = []
+
+
+@contextlib.contextmanager
+def _clusters(folder: Path) -> Iterator[Callable[..., Cluster]]:
+    with contextlib.ExitStack() as cleanup:
+
+        def start(*flags: str, nodes: int = 3, supervised: bool = False) -> Cluster:
+            cluster = Cluster(folder / f"cluster{len(_running)}", *flags, nodes=nodes, supervised=supervised)
+            cleanup.callback(shutil.rmtree, cluster.dir, ignore_errors=True)
+            _running.append(cluster)
+            cleanup.callback(_running.remove, cluster)
+            return cleanup.enter_context(cluster)
+
+        yield start
+
+
+@pytest.fixture
+def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """Starts clusters that last for one test. It takes the arguments of `Cluster`, without the folder."""
+    with _clusters(tmp_path) as start:
+        yield start
+
+
+@pytest.fixture(scope="module")
+def start_shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
+    """The same, for a module's own fixture."""
+    with _clusters(tmp_path_factory.mktemp("shared")) as start:
+        yield start
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_shared_cluster: Callable[..., Cluster]) -> Cluster:
+    """Three nodes with the default settings, for all the tests of a module. Don't fail its nodes."""
+    return start_shared_cluster()
+
+
+@pytest.fixture
+def etcd(tmp_path: Path) -> Iterator[Etcd]:
+    with Etcd(tmp_path / "etcd") as members:
+        yield members
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    report = yield
+    if report.failed:
+        report.sections += [(f"logs of {cluster.dir}", cluster.logs()) for cluster in _running]
+    return report
