@@ -15,7 +15,8 @@ from kestrel.errors import Unavailable
 NOTE = "kestrel bench"
 PROGRESS_SLOT_S = 2.0
 _POLL_S = 0.25
-_FINISHED = ("active", "cancelled", "failed")
+_FINISHED = ("active", "cancelled")
+_HALTED = ("cancelled", "failed")
 _BOUNDARY_MARGIN_S = 4.0
 _CUTOVER_S = 10.0
 """Allowed for a cutover, once the windows before it have closed."""
@@ -60,7 +61,7 @@ async def enforce_rules(api: Api, ahead: float, settle: float) -> float:
     epoch = await _create(api, LIVE)
     governs_from = ((time.time() + ahead) // 60 + 1) * 60
     while (state := (await api.json("GET", f"/v1/epochs/{epoch}"))["state"]) != "active":
-        if state in _FINISHED or time.time() > governs_from + settle:
+        if state in _HALTED or time.time() > governs_from + settle:
             raise Unavailable(f"epoch {epoch}, with the benchmark's rules, is {state} and not active")
         await asyncio.sleep(_POLL_S)
     return governs_from
@@ -108,7 +109,7 @@ class Replays:
                 self._measures.peak("cutover_at", now - plan.start)
                 say(f"epoch {epoch} is active, after a replay of {done:,} events")
                 return
-            if state in _FINISHED or now > max(plan.deadline, moved + plan.load.settle):
+            if state in _HALTED or now > max(plan.deadline, moved + plan.load.settle):
                 raise Unavailable(f"epoch {epoch} is {state}, with {done:,} of {status['events_total']:,} events done")
             if not activated and not self._switched and now >= activation_time(plan):
                 await self._api.request("POST", f"/v1/epochs/{epoch}/activate")
