@@ -1,0 +1,155 @@
+"""The HTTP side of rates and invoices."""
+
+from __future__ import annotations
+
+from functools import partial
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+from msgspec.structs import asdict
+
+from kestrel.billing import clerk
+from kestrel.billing.books import Heading, Invoice, invoice_id, partition_in
+from kestrel.billing.ledger import Period
+from kestrel.billing.money import Rates
+from kestrel.billing.stored import decode
+from kestrel.counting.decode import partition_of
+from kestrel.errors import Invalid
+from kestrel.gateway.api import Access, Api
+from kestrel.gateway.http import Request, Response, json_response
+from kestrel.gateway.tokens import check_name
+from kestrel.serving import source
+from kestrel.serving.calendar import check_range
+from kestrel.times import format_minute, format_time, parse_minute
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+
+
+class Order(Struct, frozen=True, forbid_unknown_fields=True, rename={"start": "from", "end": "to"}):
+    advertiser: str | int
+    start: str | int | None = None
+    end: str | int | None = None
+    month: str | None = None
+
+    def period(self) -> Period | str:
+        if self.month is not None and self.start is None and self.end is None:
+            return self.month
+        if self.month is not None or self.start is None or self.end is None:
+            raise Invalid('give either "from" and "to", or a "month" such as "2027-01"')
+        start, end = parse_minute(self.start, "from"), parse_minute(self.end, "to")
+        check_range(start, end)
+        if start == end:
+            raise Invalid("the period is empty: from equals to")
+        return start, end
+
+
+def install(node: Node, api: Api) -> None:
+    api.route("GET", "/v1/advertisers/{advertiser}/rates", partial(_get_rates, node), Access.ADVERTISER)
+    api.route("PUT", "/v1/advertisers/{advertiser}/rates", partial(_put_rates, node))
+    api.route("POST", "/v1/invoices", partial(_issue, node))
+    api.route("GET", "/v1/invoices", partial(_list, node), Access.ADVERTISER)
+    api.route("GET", "/v1/invoices/{id}", partial(_show, node), Access.ADVERTISER)
+    api.route("POST", "/v1/invoices/{id}/verify", partial(_verify, node))
+
+
+async def _get_rates(node: Node, request: Request) -> Response:
+    partition = _partition_of(node, request.advertiser)
+    return json_response(await node.leaders.call(partition, clerk.GetRates(partition, request.advertiser), Rates))
+
+
+async def _put_rates(node: Node, request: Request) -> Response:
+    rates, partition = request.json(Rates), _partition_of(node, request.advertiser)
+    rates.check()
+    for campaign in rates.campaigns:
+        check_name(campaign, "campaign")
+    return json_response(
+        await node.leaders.call(partition, clerk.SetRates(partition, request.advertiser, rates), Rates)
+    )
+
+
+async def _issue(node: Node, request: Request) -> Response:
+    order = request.json(Order)
+    advertiser = check_name(str(order.advertiser), "advertiser")
+    partition = _partition_of(node, advertiser)
+    stored = await source.ask_leader(node, partition, clerk.Issue(partition, advertiser, order.period()), clerk.Stored)
+    return _describe(partition, stored)
+
+
+async def _list(node: Node, request: Request) -> Response:
+    partition = _partition_of(node, request.advertiser)
+    listing = await node.leaders.call(partition, clerk.ListInvoices(partition, request.advertiser), clerk.Listing)
+    by_period = sorted(listing.headings.items(), key=lambda item: item[1].start)
+    return json_response({"advertiser": request.advertiser, "invoices": [_heading(*item) for item in by_period]})
+
+
+async def _show(node: Node, request: Request) -> Response:
+    name, partition = _locate(node, request)
+    show = clerk.Show(partition, name, request.token.advertiser if request.token else None)
+    stored = await node.leaders.call(partition, show, clerk.Stored, bulk=True)
+    request.check_owner(stored.advertiser, f"invoice {name}")
+    return _describe(partition, stored)
+
+
+async def _verify(node: Node, request: Request) -> Response:
+    name, partition = _locate(node, request)
+    verdict = await source.ask_leader(
+        node, partition, clerk.Verify(partition, name), clerk.Verdict, source.AUDIT_TIMEOUT_S
+    )
+    differences = [
+        {
+            "invoice": invoice_id(partition, verdict.advertiser, *difference.period),
+            "campaign": difference.billed.campaign,
+            "billed": asdict(difference.billed),
+            "recounted": asdict(difference.recounted),
+        }
+        for difference in verdict.differences
+    ]
+    expired = [invoice_id(partition, verdict.advertiser, *period) for period in verdict.expired]
+    ok = verdict.total_is_right and not differences
+    return json_response({"id": name, "ok": ok, "differences": differences, "expired": expired})
+
+
+def _partition_of(node: Node, advertiser: str) -> int:
+    return partition_of(advertiser, node.view.settings.partitions)
+
+
+def _locate(node: Node, request: Request) -> tuple[str, int]:
+    name = request.params["id"]
+    partition = partition_in(name)
+    if partition is None or partition >= node.view.settings.partitions:
+        raise clerk.no_such_invoice(name)
+    return name, partition
+
+
+def _range(start: int, end: int) -> dict[str, str]:
+    return {"from": format_minute(start), "to": format_minute(end)}
+
+
+def _heading(name: str, heading: Heading) -> dict[str, object]:
+    about = {"issued_at": format_time(heading.issued_at), "currency": heading.currency, "total": heading.total}
+    return {"id": name, **_range(heading.start, heading.end), **about}
+
+
+def _describe(partition: int, stored: clerk.Stored) -> Response:
+    invoice, advertiser = decode(stored.value, Invoice), stored.advertiser
+    adjustments = []
+    for charge in invoice.adjustments:
+        corrects = {"invoice": invoice_id(partition, advertiser, charge.start, charge.end)}
+        adjustments += [{**corrects, **_range(charge.start, charge.end), **asdict(line)} for line in charge.lines]
+    basis = [
+        {**_range(start, end), "epoch": epoch, "position": invoice.position}
+        for charge in (invoice.charge, *invoice.adjustments)
+        for start, end, epoch in charge.epochs
+    ]
+    return json_response(
+        {
+            **_heading(invoice_id(partition, advertiser, invoice.start, invoice.end), invoice),
+            "advertiser": advertiser,
+            "tz": invoice.rates.tz,
+            "lines": [asdict(line) for line in invoice.charge.lines],
+            "adjustments": adjustments,
+            "rates": invoice.rates,
+            "basis": basis,
+        }
+    )

@@ -1,0 +1,122 @@
+"""`POST /v1/audit`: each partition's leader recounts a range from raw records, and compares it with what it serves."""
+
+from __future__ import annotations
+
+import asyncio
+from functools import partial
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from kestrel.counting.decode import partition_of
+from kestrel.gateway.http import Request, Response, json_response
+from kestrel.gateway.tokens import check_name
+from kestrel.serving import source
+from kestrel.serving.calendar import check_range
+from kestrel.serving.comparison import Evidence, Findings, archives, compare, slices
+from kestrel.serving.files import read_files, with_new_snapshots
+from kestrel.serving.windows import check_kept, outline, visible_blocks
+from kestrel.times import format_minute, parse_minute
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+
+
+class Order(Struct, frozen=True, forbid_unknown_fields=True, rename={"start": "from", "end": "to"}):
+    start: str | int
+    end: str | int
+    advertiser: str | int | None = None
+
+
+class PlanAudit(Struct, frozen=True):
+    partition: int
+    start: int
+    end: int
+
+
+class AuditPlan(Struct, frozen=True):
+    exact_until: int
+    slices: list[tuple[int, int]]
+
+
+class AuditSlice(Struct, frozen=True):
+    partition: int
+    advertiser: str | None
+    start: int
+    end: int
+
+
+def install(node: Node) -> None:
+    node.network.handle(PlanAudit, partial(_plan, node))
+    node.network.handle(AuditSlice, partial(_audit_slice, node))
+    if node.api is not None:
+        node.api.route("POST", "/v1/audit", partial(_post, node))
+
+
+async def _post(node: Node, request: Request) -> Response:
+    order, count = request.json(Order), node.view.settings.partitions
+    start, end = parse_minute(order.start, "from"), parse_minute(order.end, "to")
+    check_range(start, end)
+    advertiser = None if order.advertiser is None else check_name(str(order.advertiser), "advertiser")
+    findings = Findings()
+
+    async def audit(partition: int) -> int:
+        """Slice by slice from here, so that a takeover or a client that leaves wastes one slice at most."""
+        plan = await node.leaders.call(partition, PlanAudit(partition, start, end), AuditPlan)
+        for part in plan.slices:
+            job = AuditSlice(partition, advertiser, *part)
+            findings.add(await source.ask_leader(node, partition, job, Findings, source.AUDIT_TIMEOUT_S))
+        return plan.exact_until
+
+    partitions = range(count) if advertiser is None else [partition_of(advertiser, count)]
+    audits = [asyncio.ensure_future(audit(partition)) for partition in partitions]
+    try:
+        exact_until = min(await asyncio.gather(*audits))
+    finally:
+        for each in audits:
+            each.cancel()
+    differences = [
+        {
+            "advertiser": difference.advertiser,
+            "campaign": difference.campaign,
+            "start": format_minute(difference.minute),
+            "epoch": difference.epoch,
+            "served": difference.served,
+            "recounted": difference.recounted,
+        }
+        for difference in findings.differences
+    ]
+    return json_response(
+        {
+            "ok": not findings.different,
+            "advertiser": advertiser,
+            "from": format_minute(start),
+            "to": format_minute(end),
+            "exact_until": format_minute(exact_until),
+            "rows": findings.rows,
+            "events": findings.events,
+            "different": findings.different,
+            "differences": differences,
+        }
+    )
+
+
+async def _plan(node: Node, request: PlanAudit) -> AuditPlan:
+    timeline = (await source.confirmed(node, request.partition)).timeline
+    check_kept(timeline.floor, request.start)
+    return AuditPlan(timeline.exact_until, slices(timeline, request.start, min(request.end, timeline.exact_until)))
+
+
+async def _audit_slice(node: Node, request: AuditSlice) -> Findings:
+    partition, start, end = await source.confirmed(node, request.partition), request.start, request.end
+
+    async def attempt() -> Findings:
+        timeline = partition.timeline
+        check_kept(timeline.floor, start)
+        copy = replace(outline(timeline, start, end), schedule=list(timeline.schedule))
+        blocks, raw = visible_blocks(timeline, start, end), archives(timeline, start, end)
+        evidence = Evidence(copy, blocks, raw, request.advertiser, start, end)
+        return await read_files(node, partition, "audit", [*blocks, *raw], compare, evidence)
+
+    return await with_new_snapshots(attempt)

@@ -1,0 +1,152 @@
+"""Compares the exact counts that are served with a recount of the raw records."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+from msgspec import Struct
+
+from kestrel.counting.definition import COUNT_NAMES
+from kestrel.history.block import COMBINE, Kind, read_pages
+from kestrel.history.epochs import governed, reigns
+from kestrel.history.minutes import Minutes
+from kestrel.history.raw import recount
+from kestrel.history.replay import plan_tasks
+from kestrel.history.scan import Selection, as_mask
+from kestrel.history.series import Series, Sum, key_range, split_key
+from kestrel.serving.render import Tally
+from kestrel.settings import MINUTE_MS
+from kestrel.storage.shelf import Shelf
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.timeline import Timeline
+
+LISTED_DIFFERENCES = 100
+
+
+class Difference(Struct, frozen=True):
+    advertiser: str
+    campaign: str
+    minute: int
+    epoch: int
+    served: Tally
+    recounted: Tally
+
+
+class Findings(Struct):
+    rows: int = 0
+    events: int = 0
+    different: int = 0
+    differences: list[Difference] = []
+
+    def add(self, other: "Findings") -> None:
+        self.rows += other.rows
+        self.events += other.events
+        self.different += other.different
+        self.differences = [*self.differences, *other.differences][:LISTED_DIFFERENCES]
+
+
+class Evidence(Struct, frozen=True):
+    """One snapshot of the exact minutes [start, end), with whole epochs in the timeline's schedule."""
+
+    timeline: Timeline
+    blocks: list[FileRef]
+    archives: list[FileRef]
+    advertiser: str | None
+    start: int
+    end: int
+
+
+def archives(timeline: Timeline, start: int, end: int) -> list[FileRef]:
+    """The files that a recount of [start, end) needs: the minutes around it decide which records are duplicates."""
+    margin = timeline.settings.dedup_minutes
+    return timeline.select("archive", start - margin, end + margin)
+
+
+def slices(timeline: Timeline, start: int, end: int) -> list[tuple[int, int]]:
+    """Cuts a long recount into jobs of bounded memory, between which the lane serves others."""
+    return plan_tasks(
+        timeline.select("archive", start, end), [(start, end)] if start < end else [], 0, timeline.archived
+    )
+
+
+def compare(shelf: Shelf, evidence: Evidence) -> Findings:
+    """An exact minute must equal a recount of everything archived, and also one that stops at its own `through`.
+
+    The second follows from the first unless a counted record lies beyond `through`, so it is run only where one does.
+    """
+    timeline = evidence.timeline
+    served = Sum(COMBINE["counts"])
+    for series in _served(shelf, evidence, "counts"):
+        served.add(series)
+    rows = served.result()
+    findings = _compare(shelf, evidence, rows, timeline.archived)
+    if not findings.different:
+        for advertiser, minute, through in _overtaken(shelf, evidence):
+            one = Evidence(timeline, evidence.blocks, evidence.archives, advertiser, minute, minute + 1)
+            own = Series.merge(parts, np.add) if (parts := list(_served(shelf, one, "counts"))) else None
+            found = _compare(shelf, one, own, through)
+            findings.add(Findings(different=found.different, differences=found.differences))
+    return findings
+
+
+def _served(shelf: Shelf, evidence: Evidence, kind: Kind) -> Iterator[Series]:
+    keys = () if evidence.advertiser is None else key_range(evidence.advertiser)
+    for block, path in zip(evidence.blocks, shelf.need(evidence.blocks), strict=True):
+        shown = governed(evidence.timeline.schedule, block.epoch, evidence.start, evidence.end)
+        for page in read_pages(path, block, kind, 1, *keys):
+            yield page.during(*shown)
+
+
+def _compare(shelf: Shelf, evidence: Evidence, served: Series | None, through: int) -> Findings:
+    timeline = evidence.timeline
+    tables = [
+        recount(shelf, timeline.settings, evidence.archives, evidence.advertiser, start, end, epoch, through)
+        for start, end, epoch in reigns(timeline.schedule, evidence.start, evidence.end)
+    ]
+    recounted = Series.from_table(pa.concat_tables(tables), COUNT_NAMES, np.add)
+    # Side by side: the first four values of a row are the served counts, and the last four the recounted ones.
+    sides = [replace(recounted, values=np.pad(recounted.values, ((4, 0), (0, 0))))]
+    if served is not None:
+        sides.append(replace(served, values=np.pad(served.values, ((0, 4), (0, 0)))))
+    both = Series.merge(sides, np.add)
+    wrong = (both.values[:4] != both.values[4:]).any(axis=0).nonzero()[0]
+    differences = []
+    for row in wrong[:LISTED_DIFFERENCES].tolist():
+        minute, values = int(both.minute[row]), both.values[:, row].tolist()
+        where = (*split_key(both.keys[both.key[row]]), minute, timeline.epoch_of(minute).number)
+        differences.append(Difference(*where, Tally(*values[:4]), Tally(*values[4:])))
+    return Findings(len(both), int(recounted.values.sum()), len(wrong), differences)
+
+
+def _overtaken(shelf: Shelf, evidence: Evidence) -> list[tuple[str, int, int]]:
+    """(advertiser, minute, through) for some of the windows that count a record beyond their `through`."""
+    spans = evidence.timeline.spans
+    amended: dict[tuple[str, int], int] = {}
+    for marks in _served(shelf, evidence, "marks"):
+        for key, minute, through in zip(
+            marks.key.tolist(), marks.minute.tolist(), marks.values[1].tolist(), strict=True
+        ):
+            window = split_key(marks.keys[key])[0], minute
+            amended[window] = max(through, amended.get(window, 0))
+    starts, throughs = np.array([(span.start, span.through) for span in spans], np.int64).T
+    advertisers = None if evidence.advertiser is None else [evidence.advertiser]
+    selection = Selection(Minutes(evidence.start, evidence.end), int(throughs.min()), advertisers=advertisers)
+    found: set[tuple[str, int, int]] = set()
+    for part in selection.parts(shelf, evidence.archives):
+        if all(
+            part.group.last <= span.through
+            for span in spans
+            if span.start < part.group.end and part.group.start < span.end
+        ):
+            continue
+        table = selection.read(part, ["advertiser", "time", "position", "duplicate"])
+        minutes, positions = table["time"].to_numpy() // MINUTE_MS, table["position"].to_numpy()
+        closed = throughs.take(starts.searchsorted(minutes, "right") - 1)
+        late = ((positions > closed) & ~as_mask(table["duplicate"])).nonzero()[0]
+        records = table["advertiser"].take(late).to_pylist(), minutes[late].tolist(), positions[late].tolist()
+        for advertiser, minute, position in zip(*records, strict=True):
+            if position > amended.get((advertiser, minute), 0) and len(found) < LISTED_DIFFERENCES:
+                through = max(amended.get((advertiser, minute), 0), evidence.timeline.span_of(minute).through)
+                found.add((advertiser, minute, through))
+    return sorted(found)

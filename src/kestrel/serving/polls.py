@@ -1,0 +1,153 @@
+"""The replica's side of streams. It keeps no subscriptions: every poll says what its streams follow and have."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from kestrel.errors import Invalid
+from kestrel.serving import source
+from kestrel.serving.changes import Changes, Notes, Range, Want
+from kestrel.serving.counts import read_windows
+from kestrel.serving.files import read_files, with_new_snapshots
+from kestrel.serving.render import Watermark, json_windows
+from kestrel.serving.windows import Capture, Query, outline, visible_blocks
+from kestrel.settings import END_OF_TIME
+from kestrel.storage.shelf import Shelf
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.records import Record
+from kestrel.timeline.timeline import Timeline
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+    from kestrel.node.partition import Partition
+
+# A reply takes no further stream past these, which bounds its memory and the time that the loop spends on it.
+EXACT_WINDOWS = 2000
+REPLY_BYTES = 2 * 1024 * 1024
+
+
+class Poll(Struct, frozen=True):
+    """Answered from memory, by a leader that need not confirm itself: each stream has a cursor."""
+
+    partition: int
+    wants: list[Want]
+
+
+class CatchUp(source.Read, frozen=True):
+    """May read blocks."""
+
+    wants: list[Want]
+
+
+class Refusal(Struct, frozen=True):
+    reason: str
+
+
+Outcome = bytes | Refusal | None
+"""The changed windows as JSON, without brackets. None if it must be asked for again, with a `CatchUp`."""
+
+
+class Update(Struct, frozen=True):
+    watermark: Watermark
+    outcomes: list[Outcome]
+
+
+class Backlog(Struct, frozen=True):
+    want: Want
+    exact: list[Range]
+    provisional: bytes
+
+
+def install(node: Node) -> None:
+    polls = Polls(node)
+    node.network.handle(Poll, polls.poll)
+    node.network.handle(CatchUp, polls.catch_up)
+
+
+class Polls:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._watchers: dict[int, _Watcher] = {}
+
+    async def poll(self, poll: Poll) -> Update:
+        partition = self._node.leading(poll.partition)
+        changes, position = self._changes(partition), partition.timeline.position
+        outcomes: list[Outcome] = []
+        room = REPLY_BYTES
+        for want in poll.wants:
+            outcome = None
+            if room > 0 and want.since <= position:
+                exact, provisional = changes.of(want)
+                room -= len(provisional)
+                outcome = None if exact else provisional
+            outcomes.append(outcome)
+        return Update(source.watermark(partition), outcomes)
+
+    async def catch_up(self, request: CatchUp) -> Update:
+        partition = await source.partition_for(self._node, request, END_OF_TIME)
+        return await with_new_snapshots(lambda: self._read_backlogs(partition, request))
+
+    async def _read_backlogs(self, partition: Partition, request: CatchUp) -> Update:
+        timeline, changes, mark = partition.timeline, self._changes(partition), source.watermark(partition, request)
+        backlogs, windows, size = [], 0, 0
+        for want in request.wants:
+            exact, provisional = changes.of(want)
+            backlogs.append(Backlog(want, exact, provisional))
+            windows += sum(end - start for start, end in exact)
+            size += len(provisional)
+            if windows > EXACT_WINDOWS or size > REPLY_BYTES:
+                break
+        outcomes: list[Outcome] = [backlog.provisional for backlog in backlogs]
+        if ranges := [exact for backlog in backlogs for exact in backlog.exact]:
+            start, end = min(start for start, _ in ranges), max(end for _, end in ranges)
+            blocks = visible_blocks(timeline, start, end)
+            job = (read_backlogs, outline(timeline, start, end), blocks, backlogs)
+            outcomes = await read_files(self._node, partition, "read", blocks, *job)
+        return Update(mark, outcomes + [None] * (len(request.wants) - len(outcomes)))
+
+    def _changes(self, partition: Partition) -> Changes:
+        fold, watcher = source.fold_of(partition), self._watchers.get(partition.number)
+        if watcher is None or watcher.partition is not partition:
+            watcher = self._watchers[partition.number] = _Watcher(partition)
+        if watcher.notes is None or watcher.notes.fold is not fold:
+            watcher.notes = Notes(fold, partition.timeline.position)
+        watcher.notes.catch_up(partition.timeline)
+        return Changes(partition.timeline, fold, watcher.notes)
+
+
+class _Watcher:
+    def __init__(self, partition: Partition) -> None:
+        self.partition = partition
+        self.notes: Notes | None = None
+        partition.observers.append(self._observe)
+
+    def _observe(self, record: Record) -> None:
+        if self.notes is not None and self.notes.fold is self.partition.fold and self.partition.leading:
+            self.notes.observe(record, self.partition.timeline.position)
+        else:
+            self.notes = None
+
+
+def read_backlogs(shelf: Shelf, timeline: Timeline, blocks: list[FileRef], backlogs: list[Backlog]) -> list[Outcome]:
+    """Runs in a worker. It stops early once the reply is full."""
+    outcomes: list[Outcome] = []
+    size = 0
+    for backlog in backlogs:
+        try:
+            parts = [_read_exact(shelf, timeline, blocks, backlog.want, *exact) for exact in backlog.exact]
+        except Invalid as error:
+            outcomes.append(Refusal(str(error)))
+            continue
+        windows = b",".join(filter(None, (*parts, backlog.provisional)))
+        outcomes.append(windows)
+        if (size := size + len(windows)) > REPLY_BYTES:
+            break
+    return outcomes
+
+
+def _read_exact(shelf: Shelf, timeline: Timeline, blocks: list[FileRef], want: Want, start: int, end: int) -> bytes:
+    query = Query(want.advertiser, want.campaign, list(range(start, end + 1)))
+    windows = read_windows(shelf, Capture(query, timeline, blocks, {}))
+    return json_windows(window for window in windows if window.label.version > want.since)

@@ -1,0 +1,102 @@
+"""`GET /v1/log`, a page at a time.
+
+The first page fixes the last position. A log prefix never changes, so the pages are one snapshot even if archiving,
+compaction or a takeover comes between them.
+"""
+
+from __future__ import annotations
+
+from bisect import bisect_right
+from collections.abc import AsyncIterator
+from functools import partial
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from kestrel.counting.decode import partition_of
+from kestrel.errors import Damaged
+from kestrel.gateway.http import Download, Request
+from kestrel.history.raw import read_log
+from kestrel.serving import source
+from kestrel.serving.calendar import check_range
+from kestrel.serving.files import Superseded, read_files, with_new_snapshots
+from kestrel.serving.windows import check_kept
+from kestrel.storage.shelf import Shelf
+from kestrel.storage.wal import Located
+from kestrel.timeline.files import FileRef
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+
+PAGE_RECORDS = 30_000
+
+
+class ReadPage(Struct, frozen=True):
+    partition: int
+    advertiser: str
+    start: int
+    end: int
+    after: int = 0
+    through: int | None = None
+
+
+class Page(Struct, frozen=True):
+    lines: bytes
+    following: ReadPage | None
+
+
+def install(node: Node) -> None:
+    node.network.handle(ReadPage, partial(_read_page, node))
+    if node.api is not None:
+        node.api.route("GET", "/v1/log", partial(_get, node))
+
+
+async def _get(node: Node, request: Request) -> Download:
+    advertiser, start, end = request.advertiser, request.minute("from"), request.minute("to")
+    check_range(start, end)
+    return Download(
+        _pages(node, ReadPage(partition_of(advertiser, node.view.settings.partitions), advertiser, start, end))
+    )
+
+
+async def _pages(node: Node, request: ReadPage | None) -> AsyncIterator[bytes]:
+    while request is not None:
+        page = await source.ask_leader(node, request.partition, request, Page, source.AUDIT_TIMEOUT_S)
+        if page.lines:
+            yield page.lines
+        request = page.following
+
+
+async def _read_page(node: Node, request: ReadPage) -> Page:
+    partition = await source.confirmed(node, request.partition)
+    through = request.through or partition.timeline.position
+
+    async def attempt() -> Page:
+        timeline = partition.timeline
+        check_kept(timeline.floor, request.start)
+        archived = timeline.archived
+        files = timeline.select("archive", request.start, request.end)
+        files = [file for file in files if request.after < file.last and file.first <= through]
+        tail = partition.tail(max(archived, request.after)) if through > archived else None
+        try:
+            return await read_files(node, partition, "audit", files, write_page, request, through, files, tail)
+        except Damaged as error:
+            if tail is not None and partition.timeline.archived > archived:
+                raise Superseded("the log was archived while it was being read; try again") from error
+            raise
+
+    return await with_new_snapshots(attempt)
+
+
+def write_page(shelf: Shelf, request: ReadPage, through: int, files: list[FileRef], tail: Located | None) -> Page:
+    """Runs in a worker."""
+    page = read_log(shelf, files, request.advertiser, request.start, request.end, request.after, PAGE_RECORDS, tail)
+    if page.last <= through:
+        return Page(page.lines, replace(request, after=page.last, through=through) if page.more else None)
+    lines = page.lines.splitlines(keepends=True)
+    return Page(b"".join(lines[: bisect_right(lines, through, key=_position_of)]), None)
+
+
+def _position_of(line: bytes) -> int:
+    return int(line[line.index(b":") + 1 : line.index(b",")])

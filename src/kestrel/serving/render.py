@@ -1,0 +1,137 @@
+"""The shapes of an answer, and their text as JSON and CSV."""
+
+import csv
+import io
+from collections.abc import Iterable
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import astuple
+
+from kestrel import limits
+from kestrel.times import format_minute, format_time
+
+EMPTY = b"{}"
+
+CSV_HEADER = (
+    b"advertiser,campaign,start,end,kind,closed,version,epoch,"
+    b"impressions,clicks,invalid_impressions,invalid_clicks,as_of,stale\r\n"
+)
+_ROW_END = b"\xff"
+"""Stands where `finish_csv` puts a row's last fields. UTF-8 never holds this byte."""
+
+
+class Tally(Struct, frozen=True, gc=False):
+    impressions: int = 0
+    clicks: int = 0
+    invalid_impressions: int = 0
+    invalid_clicks: int = 0
+
+    def __add__(self, other: "Tally") -> "Tally":
+        return Tally(
+            self.impressions + other.impressions,
+            self.clicks + other.clicks,
+            self.invalid_impressions + other.invalid_impressions,
+            self.invalid_clicks + other.invalid_clicks,
+        )
+
+
+decode_campaigns = msgspec.json.Decoder(dict[str, Tally]).decode
+
+
+class Label(Struct, frozen=True, gc=False):
+    """Everything about a window except its counts."""
+
+    start: int
+    end: int
+    kind: str
+    closed: bool
+    version: int
+    epoch: int
+    cause: str | None = None
+    through: int | None = None
+    epochs: tuple[int, ...] | None = None
+
+    def opening(self) -> bytes:
+        """The window's JSON up to the value of `campaigns`. Streams reuse it for every advertiser."""
+        text = (
+            f'{{"start":"{format_minute(self.start)}","end":"{format_minute(self.end)}","kind":"{self.kind}",'
+            f'"closed":{_boolean(self.closed)},"version":{self.version},"epoch":{self.epoch},'
+        )
+        if self.cause is not None:
+            text += f'"cause":"{self.cause}","through":{self.through},'
+        if self.epochs is not None:
+            text += f'"epochs":[{",".join(map(str, self.epochs))}],'
+        return f'{text}"campaigns":'.encode()
+
+
+class Window(Struct, frozen=True, gc=False):
+    label: Label
+    campaigns: bytes
+    """A JSON object. The fast path renders it natively, so it is rarely parsed on its way to a reader."""
+
+    def json(self) -> bytes:
+        return b"%b%b}" % (self.label.opening(), self.campaigns)
+
+
+class Watermark(Struct, frozen=True, array_like=True, gc=False):
+    """The snapshot that an answer was taken from."""
+
+    position: int
+    time: int
+    exact_until: int
+    floor: int
+    age_ms: float | None
+    """At most this old when it was taken. None if the replica can't tell."""
+
+    def age_after(self, seconds: float) -> int | None:
+        return None if self.age_ms is None else int(self.age_ms + seconds * 1000) + 1
+
+    def fields(self, age_ms: int | None) -> bytes:
+        """An answer's JSON from after the advertiser to before the first window."""
+        return (
+            f',"as_of":"{format_time(self.time)}","stale":{_boolean(is_stale(age_ms))},'
+            f'"age_ms":{"null" if age_ms is None else age_ms},"cursor":{self.position},'
+            f'"exact_until":"{format_minute(self.exact_until)}","floor":"{format_minute(self.floor)}","windows":['
+        ).encode()
+
+
+def is_stale(age_ms: int | None) -> bool:
+    return age_ms is None or age_ms > limits.STALE_AFTER_MS
+
+
+def answer_opening(advertiser: str) -> bytes:
+    return b'{"advertiser":' + msgspec.json.encode(advertiser)
+
+
+def as_text(name: str) -> str:
+    """Marks a name that a spreadsheet would run as a formula."""
+    return "'" + name if name.startswith(("\t", "\r", "\n")) or name.lstrip().startswith(("=", "+", "-", "@")) else name
+
+
+def json_windows(windows: Iterable[Window]) -> bytes:
+    return b",".join([window.json() for window in windows])
+
+
+def csv_rows(advertiser: str, windows: Iterable[Window]) -> bytes:
+    """One row for each campaign and window. An empty window has one row, with no campaign."""
+    text = io.StringIO()
+    # The terminator holds CR and LF, so that the writer quotes the names that do.
+    writer = csv.writer(text, lineterminator="\udcff\r\n")
+    advertiser = as_text(advertiser)
+    for window in windows:
+        label = window.label
+        times = format_minute(label.start), format_minute(label.end)
+        about = (*times, label.kind, _boolean(label.closed), label.version, label.epoch)
+        campaigns = sorted(decode_campaigns(window.campaigns).items()) or [("", Tally())]
+        writer.writerows((advertiser, as_text(name), *about, *astuple(tally)) for name, tally in campaigns)
+    return text.getvalue().encode(errors="surrogateescape")
+
+
+def finish_csv(rows: bytes, as_of: int, stale: bool) -> bytes:
+    """Adds what only the gateway knows, so that a saved file still says how fresh it was."""
+    return CSV_HEADER + rows.replace(_ROW_END, f",{format_time(as_of)},{_boolean(stale)}".encode())
+
+
+def _boolean(value: bool) -> str:
+    return "true" if value else "false"
