@@ -13,6 +13,8 @@ _STALL_S = 0.3
 _SMALLEST_BUDGET = 512 * KIB
 _LARGEST_BUDGET = 32 * MIB
 _PERIOD_S = 1.0
+_SHARED_OUT = 0.75
+"""Less than all, so that the largest senders stand out even when it is a leader, not this process, that refuses."""
 
 
 class _Demand:
@@ -24,18 +26,24 @@ class _Demand:
         self._share = 0.0
 
     def next_period(self, admitted: int) -> None:
+        """Finds the max-min fair share: what the largest get once the smaller have all that they asked for."""
         self._previous, self.current = self.current, {}
-        self._share = admitted / len(self._previous) if len(self._previous) > 1 else 0
+        left, parties = admitted * _SHARED_OUT, len(self._previous)
+        for demand in sorted(self._previous.values()):
+            self._share = left / parties
+            if demand > self._share:
+                break
+            left, parties = left - demand, parties - 1
 
     def is_modest(self, party: Hashable) -> bool:
-        return max(self.current.get(party, 0), self._previous.get(party, 0)) <= self._share / 2
+        return max(self.current.get(party, 0), self._previous.get(party, 0)) <= self._share
 
 
 class Admission:
     """Admits a budget of bytes between two ticks.
 
     Ticks come later when the event loop is busier, so the budget bounds the length of a turn without ever leaving the
-    processor idle. Senders that ask for well under an equal share may exceed it, so the flood is what gets refused.
+    processor idle. Senders that ask for less than a fair share may exceed it, so the flood is what gets refused.
     """
 
     def __init__(self) -> None:

@@ -12,10 +12,10 @@ from collections.abc import AsyncGenerator
 from typing import TYPE_CHECKING
 
 from kestrel import limits, metrics
-from kestrel.errors import KestrelError, Overloaded
+from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.gateway.head import Head
 from kestrel.gateway.http import Download, Feed, Reply, Response, problem
-from kestrel.gateway.tokens import Token
+from kestrel.gateway.tokens import Token, Unauthorized
 from kestrel.gateway.unzip import unzip
 
 if TYPE_CHECKING:
@@ -75,10 +75,6 @@ class Responder:
     def unsent_bytes(self) -> int:
         return self._transport.get_write_buffer_size() if self.congested else 0
 
-    @property
-    def idle(self) -> bool:
-        return not self._turns
-
     def take(self, head: Head, body: bytes, keep_alive: bool) -> None:
         if self.closing:
             return
@@ -119,11 +115,12 @@ class Responder:
     def _enqueue(self, turn: Turn) -> None:
         self._turns.append(turn)
         self._owes_continue = False
-        if len(self._turns) >= limits.PIPELINED_REQUESTS:
+        depth = len(self._turns)
+        if depth >= limits.PIPELINED_REQUESTS:
             turn.keep_alive = False
-        elif len(self._turns) == limits.PIPELINED_REQUESTS // 4:
-            self._hold_back(True)
         self.closing = not turn.keep_alive
+        if depth == limits.PIPELINED_REQUESTS // 4:
+            self._hold_back(True)
 
     def advance(self) -> None:
         """Sends the answers that are next in order and ready, and starts the handler after them."""
@@ -181,13 +178,17 @@ class Responder:
             metrics.HANDLER_SECONDS.labels(endpoint.path).observe(time.monotonic() - started)
 
     def _open_feed(self, turn: Turn, head: Head, feed: Feed) -> None:
-        if self._server.streams >= limits.STREAMS:
+        try:
+            if self._server.streams >= limits.STREAMS:
+                raise Overloaded(f"this gateway has {limits.STREAMS} streams; use another")
+            self._begin_stream(turn, head, feed.content_type, {"X-Accel-Buffering": "no"})
+        except KestrelError:
             feed.close()
-            raise Overloaded(f"this gateway has {limits.STREAMS} streams; use another")
-        self._begin_stream(turn, head, feed.content_type, {"X-Accel-Buffering": "no"})
+            raise
         self._server.streams += 1
         self._feed = feed
-        if turn.head_only or self._gone or self._client_finished:
+        self._hold_back(self.holding_back)
+        if turn.head_only or self._client_finished:
             feed.close()
         feed.attach(self)
 
@@ -212,6 +213,10 @@ class Responder:
         self.end_stream()
 
     def _begin_stream(self, turn: Turn, head: Head, content_type: str, headers: dict[str, str]) -> None:
+        if self._gone:
+            raise Unavailable("the client has left")
+        if head.request.token is not None and head.request.token.id in self._server.api.revoked():
+            raise Unauthorized("the token was revoked; ask an admin for a new one")
         if not self.chunked:
             turn.keep_alive = False
             self.closing = True
@@ -257,6 +262,9 @@ class Responder:
         self.advance()
 
     def _hold_back(self, hold: bool) -> None:
+        if hold and self._feed is not None:
+            # A feed may never end, and only by reading can the server see its client leave.
+            self.closing, hold = True, False
         if hold != self.holding_back and not self._transport.is_closing() and not self._client_finished:
             self._transport.pause_reading() if hold else self._transport.resume_reading()
         self.holding_back = hold

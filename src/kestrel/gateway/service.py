@@ -84,3 +84,7 @@ class Front:
 
     async def _describe(self, request: Request) -> Response:
         return Response(files("kestrel.gateway").joinpath("openapi.json").read_bytes())
+
+
+def install(node: Node) -> None:
+    """`serve` adds the gateway's endpoints itself; this call can go."""

@@ -1,0 +1,76 @@
+import asyncio
+from collections.abc import AsyncIterator, Iterator
+
+import pytest
+
+from kestrel.errors import NotFound, Unavailable
+from kestrel.gateway import server
+from kestrel.gateway.api import Access, Api, Exchange, Sender
+from kestrel.gateway.http import Download, Feed, Request, Response, json_response
+from tests.gateway.harness import Running, running
+
+
+class Site:
+    """Endpoints of every kind, with nothing behind them."""
+
+    def __init__(self) -> None:
+        self.api = Api()
+        self.revoked: set[str] = set()
+        self.feeds: list[Feed] = []
+        self.pulled = 0
+        self.api.revoked = lambda: self.revoked
+        self.api.route_direct("POST", "/v1/direct", self, Access.INGEST)
+        self.api.route("POST", "/v1/echo", self.echo)
+        self.api.route("GET", "/open", self.hello, Access.PUBLIC)
+        self.api.route("GET", "/v1/mine", self.whose, Access.ADVERTISER)
+        self.api.route("GET", "/v1/of/{advertiser}", self.whose, Access.ADVERTISER)
+        self.api.route("GET", "/v1/feed", self.feed, Access.ADVERTISER)
+        self.api.route("GET", "/v1/download", self.download)
+        self.api.route("GET", "/v1/bug", self.bug)
+
+    def admit(self, sender: Sender, size: int) -> None:
+        pass
+
+    def handle(self, exchange: Exchange, sender: Sender, request: Request, body: bytes) -> None:
+        asyncio.get_running_loop().call_later(0.05 if body == b"slow" else 0, exchange.respond, Response(body))
+
+    async def echo(self, request: Request) -> Response:
+        return Response(request.body)
+
+    async def hello(self, request: Request) -> Response:
+        return Response(b"hello")
+
+    async def whose(self, request: Request) -> Response:
+        return json_response(request.advertiser)
+
+    async def feed(self, request: Request) -> Feed:
+        self.feeds.append(Feed())
+        self.feeds[-1].send(b"first")
+        return self.feeds[-1]
+
+    async def download(self, request: Request) -> Download:
+        async def chunks() -> AsyncIterator[bytes]:
+            if "absent" in request.query:
+                raise NotFound("no such thing")
+            for _ in range(int(request.query.get("chunks", 3))):
+                self.pulled += 1
+                yield b"x" * 65_536
+            if "broken" in request.query:
+                raise Unavailable("the disk went away")
+
+        return Download(chunks())
+
+    async def bug(self, request: Request) -> Response:
+        raise ZeroDivisionError("private detail")
+
+
+@pytest.fixture
+def site() -> Site:
+    return Site()
+
+
+@pytest.fixture
+def web(site: Site, monkeypatch: pytest.MonkeyPatch) -> Iterator[Running]:
+    monkeypatch.setattr(server, "_SWEEP_S", 0.02)
+    with running(site.api) as handle:
+        yield handle

@@ -1,0 +1,195 @@
+import gzip
+import json
+
+import pytest
+
+from kestrel import limits
+from kestrel.gateway import admission
+from kestrel.gateway.receipts import Receipts
+from kestrel.node.submit import Result
+from tests.gateway.harness import SECRET, eventually, request, running
+from tests.gateway.stage import Stage, event, ndjson
+
+NOTHING = {"saved": 0, "pending": [], "refused": [], "unconfirmed": [], "rejected": [], "receipt": None}
+
+
+@pytest.fixture
+def stage():
+    return Stage()
+
+
+@pytest.fixture
+def web(stage):
+    with running(stage.api, stage.ingest.run) as handle:
+        yield handle
+        eventually(lambda: stage.dispatcher.queued_bytes == 0)
+
+
+@pytest.fixture
+def short_deadline(monkeypatch):
+    monkeypatch.setattr(limits, "INGEST_DEADLINE_S", 0.3)
+
+
+@pytest.fixture
+def long_deadline(monkeypatch):
+    """Longer than the client's patience, so that a test can't pass by waiting for it."""
+    monkeypatch.setattr(limits, "INGEST_DEADLINE_S", 60)
+
+
+def post(web, body, **headers):
+    return web.connect().call("POST", "/v1/events", body, **headers)
+
+
+def begin(web, *events):
+    return web.connect().send(request("POST", "/v1/events", ndjson(*events)))
+
+
+@pytest.mark.parametrize("zipped", [False, True])
+@pytest.mark.parametrize("array", [False, True])
+@pytest.mark.parametrize("size", [0, 5, 40_000])
+def test_every_form_of_body_is_saved_in_order(web, stage, zipped, array, size):
+    events = [event(n, n % 2) for n in range(size)]
+    body = b"\xef\xbb\xbf" + (json.dumps(events).encode() if array else ndjson(*events))
+    headers = {"Content_Type": "application/json; charset=utf-8" if array else "application/x-ndjson"}
+    answer = (
+        post(web, gzip.compress(body), Content_Encoding="gzip", **headers) if zipped else post(web, body, **headers)
+    )
+    assert (answer.status, answer.json) == (200, NOTHING | {"saved": size})
+    assert stage.written[1] == [str(n) for n in range(1, size, 2)]
+    assert all(sum(len(part.rows) for part in parts) < 2 * limits.MIB for _, parts in stage.submits)
+
+
+def test_requests_share_one_message_for_each_leader(web, stage):
+    bodies = [ndjson(*(event(f"{n}-{k}", k % 3) for k in range(n))) for n in range(20)]
+    client = web.connect().send(b"".join(request("POST", "/v1/events", body) for body in bodies))
+    assert [client.read().json["saved"] for _ in bodies] == list(range(20))
+    assert [(node, [part.partition for part in parts]) for node, parts in stage.submits] == [("x", [0, 1]), ("y", [2])]
+
+
+def test_all_five_outcomes_and_the_status_that_comes_first(web, stage, short_deadline):
+    stage.paused.add("y")
+    events = [
+        event(0),
+        event(1, 1, campaign="pending"),
+        event(2, type="view"),
+        event(3, campaign="refused"),
+        event(4, 2),
+    ]
+    client = web.connect().send(b"".join(request("POST", "/v1/events", ndjson(*events[:n])) for n in range(1, 6)))
+    answers = [client.read() for _ in events]
+    assert [answer.status for answer in answers] == [200, 202, 422, 429, 503]
+    assert ["retry-after" in answer.headers for answer in answers] == [False, False, False, True, True]
+    last = answers[-1].json
+    assert (last["saved"], last["pending"], last["refused"], last["unconfirmed"]) == (1, [1], [3], [4])
+    assert [rejection["index"] for rejection in last["rejected"]] == [2]
+
+
+def test_times_out_of_range_are_rejected_with_the_cure(web):
+    body = ndjson(event(0, campaign="too_old")) + b"\n\nnonsense\n" + ndjson(event(2, campaign="too_new"), event(3))
+    answer = post(web, body).json
+    assert answer["saved"] == 1 and [rejection["index"] for rejection in answer["rejected"]] == [0, 1, 2]
+    assert "100d" in answer["rejected"][0]["reason"] and "sender's clock" in answer["rejected"][2]["reason"]
+
+
+@pytest.mark.parametrize(
+    ("body", "headers", "status"),
+    [
+        (ndjson(event(0)), {"Content_Type": "text/csv"}, 415),
+        (b"[" + ndjson(event(0)), {"Content_Type": "application/json"}, 422),
+        (b"[" + ndjson(event(0)) + b" " * 2_000_000, {"Content_Type": "application/json"}, 422),
+        (gzip.compress(ndjson(event(0)))[:-1], {"Content_Encoding": "gzip"}, 400),
+        (gzip.compress(ndjson(event(0)) + b"\n" * limits.MIB) * 5000, {"Content_Encoding": "gzip"}, 413),
+    ],
+    ids=["type", "array", "large array", "gzip", "bomb"],
+)
+def test_a_request_that_fails_as_a_whole_writes_nothing(web, stage, body, headers, status):
+    answer = post(web, body, **headers)
+    assert answer.status == status and answer.detail
+    assert post(web, ndjson(event("next"))).json["saved"] == 1
+    assert stage.written == {0: ["next"]}
+
+
+def test_a_receipt_is_saved_once_every_partition_has_archived_it(web, stage):
+    receipt = post(web, ndjson(event(0, campaign="pending"), event(1, 1, campaign="pending"), event(2, 2))).json[
+        "receipt"
+    ]
+    assert receipt == Receipts(SECRET, stage.leaders).issue({0: 100, 1: 101})
+    for stage.archived, saved in (99, False), (100, False), (101, True):
+        assert web.connect().call("GET", f"/v1/receipts/{receipt}").json == {"saved": saved}
+    assert web.connect().call("GET", f"/v1/receipts/{receipt[:-1]}").status == 404
+
+
+@pytest.mark.parametrize("tell_gateway", [True, False])
+@pytest.mark.parametrize("fault", ["down", "paused"])
+def test_events_are_held_through_a_takeover(web, stage, long_deadline, fault, tell_gateway):
+    getattr(stage, fault).add("y")
+    held = begin(web, event("held", 2), event("beside", 0))
+    eventually(lambda: stage.written[0])
+    assert post(web, ndjson(event("other", 1))).status == 200
+    stage.move(2, "z", tell_gateway)
+    assert held.read().json["saved"] == 2
+    assert stage.written[2] == ["held"]
+
+
+def test_a_dead_partition_holds_up_no_other_request_of_the_same_batch(web, stage, long_deadline):
+    stage.paused.add("y")
+    clients = [web.connect() for _ in range(2)]
+    web.do(
+        lambda: [
+            c.send(request("POST", "/v1/events", ndjson(event(p, p)))) for c, p in zip(clients, (2, 0), strict=True)
+        ]
+    )
+    assert clients[1].read().status == 200
+    stage.move(2, "z")
+
+
+def test_a_stuck_partition_does_not_keep_its_leaders_others_waiting(web, stage, long_deadline):
+    stage.stuck.add(1)
+    both = begin(web, event("a", 0), event("b", 1))
+    eventually(lambda: post(web, ndjson(event("live", 0))).status == 200 and "a" in stage.written[0])
+    stage.stuck.clear()
+    stage.move(1, "z")
+    assert both.read().json["saved"] == 2
+
+
+@pytest.mark.parametrize("leader", ["", "y"])
+def test_events_that_never_left_are_refused(web, stage, short_deadline, leader):
+    stage.down.add("y")
+    stage.move(2, leader)
+    answer = post(web, ndjson(event(0), event(1, 2)))
+    assert (answer.status, answer.json) == (429, NOTHING | {"saved": 1, "refused": [1]})
+
+
+@pytest.mark.parametrize("then", [None, Result("refused"), Result("not_leader")])
+def test_an_event_that_may_have_been_written_is_never_refused_or_rejected(web, stage, short_deadline, then):
+    stage.override = lambda node, part: Result("unconfirmed") if len(stage.submits) == 1 else then
+    answer = post(web, ndjson(*(event(name, campaign=name) for name in ("refused", "too_old", "too_new"))))
+    assert (answer.status, answer.json) == (503, NOTHING | {"unconfirmed": [0, 1, 2]})
+
+
+def test_a_silent_partitions_queue_is_bounded(monkeypatch, long_deadline):
+    monkeypatch.setattr(limits, "QUEUED_BYTES_PER_PARTITION", limits.MIB)
+    stage = Stage()
+    stage.down.add("y")
+    with running(stage.api, stage.ingest.run) as web:
+        held = begin(web, *(event(n, 2, note="x" * 900) for n in range(900)))
+        eventually(lambda: stage.dispatcher.queued_bytes)
+        also_held = begin(web, *(event(n, 2, note="x" * 900) for n in range(900)))
+        eventually(lambda: stage.dispatcher.queued_bytes > 1.25 * limits.MIB)
+        assert post(web, ndjson(event(0), event(1, 2))).json == NOTHING | {"saved": 1, "refused": [1]}
+        stage.down.clear()
+        assert [held.read().status, also_held.read().status] == [200, 200]
+
+
+def test_a_large_body_gives_up_on_a_dead_partition_only(web, stage, short_deadline):
+    stage.down.add("y")
+    answer = post(web, ndjson(*(event(n, n % 3, note="x" * 1000) for n in range(6000)))).json
+    assert (answer["saved"], answer["refused"]) == (4000, list(range(2, 6000, 3)))
+
+
+def test_an_overloaded_gateway_refuses_without_decoding(web, stage, monkeypatch):
+    monkeypatch.setattr(admission.Admission, "admit", lambda *_: False)
+    answer = post(web, ndjson(event(0)) + b" \r\n" + ndjson(event(1)).strip())
+    assert (answer.status, answer.json) == (429, NOTHING | {"refused": [0, 1]})
+    assert "overloaded" in post(web, b"[]", Content_Type="application/json").detail
+    assert not stage.submits
