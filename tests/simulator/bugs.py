@@ -1,0 +1,99 @@
+"""Bugs to plant in the production classes, to prove that the simulator's checks can fail."""
+
+import contextlib
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from kestrel.counting.fold import Fold
+from kestrel.history.tail import Batch
+from kestrel.log.leader import Leader
+from kestrel.log.messages import Ack
+from kestrel.log.replica import Replica
+from kestrel.node.partition import Partition
+
+
+def acknowledging_after_one_copy():
+    second = Leader._second
+    return patch.object(Leader, "_second", lambda self, route, own, *rest: max(own, second(self, route, own, *rest)))
+
+
+def acknowledging_before_the_sync():
+    send = Replica.send
+
+    def hasty(self, node, message):
+        send(self, node, replace(message, synced=message.last) if isinstance(message, Ack) else message)
+
+    return patch.object(Replica, "send", hasty)
+
+
+def no_fence():
+    fence = Replica.fence
+
+    def forgetful(self):
+        leader, reply = self.leader, fence(self)
+        self.fenced, self.leader = False, None if self.candidate else leader
+        return reply
+
+    return patch.object(Replica, "fence", forgetful)
+
+
+def trusting_an_emptied_replica():
+    return patch("kestrel.log.candidate.covers", lambda route, replies: len(replies) >= 2)
+
+
+def a_deposed_leader_answering_reads():
+    async def unchecked(self):
+        pass
+
+    return patch.object(Partition, "confirm", unchecked)
+
+
+def a_cutover_that_overlaps_the_next():
+    class Overlapping(Fold):
+        def __init__(self, settings):
+            super().__init__(settings)
+            table = self.table
+            self.table = lambda start, end: table(start, end + 1)
+
+    return patch("kestrel.history.step.Fold", Overlapping)
+
+
+def a_cutover_that_skips_a_record():
+    of = Batch.of
+
+    def skipping(entries):
+        last = next((entry for entry in reversed(entries) if entry.events), None)
+        return of([entry for entry in entries if entry is not last])
+
+    return patch.object(Batch, "of", skipping)
+
+
+def a_replay_that_erases_an_amendment():
+    @contextlib.asynccontextmanager
+    async def without_catching_up(node, partition, replay):
+        async with partition.stepping:
+            replay.counted = partition.timeline.archived
+            yield
+
+    return patch("kestrel.node.replay.caught_up", without_catching_up)
+
+
+def different_duplicate_windows():
+    def wider(settings):
+        return Fold(replace(settings, dedup_window_ms=settings.dedup_window_ms + 60_000))
+
+    return patch("kestrel.node.warming.Fold", wider)
+
+
+BUGS = [
+    acknowledging_after_one_copy,
+    acknowledging_before_the_sync,
+    no_fence,
+    trusting_an_emptied_replica,
+    a_deposed_leader_answering_reads,
+    a_cutover_that_overlaps_the_next,
+    a_cutover_that_skips_a_record,
+    a_replay_that_erases_an_amendment,
+    different_duplicate_windows,
+]

@@ -1,0 +1,141 @@
+"""Ad servers, dashboards and an operator."""
+
+import asyncio
+import json
+from collections import Counter
+from types import SimpleNamespace
+
+import msgspec
+from msgspec.structs import replace
+
+from kestrel.counting.decode import Router, partition_of
+from kestrel.counting.epoch import Epoch, Rules
+from kestrel.errors import KestrelError
+from kestrel.node import orders
+from kestrel.node.submit import Archived, Outcome, Part, Submit
+from kestrel.serving.counts import ReadCounts
+from kestrel.serving.windows import Query
+from tests.simulator.oracle import require
+from tests.simulator.process import call
+
+ADVERTISERS = ["acme", "bolt", "crux"]
+HISTORY_MINUTES = 4
+
+
+def believed_leader(world, partition):
+    """Clients go by any node's idea of the route, however old."""
+    route = world.processes[world.random.choice(world.names)].view.routes[partition]
+    return route.leader or route.nodes[0]
+
+
+class Sender:
+    def __init__(self, world):
+        self.world = world
+        self.sent = []
+
+    def event(self):
+        random, now = self.world.random, self.world.true_ms()
+        if self.sent and random.random() < 0.25:
+            again = random.choice(self.sent[-30:])
+            return again if random.random() < 0.5 else {**again, "time": now - random.randrange(0, 130_000)}
+        age = random.choice([0, 0, 0, 2000, 6000, HISTORY_MINUTES * 60_000 - 60_000])
+        return {
+            "id": f"e{len(self.sent)}",
+            "type": random.choice(["impression", "click"]),
+            "advertiser": random.choice(ADVERTISERS),
+            "campaign": random.choice(["c1", "c2"]),
+            "time": now - random.randint(0, age),
+            "user": random.choice(["u1", "u2"]),
+            "publisher": random.choice(["p1", "p2", "p3"]),
+        }
+
+    async def run(self, until):
+        async with asyncio.TaskGroup() as tasks:
+            while self.world.loop.time() < until:
+                events = []
+                for _ in range(self.world.random.randint(1, 4)):
+                    events.append(self.event())
+                    self.sent.append(events[-1])
+                router = Router(self.world.settings.partitions)
+                router.add("\n".join(map(json.dumps, events)).encode(), False)
+                for chunk in router.drain():
+                    tasks.create_task(self._deliver(chunk, [events[index] for index in chunk.ordinals]))
+                await asyncio.sleep(self.world.random.expovariate(2))
+
+    async def _deliver(self, chunk, events):
+        world, number = self.world, chunk.partition
+        submit = Submit([Part(number, chunk.rows, chunk.count, chunk.min_time, chunk.max_time)])
+        while True:
+            result = (await self._insist(number, submit)).results[0]
+            outcomes = list(result.outcomes or bytes(chunk.count))
+            if result.status == "done" and Outcome.REFUSED not in outcomes:
+                break
+            await asyncio.sleep(world.random.uniform(0.2, 2))
+        require(max(outcomes) <= Outcome.PENDING, "P5: a good event was rejected", events, outcomes)
+        for event in events:
+            world.oracle.acknowledged(number, event, result.position)
+        world.oracle.saved[number] += [e for e, outcome in zip(events, outcomes, strict=True) if not outcome]
+        if any(outcomes):
+            while await self._insist(number, Archived(number)) < result.position:
+                await asyncio.sleep(2)
+            world.oracle.saved[number] += events
+
+    async def _insist(self, partition, request):
+        while True:
+            try:
+                return await call(self.world, "client", believed_leader(self.world, partition), request, 2.5)
+            except KestrelError:
+                await asyncio.sleep(self.world.random.uniform(0.2, 2))
+
+
+class Reader:
+    def __init__(self, world):
+        self.world = world
+        self.cursors = Counter()
+        self.windows = {}
+
+    async def run(self):
+        while True:
+            await asyncio.sleep(self.world.random.expovariate(1.5))
+            await self.read(self.world.random.choice(ADVERTISERS), confirmed=self.world.random.random() < 0.75)
+
+    async def read(self, advertiser, confirmed):
+        world, oracle = self.world, self.world.oracle
+        number = partition_of(advertiser, world.settings.partitions)
+        edges = list(range(world.start_ms // 60_000 - HISTORY_MINUTES, world.true_ms() // 60_000 + 2))
+        at_least = None if confirmed else self.cursors[advertiser]
+        request = ReadCounts(Query(advertiser, None, edges), False, partition=number, at_least=at_least)
+        asked = SimpleNamespace(
+            confirmed=confirmed, time=world.true_ms(), told=oracle.told[number], saved=len(oracle.saved[number])
+        )
+        node = believed_leader(world, number) if confirmed else world.random.choice(world.names)
+        try:
+            answer = await call(world, "client", node, request, 1.5)
+        except KestrelError:
+            return False
+        oracle.answered(self, advertiser, answer, asked)
+        return True
+
+
+async def operate(world):
+    """Stages an epoch, perhaps cancels it for another, perhaps pauses, and activates. Returns the last one's number."""
+    random = world.random
+
+    async def order(new, pause):
+        await asyncio.sleep(random.uniform(0, pause))
+        world.documents[orders.key_of(new.epoch.number)] = msgspec.json.encode(new)
+        world.announce()
+        return new
+
+    for number in (2, 3):
+        rules = Rules((random.choice(["p1", "p2"]),), max_clicks_per_user=random.choice([None, 1, 2]))
+        world.oracle.rules[number] = rules
+        start = world.start_ms // 60_000 - random.randint(-1, HISTORY_MINUTES)
+        current = await order(orders.Order(Epoch(number, rules), start), 4)
+        if number == 3 or random.random() < 0.7:
+            break
+        await order(replace(current, cancelled=True), 4)
+    if random.random() < 0.3:
+        await order(replace(current, paused=True), 1)
+    await order(replace(current, activated=True), 6)
+    return number

@@ -1,0 +1,136 @@
+"""A write-ahead log whose changes become durable in order, some time after a flush."""
+
+import asyncio
+
+from kestrel.log.entry import Snapshot
+
+
+class Image:
+    """One partition's log as plain data."""
+
+    def __init__(self, term=0, snapshot=None, entries=()):
+        self.term, self.snapshot, self.entries = term, snapshot, list(entries)
+
+    def copy(self):
+        return Image(self.term, self.snapshot, self.entries)
+
+    @property
+    def base(self):
+        return self.snapshot.base if self.snapshot else 0
+
+    @property
+    def last(self):
+        return self.entries[-1].last if self.entries else self.base
+
+    def append(self, entry):
+        assert entry.position == self.last + 1
+        self.entries.append(entry)
+
+    def adopt(self, term, keep):
+        self.term, self.entries = term, [entry for entry in self.entries if entry.last <= keep]
+        assert self.last == keep
+
+    def checkpoint(self, snapshot):
+        self.snapshot = Snapshot(snapshot.base, snapshot.time, bytes(snapshot.state))
+        self.entries = [entry for entry in self.entries if entry.last > snapshot.base]
+
+    def drop(self):
+        self.term, self.snapshot, self.entries = 0, None, []
+
+
+class Disk:
+    """What outlives a process."""
+
+    def __init__(self):
+        self.images = {}
+        self.slow = False
+
+    def image(self, partition):
+        return self.images.setdefault(partition, Image())
+
+    def backup(self):
+        return {partition: image.copy() for partition, image in self.images.items()}
+
+
+class Log:
+    damaged = False
+
+    def __init__(self, wal, partition):
+        self.wal, self.partition = wal, partition
+        self.durable = wal.disk.image(partition)
+        self.memory = self.durable.copy()
+
+    term = property(lambda self: self.memory.term)
+    base = property(lambda self: self.memory.base)
+    last = property(lambda self: self.memory.last)
+    synced = property(lambda self: self.durable.last if self.durable.term == self.term else 0)
+
+    @property
+    def last_time(self):
+        newest = self.memory.entries[-1] if self.memory.entries else self.memory.snapshot
+        return newest.time if newest else 0
+
+    def append(self, entry):
+        self.change("append", entry)
+
+    def adopt(self, term, keep):
+        self.change("adopt", term, keep)
+
+    def checkpoint(self, snapshot):
+        self.change("checkpoint", snapshot)
+
+    def snapshot(self):
+        return self.memory.snapshot
+
+    def read(self, position, max_bytes):
+        """A few at a time, so that catching up takes several messages."""
+        entries = self.locate(position - 1, self.last)[:8]
+        assert entries[0].position == position
+        return entries
+
+    def locate(self, after, through):
+        assert after >= self.base
+        return [entry for entry in self.memory.entries if after < entry.position <= through]
+
+    def change(self, name, *arguments):
+        getattr(self.memory, name)(*arguments)
+        self.wal.unsynced.append((self, name, arguments))
+
+
+class Wal:
+    def __init__(self, world, process, disk, on_synced):
+        self.world, self.process, self.disk, self.on_synced = world, process, disk, on_synced
+        self.unsynced = []
+        self._logs = {}
+        self._syncing = False
+
+    def log(self, partition):
+        if partition not in self._logs:
+            self._logs[partition] = Log(self, partition)
+        return self._logs[partition]
+
+    def partitions(self):
+        return [partition for partition, image in self.disk.images.items() if image.term]
+
+    def drop(self, partition):
+        self.log(partition).change("drop")
+
+    def flush(self):
+        if self.unsynced and not self._syncing:
+            self._syncing = True
+            delay = self.world.random.uniform(0.2, 1.5) if self.disk.slow else self.world.random.expovariate(200)
+            asyncio.get_running_loop().call_later(delay, self._synced, len(self.unsynced))
+
+    def persist(self, count):
+        done, self.unsynced = self.unsynced[:count], self.unsynced[count:]
+        for log, name, arguments in done:
+            getattr(log.durable, name)(*arguments)
+            if name == "append":
+                self.world.oracle.synced(self.process.name, log.partition, arguments[0])
+
+    def _synced(self, count):
+        if self.process.alive:
+            self.persist(count)
+            self._syncing = False
+            self.on_synced()
+            self.flush()

@@ -1,0 +1,101 @@
+"""What goes wrong. Within the design's limits: one wrong clock, and one lost disk at a time; all else is free."""
+
+import asyncio
+
+
+class Faults:
+    def __init__(self, world):
+        self.world, self.random = world, world.random
+        self._wrong_clock = self.random.choice(world.names)
+        self._lost_disk = None
+        self._backups = {name: {} for name in world.names}
+
+    async def run(self, until):
+        world, random = self.world, self.random
+        kinds = [self.crash, self.power_cut, self.lose_disk, self.pause, self.isolate, self.cut, self.lossy]
+        kinds += [self.slow_disk, self.meta_outage, self.skew, self.replan]
+        chosen = random.sample(kinds, random.randint(2, len(kinds)))
+        gap = random.choice([1.0, 2.5, 6.0])
+        async with asyncio.TaskGroup() as tasks:
+            while world.loop.time() < until:
+                await asyncio.sleep(random.expovariate(1 / gap))
+                if self._lost_disk and world.recovered(self._lost_disk):
+                    self._lost_disk = None
+                name = random.choice(world.names)
+                self._backups[name] = world.disks[name].backup()
+                tasks.create_task(random.choice(chosen)(self._victim()))
+        world.announce()
+
+    def _victim(self):
+        leader = self.random.choice(list(self.world.routes.values())).leader
+        return leader if leader and self.random.random() < 0.5 else self.random.choice(self.world.names)
+
+    async def _a_while(self):
+        await asyncio.sleep(self.random.uniform(0, self.random.choice([0.1, 1.0, 4.0, 8.0])))
+
+    def _kill(self, name):
+        if self.world.processes[name].alive:
+            self.world.processes[name].crash()
+
+    async def crash(self, name):
+        self._kill(name)
+        await self._a_while()
+        self.world.start(name)
+
+    async def power_cut(self, _):
+        await asyncio.gather(*map(self.crash, self.random.sample(self.world.names, self.random.randint(2, 3))))
+
+    async def lose_disk(self, name):
+        if self._lost_disk in (None, name):
+            self._lost_disk = name
+            self._kill(name)
+            older = self.random.choice([{}, self._backups[name]])
+            self.world.disks[name].images = {partition: image.copy() for partition, image in older.items()}
+            await self.crash(name)
+
+    async def pause(self, name):
+        process = self.world.processes[name]
+        process.paused = process.alive
+        await self._a_while()
+        self.world.loop.resume(process)
+
+    async def isolate(self, name):
+        others = [other for other in self.world.names if other != name]
+        outward, inward = {(name, other) for other in others}, {(other, name) for other in others}
+        await self._sever(self.random.choice([outward, inward, outward | inward]))
+
+    async def cut(self, name):
+        other = self.random.choice(self.world.names)
+        await self._sever(self.random.choice([{(name, other)}, {(other, name)}, {(name, other), (other, name)}]))
+
+    async def _sever(self, links):
+        self.world.cuts |= links
+        await self._a_while()
+        self.world.cuts -= links
+
+    async def lossy(self, _):
+        self.world.loss = self.random.choice([0.02, 0.1, 0.4])
+        await self._a_while()
+        self.world.loss = 0.0
+
+    async def slow_disk(self, name):
+        self.world.disks[name].slow = True
+        await self._a_while()
+        self.world.disks[name].slow = False
+
+    async def meta_outage(self, _):
+        self.world.meta_down = True
+        await self._a_while()
+        self.world.meta_down = False
+        self.world.announce()
+
+    async def skew(self, _):
+        self.world.skew_ms[self._wrong_clock] = self.random.choice([-300_000, -2000, 2000, 300_000])
+        await self._a_while()
+        await self._a_while()
+        self.world.skew_ms.clear()
+
+    async def replan(self, _):
+        partition = self.random.randrange(self.world.settings.partitions)
+        self.world.plans[partition] = self.world.random_plan(partition)
+        self.world.announce()

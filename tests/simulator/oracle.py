@@ -1,0 +1,130 @@
+"""Checks the promises against the log as it was first applied, with a plain recount of its own."""
+
+import json
+from collections import Counter, defaultdict
+
+from kestrel.counting.columns import Columns
+from kestrel.counting.decode import partition_of
+from kestrel.counting.epoch import Rules
+from kestrel.times import parse_minute
+
+SLACK_MS = 5
+
+
+class Broken(AssertionError):
+    pass
+
+
+def require(condition, promise, *facts):
+    if not condition:
+        raise Broken(f"{promise}: {facts}")
+
+
+def identity(event):
+    return event["advertiser"], event["type"], event["id"]
+
+
+def _key(entry):
+    return entry.position, entry.count, entry.time, bytes(entry.payload)
+
+
+class Oracle:
+    def __init__(self, world):
+        self.world = world
+        self.rules = {1: Rules()}
+        self.entries = defaultdict(dict)
+        self.records = defaultdict(list)
+        """For each partition: (position, event, minute, late, duplicate)."""
+        self.saved = defaultdict(list)
+        """For each partition: the events that a client was told are saved."""
+        self.told = Counter()
+        """For each partition: the highest position that any client has heard of."""
+        self.seen = Counter()
+        self._copies = defaultdict(set)
+        self._last_provisional = {}
+        self._by_version = {}
+
+    def synced(self, node, partition, entry):
+        self._copies[partition, _key(entry)].add(node)
+
+    def applied(self, partition, entry):
+        known = self.entries[partition].get(entry.position)
+        if known is not None:
+            require(known == _key(entry), "P1: replicas applied different entries", partition, entry.position)
+            return
+        self.entries[partition][entry.position] = _key(entry)
+        require(len(self._copies[partition, _key(entry)]) >= 2, "P1: committed with under two synced copies", entry)
+        require(entry.time <= self.world.true_ms() + SLACK_MS, "P6: log time ran ahead", entry.time)
+        if entry.events:
+            for offset, event in enumerate(Columns.from_rows(entry.payload).to_arrow().to_pylist()):
+                self._record(partition, entry.position + offset, event, entry.time)
+
+    def _record(self, partition, position, event, time):
+        settings, minute = self.world.settings, event["time"] // 60_000
+        late = time > (minute + 1) * 60_000 + settings.lateness_ms
+        duplicate = any(
+            identity(other) == identity(event) and abs(near - minute) * 60_000 <= settings.dedup_window_ms
+            for _, other, near, _, _ in self.records[partition]
+        )
+        self.records[partition].append((position, event, minute, late, duplicate))
+
+    def acknowledged(self, partition, event, position):
+        held = any(
+            at <= position and identity(other) == identity(event) and other["time"] == event["time"]
+            for at, other, *_ in self.records[partition]
+        )
+        require(held, "P1: an acknowledged event is not in the log", event, position)
+        self.told[partition] = max(self.told[partition], position)
+
+    def recount(self, partition, advertiser, minute, epoch, through, late_too=True):
+        rules, clicks, counts = self.rules[epoch], Counter(), defaultdict(lambda: [0, 0, 0, 0])
+        for position, event, its_minute, late, duplicate in self.records[partition]:
+            if position > through or duplicate or (late and not late_too):
+                continue
+            if (event["advertiser"], its_minute) == (advertiser, minute):
+                click, valid = event["type"] == "click", event["publisher"] not in rules.block_publishers
+                if valid and click and rules.max_clicks_per_user is not None:
+                    clicks[event["user"], event["campaign"]] += 1
+                    valid = clicks[event["user"], event["campaign"]] <= rules.max_clicks_per_user
+                counts[event["campaign"]][click + (0 if valid else 2)] += 1
+        return dict(counts)
+
+    def answered(self, reader, advertiser, answer, asked):
+        """`asked` holds what was true when the read was sent. `reader` holds what this reader has seen."""
+        mark, partition = answer.watermark, partition_of(advertiser, self.world.settings.partitions)
+        if asked.confirmed:
+            require(mark.position >= asked.told, "P2: an answer is older than an earlier one", mark, asked.told)
+        require(mark.position >= reader.cursors[advertiser], "P2: an answer is older than its cursor", mark)
+        if mark.age_ms is not None:
+            require(mark.age_ms + SLACK_MS >= asked.time - mark.time, "P4: silently stale", mark, asked.time)
+        reader.cursors[advertiser] = mark.position
+        self.told[partition] = max(self.told[partition], mark.position)
+        saved = self.saved[partition][: asked.saved] if asked.confirmed else []
+        for window in json.loads(b"[%b]" % answer.windows):
+            self._window(reader, partition, advertiser, window, mark.position, saved)
+
+    def _window(self, reader, partition, advertiser, window, cursor, saved):
+        minute, exact, version = parse_minute(window["start"]), window["kind"] == "exact", window["version"]
+        key = advertiser, minute
+        counts = {campaign: list(tally.values()) for campaign, tally in window["campaigns"].items()}
+        earlier_version, was_exact = reader.windows.get(key, (0, False))
+        require(version >= earlier_version and exact >= was_exact, "P2: a window went back", key, window)
+        require(self._by_version.setdefault((key, version), window) == window, "P2: one version, two answers", window)
+        reader.windows[key] = version, exact
+        through = window["through"] if exact else cursor
+        expected = self.recount(partition, advertiser, minute, window["epoch"], through, late_too=exact)
+        require(counts == expected, "P3: the counts differ from a recount", key, window, expected)
+        for event in saved:
+            if (event["advertiser"], event["time"] // 60_000) == key:
+                require(self._included(partition, event, through), "P3: a saved event is left out", event, window)
+        if window["closed"] and window.get("cause", "close") == "close":
+            first = self._last_provisional.setdefault(key, counts)
+            require(first == counts, "P6: closed provisional and first exact counts differ", key, first, counts)
+        self.seen[window.get("cause", "provisional")] += bool(counts)
+
+    def _included(self, partition, event, through):
+        """Whether the event is among the records up to `through`, or duplicates an earlier record."""
+        for position, other, _, _, duplicate in self.records[partition]:
+            if identity(other) == identity(event) and other["time"] == event["time"]:
+                return duplicate or position <= through
+        return False

@@ -1,0 +1,184 @@
+"""One run of a node: the production `Replication` and all that it starts, on simulated surroundings."""
+
+import asyncio
+import contextvars
+from functools import partial
+
+from msgspec.structs import replace
+
+from kestrel.errors import KestrelError, Unavailable, Unconfirmed
+from kestrel.history.step import forget_partition
+from kestrel.log.timing import Now
+from kestrel.node.node import Node
+from kestrel.node.replay import Task, run_task
+from kestrel.node.replication import Replication
+from kestrel.serving import counts
+from kestrel.storage.shelf import Shelf
+from tests.simulator.disk import Wal
+from tests.simulator.loop import OWNER
+
+
+class Process:
+    full = ""
+    api = None
+    leading = Node.leading
+
+    def __init__(self, world, name):
+        self.world, self.name = world, name
+        self.alive, self.paused, self.held = True, False, []
+        self.context = contextvars.Context()
+        self.context.run(OWNER.set, self)
+        self._tasks = {}
+        self.network = Network(world, self)
+        self.view = View(world, self)
+        self.files = self.workers = self.pacer = Background(world, self)
+        self.replication = Replication(self)
+        self.partitions = self.replication.partitions
+        self.wal = Wal(world, self, world.disks[name], self.replication.wake_all)
+        self.network.handle(Task, partial(run_task, self))
+        counts.install(self)
+        self.spawn(self.replication.run())
+
+    def now(self):
+        return Now(self.world.loop.time() + 1000, self.world.true_ms() + self.world.skew_ms.get(self.name, 0))
+
+    def spawn(self, work):
+        task = self.world.loop.create_task(work, context=self.context.copy())
+        self._tasks[task] = None
+        task.add_done_callback(self._ended)
+        if not self.alive:
+            task.cancel()
+        return task
+
+    def fail(self, error):
+        if self.alive:
+            self.world.fail(error)
+
+    def crash(self):
+        """A power cut: an arbitrary part of what was not yet synced reaches the disk."""
+        self.alive = False
+        self.wal.persist(self.world.random.randint(0, len(self.wal.unsynced)))
+        self.world.loop.resume(self)
+        for task in self._tasks:
+            task.cancel()
+        for number in self.world.routes:
+            forget_partition(self.files.shelf, number)
+
+    def _ended(self, task):
+        del self._tasks[task]
+        if not task.cancelled() and task.exception():
+            self.fail(task.exception())
+
+
+class Network:
+    def __init__(self, world, process):
+        self.world, self.process = world, process
+        self.handlers = {}
+
+    def handle(self, kind, handler):
+        self.handlers[kind] = handler
+
+    listen = handle
+
+    def send(self, node, message):
+        sender = self.process.name
+        if self.process.alive:
+            self.world.deliver(sender, node, lambda to: to.network.handlers[type(message)](sender, message), True)
+
+    async def call(self, node, request, reply_type, timeout, bulk=False):
+        return await call(self.world, self.process.name, node, request, min(timeout, 5.0))
+
+
+async def call(world, sender, node, request, timeout):
+    reply = world.loop.create_future()
+
+    def settle(outcome):
+        if not reply.done():
+            (reply.set_exception if isinstance(outcome, Exception) else reply.set_result)(outcome)
+
+    async def serve(process):
+        try:
+            outcome = await process.network.handlers[type(request)](request)
+        except KestrelError as error:
+            outcome = error
+        if process.alive and world.passes(node, sender):
+            world.later(world.latency(), settle, outcome)
+
+    world.deliver(sender, node, lambda process: process.spawn(serve(process)))
+    world.later(timeout, settle, Unconfirmed(f"{node} did not answer"))
+    return await reply
+
+
+class View:
+    """Follows the metadata store late, and not at all during an outage."""
+
+    machine_of = staticmethod(str)
+
+    def __init__(self, world, process):
+        self.world, self.process = world, process
+        self.settings = world.settings
+        self.routes, self.plans, self.documents = {}, {}, {}
+        self._callbacks = []
+        self.refresh()
+
+    def on_change(self, callback):
+        self._callbacks.append(callback)
+
+    def refresh(self):
+        self.plans, self.documents = dict(self.world.plans), dict(self.world.documents)
+        for route in self.world.routes.values():
+            self.learn(route)
+        for callback in self._callbacks:
+            callback()
+
+    def learn(self, route):
+        if route.partition not in self.routes or route.change > self.routes[route.partition].change:
+            self.routes[route.partition] = route
+
+    async def read_route(self, partition):
+        return await self._ask(lambda: self.world.routes[partition])
+
+    async def swap_route(self, old, new):
+        return await self._ask(partial(self.world.swap_route, old, new))
+
+    async def _ask(self, operation):
+        world = self.world
+        if not self.process.alive:
+            raise Unavailable("the process has ended")
+        if world.meta_down or world.random.random() < world.loss:
+            # A request that timed out may take effect all the same, much later.
+            if world.random.random() < 0.3:
+                world.later(world.random.uniform(0, 4), operation)
+            await asyncio.sleep(1)
+            raise Unavailable("the metadata store did not answer")
+        await asyncio.sleep(world.latency())
+        result = operation()
+        await asyncio.sleep(world.latency())
+        return result
+
+
+class Background:
+    """The workers, the pacer and the file store. Jobs run at once, and their results arrive later."""
+
+    def __init__(self, world, process):
+        self.world, self.process = world, process
+        self.shelf = Shelf(world.shelf_for(process.name))
+
+    async def run(self, lane, function, *arguments):
+        await asyncio.sleep(self.world.random.expovariate(100))
+        result = function(self.shelf, *arguments)
+        await asyncio.sleep(self.world.random.expovariate(100 if lane == "read" else 3))
+        return result
+
+    def notify(self, lane, function, *arguments):
+        if self.process.alive:
+            function(self.shelf, *arguments)
+
+    async def spend(self, size, essential):
+        pass
+
+    async def spread(self, files, nodes):
+        await asyncio.sleep(self.world.latency())
+        if self.world.random.random() < self.world.loss:
+            raise Unavailable("the files could not be copied")
+        return [replace(file, holders=tuple(nodes)) for file in files]

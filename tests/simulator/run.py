@@ -1,0 +1,118 @@
+"""One seed: load and faults together, then a healed cluster that must finish everything."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import tempfile
+from pathlib import Path
+from unittest.mock import patch
+
+from kestrel.node.partition import Partition
+from tests.simulator.clients import ADVERTISERS, Reader, Sender, operate
+from tests.simulator.faults import Faults
+from tests.simulator.loop import VirtualLoop
+from tests.simulator.oracle import Broken, require
+from tests.simulator.world import World
+
+FAULTS_S = 85.0
+HEALED_S = 150.0
+
+
+def simulate(seed):
+    """Returns the finished world. Raises an error that names the seed if a promise is broken."""
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        _surroundings(),
+        asyncio.Runner(loop_factory=VirtualLoop) as runner,
+    ):
+        try:
+            return runner.run(_supervise(seed, Path(folder)))
+        except Exception as error:
+            error.add_note(f"repeat it with: python -m tests.simulator --seed {seed}")
+            raise
+
+
+@contextlib.contextmanager
+def _surroundings():
+    names, apply = itertools.count(), Partition._apply_entry
+
+    def observed(partition, entry):
+        if partition.node.alive:
+            partition.node.world.oracle.applied(partition.number, entry)
+        apply(partition, entry)
+
+    logging.disable(logging.ERROR)
+    try:
+        with (
+            patch.object(Partition, "_apply_entry", observed),
+            patch("secrets.token_hex", lambda size: f"{next(names):0{2 * size}x}"),
+            patch("time.time", lambda: 0.0),
+            patch("os.fsync", lambda descriptor: None),
+            patch("kestrel.history.step.read_located", iter),
+            patch("kestrel.node.duties.keep", lambda node, partition: asyncio.sleep(0)),
+        ):
+            yield
+    finally:
+        logging.disable(logging.NOTSET)
+
+
+async def _supervise(seed, folder):
+    loop = asyncio.get_running_loop()
+    world = World(seed, loop, folder)
+    loop.set_exception_handler(lambda _, report: "handle" in report and world.fail(report["exception"]))
+    story = asyncio.create_task(_story(world))
+    try:
+        done, _ = await asyncio.wait([story, world.failure], return_when=asyncio.FIRST_COMPLETED)
+        (world.failure if world.failure in done else story).result()
+        return world
+    except ExceptionGroup as group:
+        while isinstance(group, ExceptionGroup):
+            group = group.exceptions[0]
+        raise group from None
+    finally:
+        for process in world.processes.values():
+            if process.alive:
+                process.crash()
+
+
+async def _story(world):
+    async with asyncio.TaskGroup() as tasks:
+        readers = [tasks.create_task(Reader(world).run()) for _ in range(2)]
+        sender = tasks.create_task(Sender(world).run(FAULTS_S))
+        operator = tasks.create_task(operate(world))
+        await Faults(world).run(FAULTS_S)
+        epoch = await operator
+        deadline = world.loop.time() + HEALED_S
+        while not (sender.done() and _settled(world, epoch)):
+            if world.loop.time() > deadline:
+                raise Broken(f"no progress after healing: {_describe(world)}")
+            await asyncio.sleep(0.5)
+        for advertiser in ADVERTISERS:
+            require(await Reader(world).read(advertiser, confirmed=True), "a healed cluster did not answer")
+        for reader in readers:
+            reader.cancel()
+
+
+def _settled(world, epoch):
+    """Every partition is where its plan wants it, with three seats taken, and has finished the epoch."""
+    for number, route in world.routes.items():
+        plan = world.plans[number]
+        if route.leader != plan.nodes[0] or set(route.nodes) != set(plan.nodes):
+            return False
+        partitions = [world.processes[name].partitions.get(number) for name in plan.nodes]
+        if not all(partition and partition.caught_up for partition in partitions):
+            return False
+        require(not any(p.state.differences for p in partitions), "P6: the alarm says that the two paths differed")
+        if partitions[0].timeline.last_epoch != epoch or partitions[0].timeline.replay:
+            return False
+    return True
+
+
+def _describe(world):
+    replicas = [
+        (name, number, partition.leading, partition.replica.waiting(), partition.trouble, partition.timeline.replay)
+        for name, process in world.processes.items()
+        for number, partition in process.partitions.items()
+    ]
+    return world.routes, world.plans, replicas

@@ -1,0 +1,24 @@
+import pytest
+
+from tests.simulator.oracle import Broken
+from tests.simulator.run import simulate
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_the_promises_hold_through_faults(seed):
+    seen = simulate(seed).oracle.seen
+    assert seen["provisional"] and seen["close"] + seen["amendment"] + seen["epoch"]
+
+
+def test_a_seed_repeats_exactly():
+    first, second = simulate(7), simulate(7)
+    assert first.routes == second.routes
+    assert first.oracle.seen == second.oracle.seen
+    assert first.oracle.records == second.oracle.records
+
+
+def test_a_failure_names_its_seed(monkeypatch):
+    monkeypatch.setattr("tests.simulator.run.HEALED_S", -1.0)
+    monkeypatch.setattr("tests.simulator.run.FAULTS_S", 1.0)
+    with pytest.raises(Broken, match="--seed 5"):
+        simulate(5)

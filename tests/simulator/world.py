@@ -1,0 +1,97 @@
+"""The machines, the network between them and the metadata store."""
+
+import contextvars
+import random
+
+from kestrel.log.route import Plan, Route, Seat
+from kestrel.settings import Settings
+from tests.simulator.disk import Disk
+from tests.simulator.oracle import Oracle
+from tests.simulator.process import Process
+
+START_MS = 1_800_057_600_000 - 60_000
+"""A minute before a UTC midnight, so that records straddle two days' files."""
+
+
+class World:
+    def __init__(self, seed, loop, folder):
+        self.random, self.loop, self.folder = random.Random(seed), loop, folder
+        self.settings = Settings(self.random.choice([1, 1, 2]), 3000, 3000, self.random.choice([0, 60_000, 120_000]))
+        self.names = [f"n{index}" for index in range(self.random.choice([3, 3, 4, 5]))]
+        self.start_ms = START_MS + self.random.randrange(40_000, 58_000)
+        self.failure = loop.create_future()
+        self.oracle = Oracle(self)
+        self.loss = 0.0
+        self.meta_down = False
+        self.cuts = set()
+        self.skew_ms = {}
+        self.documents = {}
+        self.plans = {number: self.random_plan(number) for number in range(self.settings.partitions)}
+        self.routes = {n: Route(n, tuple(map(Seat, plan.nodes))) for n, plan in self.plans.items()}
+        self.disks = {name: Disk() for name in self.names}
+        self._outside = contextvars.Context()
+        self.processes = {name: Process(self, name) for name in self.names}
+
+    def true_ms(self):
+        return self.start_ms + int(self.loop.time() * 1000)
+
+    def fail(self, error):
+        if not self.failure.done():
+            self.failure.set_exception(error)
+
+    def random_plan(self, partition):
+        return Plan(partition, tuple(self.random.sample(self.names, 3)))
+
+    def shelf_for(self, name):
+        """The same files under each node's own path, since the slow path keeps its state by path."""
+        (self.folder / "files").mkdir(exist_ok=True)
+        if not (self.folder / name).exists():
+            (self.folder / name).symlink_to("files")
+        return self.folder / name
+
+    def start(self, name):
+        if not self.processes[name].alive:
+            self.processes[name] = Process(self, name)
+
+    def later(self, delay, callback, *arguments):
+        self.loop.call_later(delay, callback, *arguments, context=self._outside)
+
+    def latency(self):
+        delayed = self.random.random() < self.loss
+        return self.random.uniform(0, 3) if delayed else 0.0002 + self.random.expovariate(500)
+
+    def passes(self, sender, receiver):
+        return sender == receiver or ((sender, receiver) not in self.cuts and self.random.random() >= self.loss)
+
+    def deliver(self, sender, receiver, action, may_repeat=False):
+        """Messages get lost, delayed, reordered and repeated, and may reach a later run of the receiver."""
+
+        def arrive():
+            process = self.processes[receiver]
+            if process.alive:
+                self.loop.call_soon(lambda: process.alive and action(process), context=process.context)
+
+        for _ in range(1 + (may_repeat and self.random.random() < self.loss)):
+            if self.passes(sender, receiver):
+                self.later(self.latency(), arrive)
+
+    def swap_route(self, old, new):
+        if self.routes[old.partition] == old:
+            self.routes[old.partition] = new
+            self.announce()
+        return self.routes[old.partition]
+
+    def announce(self):
+        if not self.meta_down:
+            for name in self.names:
+                self.deliver(name, name, lambda process: process.view.refresh())
+
+    def recovered(self, name):
+        """Whether the node holds again all that its seats, and its earlier runs' seats, stand for."""
+        process = self.processes[name]
+        for route in self.routes.values():
+            if name in route.nodes:
+                partition = process.partitions.get(route.partition)
+                if not (process.alive and partition and partition.replica.route == route and partition.replica.seated):
+                    return False
+        return True
