@@ -36,6 +36,8 @@ class Leader:
         self._proposed: Route | None = None
         self._successor = ""
         self._recent_commit = replica.commit
+        for peer in peers.values():
+            peer.enter_term(replica.route.start - 1)
         self._review(now)
 
     # What the partition's host calls

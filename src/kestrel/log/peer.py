@@ -49,6 +49,12 @@ class Peer:
         if sample.replaces(self.clock):
             self.clock = sample
 
+    def enter_term(self, shared: int) -> None:
+        """What the peer holds beyond the old term's sealed end is not the new term's, and it will drop it."""
+        self.synced, self.round = min(self.synced, shared), float("-inf")
+        if self.sent is not None:
+            self._rewind(min(self.sent, shared))
+
     def next_batch(self, log: Log) -> tuple[Snapshot | None, list[Entry]]:
         if self.sent is None or self.sent >= log.last or self._unsynced_bytes >= WINDOW_BYTES:
             return None, []

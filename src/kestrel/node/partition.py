@@ -112,7 +112,8 @@ class Partition:
         """Append a control record, and return whether it took effect."""
         leader, now = self._leader(), self.node.now()
         entry = leader.append(now, leader.stamp(now), encode_record(record))
-        waiter = self._proposals[entry.position] = asyncio.get_running_loop().create_future()
+        waiter: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self._proposals[entry.position] = waiter
         self.node.replication.wake(self)
         return await waiter
 
