@@ -136,7 +136,8 @@ class PartitionLog:
 
     def reset(self, dropped: bool) -> None:
         self._release(0, len(self._slots))
-        self.head, self._synced = Head.blank(dropped=dropped), 0
+        # If the head that was recovered says "dropped", damage may have taken a later one.
+        self.head, self._synced = Head.blank(self.damaged and not dropped, dropped), 0
         self.write_head()
 
     def write_head(self) -> None:

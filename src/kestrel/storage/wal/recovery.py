@@ -24,6 +24,7 @@ class Recovered:
     segments: list[Segment]
     next_number: int
     logs: dict[int, tuple[Head, list[Slot]]]
+    damaged: bool
 
 
 def recover(directory: Path) -> Recovered:
@@ -51,7 +52,7 @@ def recover(directory: Path) -> Recovered:
     if damage:
         log.error("the log in %s is damaged or incomplete at byte %d of file %d", directory, damage[1], damage[0])
     logs = {partition: findings.rebuild(partition, damage) for partition in findings.partitions()}
-    return Recovered(segments, max([mark[0], *(segment.number for segment in segments)]) + 1, logs)
+    return Recovered(segments, max([mark[0], *(segment.number for segment in segments)]) + 1, logs, bool(damage))
 
 
 def _read(path: Path) -> bytes:

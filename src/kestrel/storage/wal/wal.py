@@ -42,6 +42,7 @@ class Wal:
         recovered = recover(self.directory)
         self._segments = recovered.segments
         """The finished files."""
+        self.found_damage = recovered.damaged
         self._tail = Tail(Segment.new(recovered.next_number))
         self._logs = {
             partition: PartitionLog(partition, self.directory, self._tail, head, slots)
@@ -77,9 +78,10 @@ class Wal:
         return sorted(partition for partition, log in self._logs.items() if not log.head.dropped)
 
     def log(self, partition: int) -> PartitionLog:
-        """The partition's log, which is blank if the node had none."""
+        """The partition's log. It is blank if the node had none, or if damage has wiped out every trace of it."""
         if partition not in self._logs:
-            self._logs[partition] = PartitionLog(partition, self.directory, self._tail, Head.blank(), [])
+            head = Head.blank(damaged=self.found_damage)
+            self._logs[partition] = PartitionLog(partition, self.directory, self._tail, head, [])
         elif self._logs[partition].head.dropped:
             self._logs[partition].reset(dropped=False)
         return self._logs[partition]

@@ -1,0 +1,241 @@
+import asyncio
+import random
+import ssl
+import subprocess
+from types import SimpleNamespace
+
+import pytest
+from msgspec import Struct
+
+from kestrel.errors import Invalid, NotLeader, Overloaded, Unavailable, Unconfirmed, Unreachable
+from kestrel.net import codec, connection, frames, link, rpc
+from kestrel.net.frames import FrameReader, Kind, Malformed
+from kestrel.net.rpc import Network
+from tests.storage.waiting import until
+
+
+class Echo(Struct):
+    data: bytes = b""
+    delay: float = 0.0
+
+
+class Fail(Struct):
+    how: str
+
+
+class Note(Struct):
+    number: int
+    padding: bytes = b""
+
+
+async def echo(request):
+    await asyncio.sleep(request.delay)
+    return request
+
+
+async def fail(request):
+    raise {"leader": NotLeader, "nested": Unreachable, "bug": KeyError}[request.how]("why")
+
+
+@pytest.fixture
+async def start():
+    ports, networks = {}, []
+
+    async def resolve(name):
+        return f"127.0.0.1:{ports[name]}"
+
+    async def start(name, secret="secret", known_as=None, tls=None):
+        network = Network(name, secret, resolve, tls)
+        network.handle(Echo, echo)
+        network.handle(Fail, fail)
+        await network.start("127.0.0.1", 0)
+        ports[known_as or name] = network.port
+        networks.append(network)
+        return network
+
+    start.ports = ports
+    yield start
+    for network in networks:
+        await network.close()
+
+
+@pytest.mark.parametrize("compression", ["none", "lz4"])
+async def test_calls_of_any_size_overlap(start, monkeypatch, compression):
+    monkeypatch.setenv("KESTREL_COMPRESSION", compression)
+    a, _ = await start("a"), await start("b")
+    requests = [Echo(bytes([n]) * size, 0.01 * (n % 3)) for n, size in enumerate([0, 1, 5000, 3_000_000, 9_000_000])]
+    assert await asyncio.gather(*(a.call("b", request, Echo, 30) for request in requests)) == requests
+    assert a.counters.connections == 1
+    assert (a.counters.bytes_sent < 10_000_000) == (compression == "lz4")
+
+
+@pytest.mark.parametrize("target", ["a", "b"])
+async def test_errors_say_whether_the_request_may_have_run(start, target):
+    a, _ = await start("a"), await start("b")
+    for request, expected in [
+        (Fail("leader"), NotLeader),
+        (Fail("nested"), Unavailable),
+        (Fail("bug"), Unconfirmed),
+        (Note(1), Unreachable),
+    ]:
+        with pytest.raises(Unavailable) as raised:
+            await a.call(target, request, Echo, 30)
+        assert type(raised.value) is expected
+    with pytest.raises(Unconfirmed):
+        await a.call(target, Echo(delay=60), Echo, 0.05)
+
+
+async def test_a_dead_peer_is_unreachable_until_it_is_back(start):
+    a, b = await start("a"), await start("b")
+    call = asyncio.create_task(a.call("b", Echo(delay=60), Echo, 60))
+    await until(lambda: b.counters.messages_received)
+    await b.close()
+    with pytest.raises(Unconfirmed):
+        await call
+    with pytest.raises(Unreachable):
+        await a.call("b", Echo(), Echo, 30)
+    await start("b")
+    await asyncio.sleep(2 * link.BACK_OFF_S)
+    assert await a.call("b", Echo(), Echo, 30) == Echo()
+
+
+async def test_messages_arrive_in_order_despite_a_failing_listener(start):
+    a, b = await start("a"), await start("b")
+    heard = []
+
+    def listen(sender, note):
+        heard.append((sender, note.number))
+        return 1 / note.number
+
+    b.listen(Note, listen)
+    for number in range(200):
+        a.send("b", Note(number))
+        if number % 20 == 0:
+            await asyncio.sleep(0)
+    await until(lambda: len(heard) == 200)
+    assert heard == [("a", number) for number in range(200)]
+
+
+async def test_buffers_and_requests_are_bounded(start, monkeypatch):
+    monkeypatch.setattr(rpc, "REQUESTS_IN_PROGRESS", 1)
+    monkeypatch.setattr(link, "BUFFER_BYTES", 1 << 20)
+    monkeypatch.setattr(rpc, "MESSAGE_BYTES", 2 << 20)
+    a, b = await start("a"), await start("b")
+    slow = asyncio.create_task(a.call("b", Echo(delay=60), Echo, 60))
+    await until(lambda: b.counters.messages_received)
+    with pytest.raises(Overloaded):
+        await a.call("b", Echo(), Echo, 30)
+    with pytest.raises(Invalid):
+        await a.call("b", Echo(bytes(3 << 20)), Echo, 30)
+    for number in range(100):
+        a.send("b", Note(number, bytes(1 << 20)))
+    assert a.counters.messages_dropped > 50
+    with pytest.raises(Unreachable):
+        await a.call("b", Echo(), Echo, 30)
+    slow.cancel()
+
+
+@pytest.mark.parametrize("other", [{"name": "b", "secret": "another"}, {"name": "c", "known_as": "b"}])
+async def test_a_node_with_another_secret_or_name_hears_nothing(start, other):
+    a, b = await start("a"), await start(**other)
+    with pytest.raises(Unreachable):
+        await a.call("b", Echo(), Echo, 30)
+    assert (b.counters.messages_received, b.counters.malformed) == (0, 1)
+
+
+async def test_a_listener_that_cannot_prove_the_secret_is_sent_no_request(start):
+    received = asyncio.Future()
+
+    async def pretend(reader, writer):
+        writer.writelines([*frames.pack(Kind.CHALLENGE, 0, 0, bytes(16)), *frames.pack(Kind.WELCOME, 0, 0, bytes(32))])
+        received.set_result(await read_until_closed(reader))
+        writer.close()
+
+    a = await start("a")
+    async with await asyncio.start_server(pretend, "127.0.0.1", 0) as server:
+        start.ports["b"] = server.sockets[0].getsockname()[1]
+        with pytest.raises(Unreachable):
+            await a.call("b", Echo(b"private"), Echo, 30)
+        assert b"private" not in await received
+
+
+async def read_until_closed(reader):
+    try:
+        return await asyncio.wait_for(reader.read(), 30)
+    except ConnectionError:
+        return b""
+
+
+@pytest.mark.parametrize("greeting", [b"", b"GET / HTTP/1.1\r\n" * 3, frames.pack(Kind.HELLO, 0, 0, bytes(9999))[0]])
+async def test_strangers_are_dropped(start, monkeypatch, greeting):
+    monkeypatch.setattr(connection, "HANDSHAKE_S", 60 if greeting else 0.05)
+    b = await start("b")
+    reader, writer = await asyncio.open_connection("127.0.0.1", b.port)
+    writer.write(greeting)
+    await read_until_closed(reader)
+    writer.close()
+    await until(lambda: not b.counters.connections)
+
+
+async def test_idle_connections_close(start, monkeypatch):
+    monkeypatch.setattr(rpc, "IDLE_S", 0.05)
+    a, b = await start("a"), await start("b")
+    await a.call("b", Echo(delay=0.3), Echo, 30, bulk=True)
+    await until(lambda: a.counters.connections == b.counters.connections == 0)
+    await a.call("b", Echo(), Echo, 30)
+
+
+async def test_tls(start, tmp_path):
+    cert, key = tmp_path / "cert.pem", tmp_path / "key.pem"
+    options = "req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(["openssl", *options.split(), "-out", cert, "-keyout", key], check=True, capture_output=True)
+    server = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    server.load_cert_chain(cert, key)
+    tls = SimpleNamespace(server_context=lambda: server, client_context=lambda: ssl.create_default_context(cafile=cert))
+    doubtful = SimpleNamespace(server_context=lambda: server, client_context=ssl.create_default_context)
+    a, _, c = await start("a", tls=tls), await start("b", tls=tls), await start("c", tls=doubtful)
+    assert await a.call("b", Echo(bytes(1 << 20)), Echo, 30) == Echo(bytes(1 << 20))
+    with pytest.raises(Unreachable, match="CERTIFICATE"):
+        await c.call("b", Echo(), Echo, 30)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_stream_gives_the_frames_before_its_first_flipped_bit_however_it_is_cut(seed):
+    chance = random.Random(seed)
+    for _ in range(50):
+        bodies = [chance.randbytes(10) * chance.choice([0, 1, 30, 500]) for _ in range(8)]
+        packed = [b"".join(frames.pack(Kind.MESSAGE, 1, 2, body, chance.random() < 0.5)) for body in bodies]
+        intact = chance.randint(0, len(bodies))
+        if intact < len(bodies):
+            frame = packed[intact] = bytearray(packed[intact])
+            frame[chance.randrange(len(frame))] ^= 1 << chance.randrange(8)
+        stream, reader, found = b"".join(packed), FrameReader(), []
+        reader.limit = 1 << 20
+        try:
+            while stream:
+                size = chance.choice([1, 7, 100, 10_000])
+                for frame in reader.feed(stream[:size]):
+                    found.append(bytes(frame.body))
+                stream = stream[size:]
+        except Malformed:
+            assert intact < len(bodies)
+        assert found == bodies[:intact]
+
+
+async def test_no_frame_from_a_proven_peer_harms_the_node(start):
+    failures = []
+    asyncio.get_running_loop().set_exception_handler(lambda loop, context: failures.append(context))
+    a, b = await start("a"), await start("b")
+    b.listen(Note, lambda sender, note: None)
+    chance = random.Random(1)
+    for _ in range(300):
+        body = bytearray(chance.choice([codec.encode(Echo(b"abc")), codec.encode(Note(5)), b"\x81\xa1x" * 50_000]))
+        for _ in range(chance.randrange(3)):
+            body[chance.randrange(len(body))] = chance.randrange(256)
+        dialled = await a._dial("b", False)
+        dialled.write(chance.randrange(9), codec.topic_of(chance.choice([Echo, Note, Fail])), 0, bytes(body))
+        dialled.transport.close()
+    await until(lambda: not b.counters.connections)
+    assert await a.call("b", Echo(), Echo, 30) == Echo()
+    assert b.counters.malformed > 100
+    assert not failures
