@@ -106,6 +106,8 @@ class Api:
         except UnicodeDecodeError:
             raise BadRequest("the address is not UTF-8 after percent-decoding") from None
         except (NotFound, MethodNotAllowed, Invalid):
+            if path.startswith("/v1/") and self.tokens is None:
+                raise NotFound("this node lacks the gateway role; send the request to a gateway") from None
             if path.startswith("/v1/"):
                 self._authenticate(authorization)
             raise

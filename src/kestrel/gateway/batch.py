@@ -94,7 +94,7 @@ class Batch:
         self._positions: dict[int, dict[int, int]] = {}
         self._log_time = 0
 
-    def settle(self, parcel: Parcel, result: Result, cause: str = "leader") -> None:
+    def settle(self, parcel: Parcel, result: Result, cause: str) -> None:
         """Records a parcel's final result. `answer` must follow. `cause` labels refusals in the metrics."""
         chunk = parcel.chunk
         self._unsettled -= 1

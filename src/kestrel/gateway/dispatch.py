@@ -178,7 +178,7 @@ class Dispatcher:
             lane.window = min(self._largest_window, lane.window + len(parcel.chunk.rows) / 2)
         elif flight.sent_at > lane.shrunk_at:
             lane.window, lane.shrunk_at = max(_SMALLEST_WINDOW, min(lane.window, 2 * _FLYING_BYTES) / 2), now
-        self._settle(parcel, result, "leader")
+        self._settle(parcel, result, result.reason.partition(":")[0][:16] or "leader")
 
     def _land(self, parcel: Parcel) -> None:
         self._lanes[parcel.chunk.partition].flying_bytes -= len(parcel.chunk.rows)

@@ -5,20 +5,19 @@ from __future__ import annotations
 import asyncio
 import os
 from collections.abc import Iterator
-from importlib.resources import files
 from typing import TYPE_CHECKING
 
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric, generate_latest
 
 from kestrel import metrics
 from kestrel.errors import Conflict, Unavailable
-from kestrel.gateway import gauges, issuing
+from kestrel.gateway import gauges, issuing, openapi
 from kestrel.gateway.api import Access, Api
 from kestrel.gateway.dispatch import Dispatcher
 from kestrel.gateway.http import Request, Response, json_response
 from kestrel.gateway.ingest import Ingest
 from kestrel.gateway.receipts import Receipts
-from kestrel.gateway.server import Server
+from kestrel.gateway.server import Server, tls_context
 from kestrel.gateway.tokens import Tokens
 
 if TYPE_CHECKING:
@@ -34,7 +33,7 @@ class Front:
     def __init__(self, node: Node) -> None:
         self._node = node
         api = node.api or Api()
-        self.server = Server(api, node.config.tls.server_context() if node.config.tls else None)
+        self.server = Server(api, tls_context(tls.cert, tls.key) if (tls := node.config.tls) else None)
         self._dispatcher = Dispatcher(node.leaders, node.network, node.view.settings.partitions)
         self._ingest: Ingest | None = None
         api.route("GET", "/healthz", self._health, Access.PUBLIC)
@@ -83,7 +82,7 @@ class Front:
         return Response(generate_latest(self), content_type=CONTENT_TYPE_PLAIN_0_0_4)
 
     async def _describe(self, request: Request) -> Response:
-        return Response(files("kestrel.gateway").joinpath("openapi.json").read_bytes())
+        return json_response(openapi.describe(self.server.api.endpoints))
 
 
 def install(node: Node) -> None:

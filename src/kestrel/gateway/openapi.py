@@ -1,0 +1,174 @@
+"""The OpenAPI description. Paths, methods and access come from the routing table; the rest is written here."""
+
+import re
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from kestrel.gateway.api import Access, Endpoint
+from kestrel.gateway.http import EVENT_STREAM, JSON, NDJSON, PROBLEM
+from kestrel.gateway.shapes import (
+    COUNT,
+    FLAG,
+    GIVEN_TIME,
+    NAME,
+    SCHEMAS,
+    TEXT,
+    Schema,
+    array,
+    choice,
+    mapping,
+    record,
+    ref,
+    said,
+)
+
+
+@dataclass(frozen=True)
+class Operation:
+    summary: str
+    answer: Schema
+    status: int = 200
+    body: Schema | None = None
+    required: dict[str, Schema] = field(default_factory=dict)
+    optional: dict[str, Schema] = field(default_factory=dict)
+    media_type: str = JSON
+
+
+_WHO = {
+    Access.ADMIN: "Needs an admin token.",
+    Access.INGEST: "Needs an ingest or admin token.",
+    Access.ADVERTISER: "Needs the advertiser's own token, or an admin token.",
+    Access.ANY_TOKEN: "Needs any token.",
+    Access.PUBLIC: "Needs no token.",
+}
+_ADVERTISER = {"advertiser": said(NAME, "Required, unless the token is this advertiser's.")}
+_MINUTE = said(GIVEN_TIME, "A whole minute, as RFC 3339 or epoch milliseconds. Ranges are half-open.")
+_RANGE = {"from": _MINUTE, "to": _MINUTE}
+_AFTER = said(COUNT, "A cursor. The answer is at least as new, and is given even if it is stale.")
+_PATH = {"epoch": COUNT, "partition": COUNT, "advertiser": NAME}
+_DRAINING = record(node=TEXT, draining=FLAG)
+
+OPERATIONS = {
+    "POST /v1/events": Operation("Send events", ref("Outcomes"), body=array(ref("Event"))),
+    "GET /v1/receipts/{receipt}": Operation("Ask whether pending events are saved", record(saved=FLAG)),
+    "GET /v1/counts": Operation(
+        "Read counts",
+        ref("Counts"),
+        required=_RANGE,
+        optional={
+            **_ADVERTISER,
+            "campaign": NAME,
+            "step": choice("minute", "hour", "day", "month", "total"),
+            "tz": said(TEXT, "The IANA zone whose hours, days and months are meant. UTC by default."),
+            "after": _AFTER,
+            "format": choice("json", "csv"),
+        },
+    ),
+    "GET /v1/counts/stream": Operation(
+        "Follow counts",
+        said(TEXT, "Each message's data is a Counts with the windows that changed. Last-Event-ID acts as `after`."),
+        optional={**_ADVERTISER, "campaign": NAME, "from": _MINUTE, "after": _AFTER},
+        media_type=EVENT_STREAM,
+    ),
+    "GET /v1/log": Operation(
+        "Read raw records",
+        said(TEXT, 'Lines of `{"position": …, "event": {…}}` in log order, duplicates included.'),
+        required={"advertiser": NAME, **_RANGE},
+        media_type=NDJSON,
+    ),
+    "GET /v1/advertisers": Operation(
+        "List advertisers",
+        record(advertisers=array(record(advertiser=TEXT, rates=FLAG))),
+        optional={"rates": said(FLAG, "Only those that have rates.")},
+    ),
+    "POST /v1/audit": Operation("Recount a range and compare", ref("Audit"), body=ref("NewAudit")),
+    "GET /v1/files": Operation("List the archive's files", ref("Files")),
+    "POST /v1/epochs": Operation("Change the rules", record(epoch=COUNT), 202, ref("NewEpoch")),
+    "GET /v1/epochs": Operation("List epochs", record(epochs=array(ref("Epoch")))),
+    "GET /v1/epochs/{epoch}": Operation("Show an epoch's progress", ref("Epoch")),
+    "GET /v1/epochs/{epoch}/preview": Operation("Show what a staged epoch would change", ref("Preview")),
+    "POST /v1/epochs/{epoch}/activate": Operation("Activate an epoch", ref("Epoch")),
+    "POST /v1/epochs/{epoch}/pause": Operation("Pause a replay", ref("Epoch")),
+    "POST /v1/epochs/{epoch}/resume": Operation("Resume a replay", ref("Epoch")),
+    "POST /v1/epochs/{epoch}/cancel": Operation("Cancel an epoch before its activation", ref("Epoch")),
+    "GET /v1/epoch-notes": Operation("Read why counts changed", record(notes=mapping(TEXT))),
+    "GET /v1/advertisers/{advertiser}/rates": Operation("Read rates", ref("Rates")),
+    "PUT /v1/advertisers/{advertiser}/rates": Operation("Set rates", ref("Rates"), body=ref("Rates")),
+    "POST /v1/invoices": Operation("Issue an invoice", ref("Invoice"), body=ref("NewInvoice")),
+    "GET /v1/invoices": Operation("List invoices", ref("InvoiceList"), optional=_ADVERTISER),
+    "GET /v1/invoices/{id}": Operation("Read an invoice", ref("Invoice")),
+    "POST /v1/invoices/{id}/verify": Operation("Check an invoice against the raw log", ref("Verification")),
+    "POST /v1/tokens": Operation("Issue a token", ref("Token"), 201, ref("NewToken")),
+    "DELETE /v1/tokens/{id}": Operation("Revoke a token", record(id=TEXT, revoked=FLAG)),
+    "GET /v1/token": Operation("Describe the caller's token", ref("Claims")),
+    "GET /v1/status": Operation("Show the cluster's state", ref("Status"), optional={"nodes": choice("all")}),
+    "POST /v1/nodes/{name}/drain": Operation("Move everything off a node", _DRAINING, 202),
+    "POST /v1/nodes/{name}/undrain": Operation("Use a drained node again", _DRAINING, 202),
+    "DELETE /v1/nodes/{name}": Operation("Forget a drained or dead node", record(node=TEXT, removed=FLAG)),
+    "POST /v1/partitions/{partition}/trust-disks": Operation(
+        "Restart a partition from what is left, which may lose events", record(partition=COUNT, term=COUNT), 202
+    ),
+    "GET /healthz": Operation("Ask whether this node has rejoined and caught up", record(ready=FLAG)),
+    "GET /metrics": Operation("Read this node's Prometheus metrics", TEXT, media_type="text/plain"),
+    "GET /openapi.json": Operation("Read this description", record(openapi=TEXT)),
+    "GET /": Operation("Open the dashboard", TEXT, media_type="text/html"),
+}
+
+
+def describe(endpoints: Iterable[Endpoint]) -> Schema:
+    paths: dict[str, Schema] = {}
+    for endpoint in endpoints:
+        operation = OPERATIONS.get(f"{endpoint.method} {endpoint.path}", Operation("", {}))
+        paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = _operation(endpoint, operation)
+    paths["/v1/counts"]["get"]["responses"]["200"]["content"]["text/csv"] = {"schema": TEXT}
+    _add_ingest_details(paths["/v1/events"]["post"])
+    about = "Live and exact counts of ad impressions and clicks. Any gateway answers any request."
+    return {
+        "openapi": "3.1.0",
+        "info": {"title": "Kestrel", "version": "1", "description": about},
+        "paths": paths,
+        "components": {"schemas": SCHEMAS, "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}}},
+    }
+
+
+def _operation(endpoint: Endpoint, operation: Operation) -> Schema:
+    in_path = {name: _PATH.get(name, NAME | {"maxLength": 4096}) for name in re.findall("{(.*?)}", endpoint.path)}
+    groups = ("path", True, in_path), ("query", True, operation.required), ("query", False, operation.optional)
+    described: Schema = {
+        "operationId": re.sub(r"\W+", "_", operation.summary.lower().partition(",")[0]),
+        "summary": operation.summary,
+        "description": _WHO[endpoint.access],
+        "security": [] if endpoint.access == Access.PUBLIC else [{"token": []}],
+        "parameters": [
+            {"name": name, "in": place, "required": required, "schema": schema}
+            for place, required, schemas in groups
+            for name, schema in schemas.items()
+        ],
+        "responses": {
+            str(operation.status): _response("Done.", {operation.media_type: operation.answer}),
+            "4XX": _response("Nothing was written. `detail` names the cause.", {PROBLEM: ref("Error")}),
+            "503": _response("It can't be answered just now. `detail` says what to do.", {PROBLEM: ref("Error")}),
+        },
+    }
+    if operation.body:
+        described["requestBody"] = {"required": True, "content": {JSON: {"schema": operation.body}}}
+    return described
+
+
+def _add_ingest_details(described: Schema) -> None:
+    described["description"] += " The body may be gzipped. Sending it again is always safe."
+    described["requestBody"]["content"][NDJSON] = {"schema": said(TEXT, "One Event on each line.")}
+    meanings = {
+        "200": "All are saved.",
+        "202": "Some are pending.",
+        "422": "Some are rejected, or the body can't be read.",
+        "429": "Some or all are refused. Send them again after Retry-After.",
+        "503": "Some are unconfirmed. Send them again after Retry-After.",
+    }
+    for status, meaning in meanings.items():
+        as_a_whole = {PROBLEM: ref("Error")} if status in ("422", "429") else {}
+        described["responses"][status] = _response(meaning, {JSON: ref("Outcomes"), **as_a_whole})
+
+
+def _response(description: str, schemas: dict[str, Schema]) -> Schema:
+    return {"description": description, "content": {media: {"schema": schema} for media, schema in schemas.items()}}

@@ -1,0 +1,174 @@
+"""JSON Schemas of the API's bodies. Those that a Struct reads or writes are derived from it."""
+
+from typing import Any
+
+import msgspec
+
+from kestrel import limits
+from kestrel.billing.money import Rates
+from kestrel.control.status import Status
+from kestrel.gateway.tokens import Kind
+from kestrel.node.epochs import NewEpoch
+from kestrel.serving.render import Tally
+
+Schema = dict[str, Any]
+
+
+def ref(name: str) -> Schema:
+    return {"$ref": f"#/components/schemas/{name}"}
+
+
+def record(
+    required: dict[str, Schema] | None = None, optional: dict[str, Schema] | None = None, **more: Schema
+) -> Schema:
+    """An object. Keyword arguments are further required fields."""
+    required = {**(required or {}), **more}
+    return {"type": "object", "required": list(required), "properties": required | (optional or {})}
+
+
+def array(items: Schema) -> Schema:
+    return {"type": "array", "items": items}
+
+
+def mapping(values: Schema) -> Schema:
+    return {"type": "object", "additionalProperties": values}
+
+
+def choice(*values: str) -> Schema:
+    return {"type": "string", "enum": list(values)}
+
+
+def nullable(schema: Schema) -> Schema:
+    return {"anyOf": [schema, {"type": "null"}]}
+
+
+def said(schema: Schema, description: str) -> Schema:
+    return {**schema, "description": description}
+
+
+TEXT: Schema = {"type": "string"}
+INTEGER: Schema = {"type": "integer"}
+FLAG: Schema = {"type": "boolean"}
+COUNT: Schema = {"type": "integer", "minimum": 0}
+TIME: Schema = {"type": "string", "format": "date-time"}
+NAME: Schema = {"type": "string", "minLength": 1, "maxLength": limits.NAME_BYTES}
+GIVEN_TIME = said({"anyOf": [TIME, COUNT]}, "RFC 3339 with an offset, or epoch milliseconds.")
+_GIVEN_NAME = said({"anyOf": [NAME, INTEGER]}, f"1 to {limits.NAME_BYTES} bytes. An integer is read as its digits.")
+_MONEY: Schema = {"type": "string", "pattern": r"^-?\d+(\.\d+)?$"}
+_RANGE = {"from": TIME, "to": TIME}
+_LINE = {"campaign": TEXT, "impressions": INTEGER, "clicks": INTEGER, "amount": _MONEY}
+_HEADING = {"id": TEXT, **_RANGE, "issued_at": TIME, "currency": TEXT, "total": _MONEY}
+_CLAIMS = {"id": TEXT, "kind": choice(*Kind), "advertiser": nullable(TEXT)}
+_DERIVED = [Rates, Status, NewEpoch, Tally]
+
+SCHEMAS: dict[str, Schema] = {
+    **msgspec.json.schema_components(_DERIVED, ref_template="#/components/schemas/{name}")[1],
+    "Error": said(record(type=TEXT, title=TEXT, status=INTEGER, detail=TEXT), "An RFC 9457 problem."),
+    "Event": said(
+        record(
+            optional={
+                field: {"type": ["string", "integer", "null"]}
+                for field in ("user", "ip", "user_agent", "publisher", "server")
+            },
+            id=_GIVEN_NAME,
+            type=choice("impression", "click"),
+            advertiser=_GIVEN_NAME,
+            campaign=_GIVEN_NAME,
+            time=GIVEN_TIME,
+        ),
+        "Any other field is kept in the raw log.",
+    ),
+    "Outcomes": record(
+        saved=said(COUNT, "How many are counted, or duplicate a record that is."),
+        pending=said(array(COUNT), "Indexes of events that are durable but late. The receipt says when they count."),
+        refused=said(array(COUNT), "Not written by this request. Send them again."),
+        unconfirmed=said(array(COUNT), "Perhaps written. Send them again."),
+        rejected=said(array(record(index=COUNT, reason=TEXT)), "Invalid, and not written."),
+        receipt=nullable(TEXT),
+    ),
+    "Window": record(
+        optional={
+            "cause": said(choice("close", "amendment", "epoch"), "Why an exact minute last changed."),
+            "through": said(COUNT, "An exact minute equals a recount of the log up to this position."),
+            "epochs": said(array(COUNT), "All the epochs of a roll-up's minutes."),
+        },
+        start=TIME,
+        end=TIME,
+        kind=choice("provisional", "exact"),
+        closed=FLAG,
+        version=said(COUNT, "A log position. It never falls."),
+        epoch=COUNT,
+        campaigns=mapping(ref("Tally")),
+    ),
+    "Counts": record(
+        advertiser=TEXT,
+        as_of=said(TIME, "Every event saved before this is included."),
+        stale=FLAG,
+        age_ms=said(nullable(INTEGER), "At most how old `as_of` is, if that is known."),
+        cursor=said(COUNT, "Pass it as `after`."),
+        exact_until=TIME,
+        floor=said(TIME, "Counts before this have expired."),
+        windows=array(ref("Window")),
+    ),
+    "Epoch": record(
+        epoch=COUNT,
+        state=choice("replaying", "paused", "staged", "active", "cancelled", "failed"),
+        note=TEXT,
+        rules=ref("Rules"),
+        definition=COUNT,
+        replay_from=nullable(TIME),
+        activated=FLAG,
+        events_done=COUNT,
+        events_total=COUNT,
+        waiting=nullable(TEXT),
+        switch_after=nullable(TIME),
+    ),
+    "Preview": record(
+        total=record(impressions=INTEGER, clicks=INTEGER, money=mapping(_MONEY)),
+        advertisers_affected=COUNT,
+        advertisers=array(
+            record(
+                advertiser=TEXT, impressions=INTEGER, clicks=INTEGER, currency=nullable(TEXT), amount=nullable(_MONEY)
+            )
+        ),
+    ),
+    "NewInvoice": {
+        "anyOf": [
+            record({"from": GIVEN_TIME, "to": GIVEN_TIME}, advertiser=_GIVEN_NAME),
+            record(advertiser=_GIVEN_NAME, month={"type": "string", "pattern": r"^\d{4}-\d\d$"}),
+        ]
+    },
+    "InvoiceList": record(advertiser=TEXT, invoices=array(record(_HEADING))),
+    "Invoice": record(
+        _HEADING,
+        advertiser=TEXT,
+        tz=TEXT,
+        lines=array(record(_LINE)),
+        adjustments=array(record(_LINE | _RANGE, invoice=TEXT)),
+        rates=ref("Rates"),
+        basis=array(record(_RANGE, epoch=COUNT, position=COUNT)),
+    ),
+    "Verification": record(
+        id=TEXT,
+        ok=FLAG,
+        differences=array(record(invoice=TEXT, campaign=TEXT, billed=record(_LINE), recounted=record(_LINE))),
+        expired=array(TEXT),
+    ),
+    "NewAudit": record({"from": GIVEN_TIME, "to": GIVEN_TIME}, {"advertiser": nullable(_GIVEN_NAME)}),
+    "Audit": record(
+        _RANGE,
+        ok=FLAG,
+        advertiser=nullable(TEXT),
+        exact_until=TIME,
+        rows=COUNT,
+        events=COUNT,
+        different=COUNT,
+        differences=array(
+            record(advertiser=TEXT, campaign=TEXT, start=TIME, epoch=COUNT, served=ref("Tally"), recounted=ref("Tally"))
+        ),
+    ),
+    "Files": record(files=array(record(_RANGE, name=TEXT, bytes=COUNT, records=COUNT, holders=array(TEXT)))),
+    "NewToken": record(optional={"advertiser": nullable(NAME)}, kind=choice(*Kind)),
+    "Claims": record(_CLAIMS),
+    "Token": record(_CLAIMS, token=TEXT),
+}
