@@ -1,0 +1,114 @@
+"""A batch of records as columns. Text stays where it lies, and is not touched until someone asks for it."""
+
+from collections.abc import Callable, Iterable
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from kestrel.counting import _native
+from kestrel.counting.text import Mask, Text
+from kestrel.errors import Damaged
+from kestrel.settings import MINUTE_MS
+
+Rows = bytes | bytearray | memoryview
+
+TEXT_FIELDS = ("id", "advertiser", "campaign", "user", "ip", "user_agent", "publisher", "server", "extra")
+"""In the order of a row. `extra` is a JSON object of the fields that Kestrel does not know."""
+
+SCHEMA = pa.schema(
+    (name, pa.int64() if name == "time" else pa.string())
+    for name in ("id", "type", "advertiser", "campaign", "time", *TEXT_FIELDS[3:])
+)
+
+_PLACE = {name: place for place, name in enumerate(TEXT_FIELDS)}
+_STRIDE = len(TEXT_FIELDS) + 1
+_TYPES = Text(b"impressionclick", np.array([0, 10, 15], np.int32), 0, 1, 2)
+_CLICK = _native.names([b"click"])
+
+
+class Columns:
+    __slots__ = ("_span", "click", "minute", "text", "time")
+
+    def __init__(
+        self,
+        time: NDArray[np.int64],
+        minute: NDArray[np.int64],
+        click: Mask,
+        text: Callable[[str], Text],
+        span: tuple[int, int] | None = None,
+    ) -> None:
+        self.time = time
+        self.minute = minute
+        self.click = click
+        self.text = text
+        """Gives one of `TEXT_FIELDS`. Raises `KeyError` if that column was not read."""
+        self._span = span
+
+    @classmethod
+    def from_rows(cls, rows: Rows) -> "Columns":
+        """Raises `Damaged` unless `rows` is whole rows of a known version."""
+        try:
+            count, time, minute, click, bounds, span = _native.scan_rows(rows)
+        except ValueError as error:
+            raise Damaged(str(error)) from None
+
+        def text(name: str) -> Text:
+            return Text(rows, bounds, _PLACE[name], _STRIDE, count)
+
+        times, minutes = np.frombuffer(time, np.int64), np.frombuffer(minute, np.int64)
+        return cls(times, minutes, np.frombuffer(click, np.bool_), text, span)
+
+    @classmethod
+    def from_arrow(cls, table: pa.Table | pa.RecordBatch) -> "Columns":
+        """Only `time` and `type` must be present. A dictionary's values are judged and hashed once each."""
+        texts: dict[str, Text] = {}
+
+        def text(name: str) -> Text:
+            if name not in texts:
+                texts[name] = Text.from_arrow(_whole(table.column(name)))
+            return texts[name]
+
+        time = _whole(table.column("time")).cast(pa.int64()).to_numpy()
+        click = np.zeros(len(time), np.bool_)
+        _CLICK.flag(text("type"), click)
+        return cls(time, time // MINUTE_MS, click, text)
+
+    def __len__(self) -> int:
+        return len(self.time)
+
+    @property
+    def span(self) -> tuple[int, int]:
+        """The half-open range of minutes that the records lie in."""
+        if self._span is None:
+            self._span = (int(self.minute.min()), int(self.minute.max()) + 1) if len(self) else (0, 0)
+        return self._span
+
+    def take(self, mask: Mask) -> "Columns":
+        if len(mask) != len(self.time):
+            raise ValueError(f"a mask of {len(mask)} does not fit {len(self.time)} records")
+        kept = mask.nonzero()[0]
+        codes, text = kept.astype(np.int32), self.text
+        return Columns(self.time[kept], self.minute[kept], self.click[kept], lambda name: text(name).take(codes))
+
+    def to_arrow(self, names: Iterable[str] = tuple(SCHEMA.names)) -> pa.Table:
+        """Plain columns of `SCHEMA`, with null for an absent field."""
+        return pa.table({name: self._array(name) for name in names})
+
+    def _array(self, name: str) -> pa.Array:
+        if name == "time":
+            return pa.Array.from_buffers(pa.int64(), len(self), [None, pa.py_buffer(self.time)])
+        return (_TYPES.take(self.click.astype(np.int32)) if name == "type" else self.text(name)).to_arrow()
+
+
+def select_rows(rows: Rows, keep: Mask) -> bytes:
+    try:
+        return _native.select_rows(rows, np.ascontiguousarray(keep, np.bool_))
+    except ValueError as error:
+        raise Damaged(str(error)) from None
+
+
+def _whole(column: pa.Array | pa.ChunkedArray) -> pa.Array:
+    if not isinstance(column, pa.ChunkedArray):
+        return column
+    return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()

@@ -1,0 +1,111 @@
+"""Fraud rules written in Python, over Arrow columns."""
+
+import logging
+from collections.abc import Callable, Mapping
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+import pyarrow as pa
+
+from kestrel.counting.columns import SCHEMA, Columns
+from kestrel.counting.decode import Router
+from kestrel.counting.plugins import Registry
+from kestrel.counting.text import Mask
+from kestrel.errors import Invalid
+
+log = logging.getLogger(__name__)
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+_BARE_EVENT = b'{"id": "1", "type": "click", "advertiser": "a", "campaign": "c", "time": "2020-01-01T00:00:00Z"}'
+_READABLE_AS = {
+    int: (r"^-?[0-9]{1,18}$", pa.int64()),
+    float: (r"^-?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]{1,2})?$", pa.float64()),
+    bool: (r"^(true|false)$", pa.bool_()),
+}
+
+
+class _Rule(NamedTuple):
+    function: Callable[..., Any]
+    fields: Mapping[str, type]
+
+
+_RULES: Registry[str, _Rule] = Registry("custom rule")
+
+
+def rule(name: str, fields: Mapping[str, type]) -> Callable[[Function], Function]:
+    """Register `function(events, **parameters)`, which returns true for each invalid event.
+
+    `events` is an Arrow table of `fields`, each read as `str`, `int`, `float` or `bool`. A value that is absent, or
+    can't be read so, is null. A verdict may depend only on the event's own row and on the parameters.
+    """
+    if not fields or not set(fields.values()) <= {str, *_READABLE_AS}:
+        raise ValueError(f"rule {name!r} must name at least one field, each as str, int, float or bool")
+
+    def register(function: Function) -> Function:
+        _RULES.add(name, _Rule(function, dict(fields)))
+        return function
+
+    return register
+
+
+class BoundRule:
+    """A custom rule with one epoch's parameters."""
+
+    def __init__(self, name: str, parameters: Any) -> None:
+        self._name = name
+        self._function, self._fields = _RULES.find(name)
+        self._parameters = {} if parameters is None else parameters
+        self._failures = 0
+        self.columns = {field if field in SCHEMA.names else "extra" for field in self._fields}
+        router = Router(1)
+        router.add(_BARE_EVENT, array=False)
+        try:
+            self._call(self._read(Columns.from_rows(router.drain()[0].rows)))
+        except Exception as error:
+            raise Invalid(
+                f"custom rule {name!r} fails on an event without optional fields: {error!r}; check its parameters"
+            ) from error
+
+    def judge(self, events: Columns) -> Mask:
+        return self._isolate(self._read(events))
+
+    def _read(self, events: Columns) -> pa.Table:
+        return pa.table({field: _column(events, field, kind) for field, kind in self._fields.items()})
+
+    def _isolate(self, table: pa.Table) -> Mask:
+        """An event on which the rule raises passes it, and only that event: replicas cut their batches differently."""
+        try:
+            return self._call(table)
+        except MemoryError:
+            raise  # This machine's trouble, not the event's. Another replica would not agree on a verdict.
+        except (Exception, SystemExit):
+            if len(table) > 1:
+                half = len(table) // 2
+                return np.concatenate([self._isolate(table.slice(0, half)), self._isolate(table.slice(half))])
+            self._failures += 1
+            if self._failures.bit_count() == 1:
+                log.exception("custom rule %r has raised on %d events, which pass it", self._name, self._failures)
+            return np.zeros(len(table), np.bool_)
+
+    def _call(self, table: pa.Table) -> Mask:
+        result = self._function(table, **self._parameters)
+        if not isinstance(result, pa.Array | pa.ChunkedArray):
+            result = pa.array(result, pa.bool_())
+        if result.type != pa.bool_() or len(result) != len(table):
+            raise TypeError(f"it returned {len(result)} values of type {result.type}, not {len(table)} booleans")
+        return np.asarray(result.fill_null(False))
+
+
+def _column(events: Columns, field: str, kind: type) -> pa.Array:
+    import pyarrow.compute as pc  # Slow to import, and most processes never run a custom rule.
+
+    known = field in SCHEMA.names and field != "extra"
+    column = events.to_arrow([field]).column(0) if known else events.text("extra").member(field).to_arrow()
+    if field == "time" and kind is int:
+        return column
+    column = column.cast(pa.string())
+    if kind is str:
+        return column
+    pattern, arrow_type = _READABLE_AS[kind]
+    return pc.if_else(pc.match_substring_regex(column, pattern), column, None).cast(arrow_type)

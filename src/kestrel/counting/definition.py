@@ -1,0 +1,181 @@
+"""What is counted. Stage 1 finds duplicates; stage 2 applies each minute's rules to the rest, and tallies.
+
+The fast path, the slow path, amendments, replays and audits all count through these two classes.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from kestrel.counting import _native
+from kestrel.counting.columns import SCHEMA, Columns
+from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.counting.rules import Definition
+from kestrel.counting.text import Keys, Mask, Text, hash_keys, utf8
+from kestrel.counting.versions import definition_of
+from kestrel.errors import Invalid
+from kestrel.settings import END_OF_TIME, Settings
+
+DUPLICATE = 1
+LATE = 2
+ECHOES_LATE = 4
+"""On time itself, but a duplicate of a late record."""
+
+Counts = tuple[int, int, int, int]
+COUNT_NAMES = ("impressions", "clicks", "invalid_impressions", "invalid_clicks")
+ID_COLUMNS = ("id", "type", "advertiser", "time")
+"""The columns that stage 1 reads."""
+
+
+def check(epoch: Epoch) -> None:
+    """Raises `Invalid`, naming the cause, unless this process can count under the epoch."""
+    definition_of(epoch)
+
+
+def supports(epoch: Epoch) -> bool:
+    try:
+        check(epoch)
+    except Invalid:
+        return False
+    return True
+
+
+def needed_columns(epoch: Epoch) -> list[str]:
+    """The columns that stage 2 reads under the epoch."""
+    needed = {"type", "advertiser", "campaign", "time"} | definition_of(epoch).fields()
+    return [name for name in SCHEMA.names if name in needed]
+
+
+def id_keys(columns: Columns) -> Keys:
+    """Each record's identity. Keys may be stored: they are the same in every process and every release."""
+    return hash_keys(columns.text("advertiser"), columns.text("id"), flag=columns.click)
+
+
+class Ids:
+    """Stage 1. A record is a duplicate if any earlier one has its key, in a minute at most the dedup window away."""
+
+    def __init__(self, settings: Settings) -> None:
+        self._set = _native.IdSet(min(settings.dedup_minutes, END_OF_TIME))
+
+    def mark(self, columns: Columns) -> Mask:
+        """Remember the records, which follow all earlier ones in log order, and say which are duplicates."""
+        return self.mark_keys(id_keys(columns), columns.minute)
+
+    def mark_keys(self, keys: Keys, minute: NDArray[np.integer]) -> Mask:
+        """`mark`, given the records' `id_keys`."""
+        return self.flags(np.ascontiguousarray(keys), np.ascontiguousarray(minute, np.int64), None).view(np.bool_)
+
+    def flags(self, keys: Keys, minute: NDArray[np.int64], late: Mask | None) -> NDArray[np.uint8]:
+        """`mark_keys` with more detail: `DUPLICATE`, and also `ECHOES_LATE` if an earlier copy was `late`."""
+        flags = np.empty(len(minute), np.uint8)
+        self._set.mark(keys, minute, late, flags)
+        return flags
+
+    def forget(self, until: int) -> None:
+        """Drop the ids of minutes before `until`, and remember none of those from now on."""
+        self._set.forget(until)
+
+    @property
+    def remembered(self) -> int:
+        return self._set.remembered()
+
+    @property
+    def memory_bytes(self) -> int:
+        return self._set.memory_bytes()
+
+
+class Counter:
+    """Stage 2. It takes records that are not duplicates, in log order within each minute."""
+
+    needed_columns = staticmethod(needed_columns)
+
+    def __init__(self) -> None:
+        self._tally = _native.Tally()
+        self._clicks = _native.Ranks()
+        self._definitions: dict[int, tuple[Epoch, Definition]] = {}
+
+    def add(self, columns: Columns, schedule: Schedule, where: Mask | None = None) -> None:
+        """Count the records, or only those that `where` selects."""
+        where = np.ones(len(columns), np.bool_) if where is None else np.ascontiguousarray(where)
+        invalid = self._judge(columns, schedule, where)
+        advertiser, campaign = columns.text("advertiser"), columns.text("campaign")
+        self._tally.add(advertiser, campaign, columns.minute, columns.click, invalid, where)
+
+    def prime(self, columns: Columns, schedule: Schedule) -> None:
+        """Let earlier records use up their users' click caps, without counting them."""
+        self._judge(columns, schedule, columns.click)
+
+    def _judge(self, columns: Columns, schedule: Schedule, where: Mask) -> Mask:
+        """Which of the selected records are invalid, each under the epoch of its minute."""
+        since, epoch = schedule[-1]
+        if since == 0 or since <= columns.span[0]:
+            return self._apply(self._definition(epoch), columns, where)
+        invalid = np.zeros(len(columns), np.bool_)
+        for epoch, governed in _by_epoch(columns, schedule, where):
+            invalid[governed] = self._apply(self._definition(epoch), columns.take(governed), where[governed])
+        return invalid
+
+    def _apply(self, definition: Definition, columns: Columns, where: Mask) -> Mask:
+        invalid = definition.blocked(columns)
+        if definition.click_cap is not None:
+            passed = columns.click & where & ~invalid
+            if np.count_nonzero(passed):
+                clicks = columns.take(passed)
+                keys, capped = definition.clickers(clicks)
+                rank = np.empty(len(clicks), np.uint32)
+                self._clicks.add(keys, clicks.minute, capped, rank)
+                invalid[passed] = rank > definition.click_cap
+        return invalid
+
+    def _definition(self, epoch: Epoch) -> Definition:
+        known = self._definitions.get(epoch.number)
+        if known is None or known[0] is not epoch:
+            if len(self._definitions) >= 8:
+                self._definitions.clear()
+            known = self._definitions[epoch.number] = epoch, definition_of(epoch)
+        return known[1]
+
+    def counts(self, advertiser: str, start: int, end: int) -> dict[int, dict[str, Counts]]:
+        """By minute, then by campaign. Minutes without events are left out."""
+        return self._tally.counts(utf8(advertiser), start, end)
+
+    def render(self, advertiser: str, minute: int) -> bytes:
+        """One window's `campaigns` object, as JSON."""
+        return self._tally.render(utf8(advertiser), minute)
+
+    def changed(self) -> list[tuple[str, int]]:
+        """The (advertiser, minute) windows whose counts have changed since the last call."""
+        return self._tally.changed()
+
+    def table(self, start: int = 0, end: int = END_OF_TIME) -> pa.Table:
+        """`advertiser`, `campaign`, `minute` (int32) and `COUNT_NAMES` (int64), in order of minute."""
+        size, advertiser, campaign, minute, counts = self._tally.export(start, end)
+        columns = [Text(data, bounds, 0, 1, size).to_arrow() for bounds, data in (advertiser, campaign)]
+        columns.append(pa.Array.from_buffers(pa.int32(), size, [None, pa.py_buffer(minute)]))
+        columns += [pa.Array.from_buffers(pa.int64(), size, [None, pa.py_buffer(count)]) for count in counts]
+        return pa.table(columns, names=["advertiser", "campaign", "minute", *COUNT_NAMES])
+
+    def digest(self, start: int, end: int) -> int:
+        """A checksum of the range's counts, below 2**63, whatever order they arose in. 0 if there are none."""
+        return self._tally.digest(start, end)
+
+    def forget(self, until: int) -> None:
+        """Drop everything about the minutes before `until`."""
+        self._tally.forget(until)
+        self._clicks.forget(until)
+
+    @property
+    def memory_bytes(self) -> int:
+        return self._tally.memory_bytes() + self._clicks.memory_bytes()
+
+
+def _by_epoch(columns: Columns, schedule: Schedule, where: Mask) -> Iterator[tuple[Epoch, Mask]]:
+    first, last = columns.span
+    ends = [since for since, _ in schedule[1:]] + [END_OF_TIME]
+    for (start, epoch), end in zip(schedule, ends, strict=True):
+        if start < last and first < end:
+            governed = where & (columns.minute >= start) & (columns.minute < end)
+            if governed.any():
+                yield epoch, governed

@@ -1,0 +1,67 @@
+"""Both stages over a moving range of minutes. The fast path keeps one fold, and the slow path another."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from kestrel.counting.columns import Columns
+from kestrel.counting.definition import DUPLICATE, ECHOES_LATE, LATE, Counter, Ids, id_keys
+from kestrel.counting.epoch import Schedule
+from kestrel.counting.text import Mask
+from kestrel.settings import Settings
+
+__all__ = ["DUPLICATE", "ECHOES_LATE", "LATE", "Fold"]
+
+
+class Fold:
+    """For one thread at a time. If a call raises, it may have been applied in part: discard the fold."""
+
+    def __init__(self, settings: Settings) -> None:
+        self.dedup_minutes = self._margin = settings.dedup_minutes
+        self._closed_until = 0
+        self._ids = Ids(settings)
+        self._counter = Counter()
+        self.counts = self._counter.counts
+        self.render = self._counter.render
+        self.changed = self._counter.changed
+        self.table = self._counter.table
+        self.digest = self._counter.digest
+
+    def add(self, columns: Columns, closed_until: int, schedule: Schedule) -> NDArray[np.uint8]:
+        """Fold the next records of the log, and give each one's flags. Those without a flag were counted.
+
+        A late record's id is remembered while an open window is near enough to need it. Its own earlier copies may
+        be forgotten by now, so it can be a duplicate without having that flag.
+        """
+        self._close(closed_until)
+        late = columns.minute < closed_until if columns.span[0] < closed_until else None
+        flags = self._ids.flags(id_keys(columns), columns.minute, late)
+        if late is not None:
+            flags[late] = flags[late] & DUPLICATE | LATE
+        self._counter.add(columns, schedule, np.logical_not(flags))
+        return flags
+
+    def restore(self, columns: Columns, duplicate: Mask, late: Mask, closed_until: int, schedule: Schedule) -> None:
+        """Fold archived records, whose verdicts are known. Only minutes from `closed_until` on are counted."""
+        self._close(closed_until)
+        self._ids.flags(id_keys(columns), columns.minute, np.ascontiguousarray(late))
+        counted = (columns.minute >= closed_until) & ~duplicate & ~late
+        if counted.any():
+            self._counter.add(columns, schedule, counted)
+
+    def forget(self, exact_until: int) -> None:
+        """Drop the counts of minutes that are exact, and the ids that no later minute can duplicate."""
+        self._counter.forget(exact_until)
+        self._ids.forget(exact_until - self.dedup_minutes)
+
+    def _close(self, closed_until: int) -> None:
+        if closed_until > self._closed_until:
+            self._closed_until = closed_until
+            self._ids.forget(closed_until - self.dedup_minutes)
+
+    @property
+    def remembered(self) -> int:
+        return self._ids.remembered
+
+    @property
+    def memory_bytes(self) -> int:
+        return self._ids.memory_bytes + self._counter.memory_bytes

@@ -1,0 +1,123 @@
+/* Matches IP addresses that lie in listed networks, by binary search over disjoint ranges. */
+#include "matcher.h"
+#include "module.h"
+
+#include <arpa/inet.h>
+
+typedef unsigned __int128 Address;
+
+typedef struct {
+    Address first, last;
+} Range;
+
+typedef struct {
+    Buffer v4, v6;
+    /* The IPv4 /16 networks that a range touches. */
+    Filter touched;
+} Networks;
+
+/* Four numbers up to 255. Leading zeros are refused, since some programs read them as octal. */
+static bool parse_v4(Slice text, Address *address) {
+    const uint8_t *at = text.at, *end = at + text.size;
+    uint32_t whole = 0;
+    for (int part = 0; part < 4; part++) {
+        if ((part && (at == end || *at++ != '.')) || at == end || !is_digit(*at)) return false;
+        uint32_t number = *at++ - '0';
+        while (number && number <= 255 && at < end && is_digit(*at)) number = number * 10 + (*at++ - '0');
+        if (number > 255) return false;
+        whole = whole << 8 | number;
+    }
+    *address = whole;
+    return at == end;
+}
+
+static bool parse_v6(Slice text, Address *address) {
+    char terminated[INET6_ADDRSTRLEN] = {0};
+    uint8_t bytes[16];
+    if (text.size >= sizeof terminated || memchr(text.at, 0, text.size)) return false;
+    if (inet_pton(AF_INET6, memcpy(terminated, text.at, text.size), bytes) != 1) return false;
+    *address = (Address)__builtin_bswap64(load_word(bytes)) << 64 | __builtin_bswap64(load_word(bytes + 8));
+    return true;
+}
+
+/* Returns the list that the network belongs in, or NULL if it is none. Bits past the prefix are ignored. */
+static Buffer *parse_network(Networks *networks, Slice text, Range *range) {
+    const uint8_t *end = text.at + text.size, *slash = memchr(text.at, '/', text.size);
+    Slice host = {text.at, (size_t)((slash ? slash : end) - text.at)};
+    Address address;
+    int width = parse_v4(host, &address) ? 32 : parse_v6(host, &address) ? 128 : 0, prefix = slash ? 0 : width;
+    if (!width || (slash && (end - slash < 2 || end - slash > 4))) return NULL;
+    for (const uint8_t *at = slash ? slash + 1 : end; at < end; at++) {
+        if (!is_digit(*at)) return NULL;
+        prefix = prefix * 10 + (*at - '0');
+    }
+    if (prefix > width) return NULL;
+    Address hosts = prefix == width ? 0 : ~(Address)0 >> (128 - width + prefix);
+    *range = (Range){address & ~hosts, address | hosts};
+    return width == 32 ? &networks->v4 : &networks->v6;
+}
+
+static int compare(const void *a, const void *b) {
+    Address left = ((const Range *)a)->first, right = ((const Range *)b)->first;
+    return (left > right) - (left < right);
+}
+
+/* Sorts the ranges and joins those that overlap. Returns how many are left. */
+static size_t merge(Buffer *list) {
+    Range *ranges = (Range *)list->at;
+    size_t count = list->size / sizeof(Range), kept = 0;
+    if (count) qsort(ranges, count, sizeof(Range), compare);
+    for (size_t i = 0; i < count; i++) {
+        if (kept && ranges[i].first <= ranges[kept - 1].last) ranges[kept - 1].last = Py_MAX(ranges[kept - 1].last, ranges[i].last);
+        else ranges[kept++] = ranges[i];
+    }
+    list->size = kept * sizeof(Range);
+    return kept;
+}
+
+static bool compile(void *state, Slice *values, size_t count) {
+    Networks *networks = state;
+    for (size_t i = 0; i < count; i++) {
+        Range range;
+        Buffer *list = parse_network(networks, values[i], &range);
+        if (!list)
+            return PyErr_Format(PyExc_ValueError, "\"%.64s\" is not an IP address or network, such as 203.0.113.0/24",
+                                values[i].at);
+        if (!buffer_append(list, &range, sizeof range)) return false;
+    }
+    merge(&networks->v6);
+    const Range *v4 = (const Range *)networks->v4.at;
+    for (size_t i = 0, kept = merge(&networks->v4); i < kept; i++)
+        for (size_t top = (size_t)(v4[i].first >> 16); top <= v4[i].last >> 16; top++) filter_add(&networks->touched, top);
+    return true;
+}
+
+static bool contains(const Buffer *list, Address address) {
+    const Range *range = (const Range *)list->at;
+    size_t count = list->size / sizeof(Range);
+    for (; count > 1; count -= count / 2) range += range[count / 2].first <= address ? count / 2 : 0;
+    return count && range->first <= address && address <= range->last;
+}
+
+static bool contains_v4(const Networks *networks, uint32_t address) {
+    return filter_has(&networks->touched, address >> 16) && contains(&networks->v4, address);
+}
+
+static bool matches(void *state, Slice text) {
+    const Networks *networks = state;
+    Address address;
+    if (parse_v4(text, &address)) return contains_v4(networks, (uint32_t)address);
+    if (!parse_v6(text, &address)) return false;
+    /* A dual-stack server logs an IPv4 client as ::ffff:a.b.c.d. */
+    return contains(&networks->v6, address) || (address >> 32 == 0xffff && contains_v4(networks, (uint32_t)address));
+}
+
+static void clear(void *state) {
+    buffer_free(&((Networks *)state)->v4);
+    buffer_free(&((Networks *)state)->v6);
+}
+
+PyObject *match_networks(PyObject *module, PyObject *values) {
+    static const MatcherKind kind = {sizeof(Networks), compile, matches, clear};
+    return matcher_new(&kind, values);
+}

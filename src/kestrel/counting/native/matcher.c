@@ -1,0 +1,56 @@
+#include "matcher.h"
+
+#include "module.h"
+#include "views.h"
+
+typedef struct {
+    PyObject_HEAD
+    const MatcherKind *kind;
+    void *state;
+} Matcher;
+
+PyObject *matcher_new(const MatcherKind *kind, PyObject *values) {
+    if (!PyList_Check(values)) return PyErr_Format(PyExc_TypeError, "expected a list of bytes");
+    size_t count = (size_t)PyList_GET_SIZE(values);
+    SCOPED_BUFFER scratch = {0};
+    Slice *slices = (Slice *)buffer_reserve(&scratch, count * sizeof(Slice));
+    if (!slices) return NULL;
+    for (size_t i = 0; i < count; i++) {
+        if (!PyBytes_Check(PyList_GET_ITEM(values, i))) return PyErr_Format(PyExc_TypeError, "expected a list of bytes");
+        slices[i] = slice_of(PyList_GET_ITEM(values, i));
+    }
+    SCOPED_OBJECT *object = MatcherType.tp_alloc(&MatcherType, 0);
+    Matcher *self = (Matcher *)object;
+    if (!self || !(self->state = calloc(1, kind->state_size))) return PyErr_NoMemory();
+    self->kind = kind;
+    return kind->compile(self->state, slices, count) ? Py_NewRef(object) : NULL;
+}
+
+static inline bool matches(const Matcher *self, Slice text) { return text.size && self->kind->matches(self->state, text); }
+
+static PyObject *matcher_flag(Matcher *self, PyObject *args) {
+    PyObject *source, *output;
+    if (!PyArg_ParseTuple(args, "OO", &source, &output)) return NULL;
+    SCOPED_VIEWS(views);
+    Text text = view_text(&views, source);
+    uint8_t *restrict flags = view_output(&views, output, text.records);
+    if (views.failed) return NULL;
+    if (!text_repeats(&text)) {
+        for (size_t i = 0; i < text.records; i++) flags[i] |= matches(self, text_at(&text, i));
+        Py_RETURN_NONE;
+    }
+    SCOPED_BUFFER scratch = {0};
+    uint8_t *verdicts = buffer_reserve(&scratch, text.values + 1);
+    if (!verdicts) return NULL;
+    for (size_t value = 0; value <= text.values; value++) verdicts[value] = matches(self, text_value(&text, value));
+    for (size_t i = 0; i < text.records; i++) flags[i] |= verdicts[text_code(&text, i)];
+    Py_RETURN_NONE;
+}
+
+static void matcher_dealloc(Matcher *self) {
+    if (self->kind) self->kind->clear(self->state);
+    free(self->state);
+    Py_TYPE(self)->tp_free(self);
+}
+
+DEFINE_TYPE(Matcher, NULL, matcher_dealloc, METHOD("flag", matcher_flag, METH_VARARGS));

@@ -1,0 +1,25 @@
+/* A compiled block list. Each kind of list is in its own file. */
+#pragma once
+
+#include "base.h"
+
+typedef struct {
+    size_t state_size;
+    /* Fills a zeroed state, and may reorder `values`. False with an exception set if a value is unusable. */
+    bool (*compile)(void *state, Slice *values, size_t count);
+    /* `text` is never empty. */
+    bool (*matches)(void *state, Slice text);
+    void (*clear)(void *state);
+} MatcherKind;
+
+/* `values` is a list of bytes. */
+PyObject *matcher_new(const MatcherKind *kind, PyObject *values);
+
+/* A set of 16-bit numbers, to rule out most texts before a search. */
+typedef struct {
+    uint8_t bits[1 << 13];
+} Filter;
+
+static inline void filter_add(Filter *filter, size_t number) { filter->bits[number / 8] |= 1 << number % 8; }
+
+static inline bool filter_has(const Filter *filter, size_t number) { return filter->bits[number / 8] >> number % 8 & 1; }

@@ -1,0 +1,27 @@
+#include "module.h"
+
+static PyMethodDef functions[] = {
+    METHOD("partition_of", partition_of, METH_VARARGS),
+    METHOD("scan_rows", scan_rows, METH_O),
+    METHOD("select_rows", select_rows, METH_VARARGS),
+    METHOD("present", text_present, METH_VARARGS),
+    METHOD("gather", text_gather, METH_O),
+    METHOD("member", text_member, METH_VARARGS),
+    METHOD("hash_keys", hash_keys, METH_VARARGS),
+    METHOD("names", match_names, METH_O),
+    METHOD("substrings", match_substrings, METH_O),
+    METHOD("networks", match_networks, METH_O),
+    {0},
+};
+
+static PyModuleDef definition = {
+    PyModuleDef_HEAD_INIT, .m_name = "kestrel.counting._native", .m_size = -1, .m_methods = functions,
+};
+
+PyMODINIT_FUNC PyInit__native(void) {
+    PyTypeObject *types[] = {&RouterType, &MatcherType, &IdSetType, &RanksType, &TallyType};
+    PyObject *module = PyModule_Create(&definition);
+    for (size_t i = 0; module && i < Py_ARRAY_LENGTH(types); i++)
+        if (PyModule_AddType(module, types[i]) < 0) Py_CLEAR(module);
+    return module;
+}

@@ -1,0 +1,31 @@
+/* What the module exports. `_native.pyi` has the signatures. */
+#pragma once
+
+#include "base.h"
+
+#define METHOD(name, function, flags) {name, (PyCFunction)(void (*)(void))function, flags, NULL}
+
+#define DEFINE_TYPE(Name, new, dealloc, ...)                        \
+    static PyMethodDef Name##_methods[] = {__VA_ARGS__, {0}};       \
+    PyTypeObject Name##Type = {                                     \
+        PyVarObject_HEAD_INIT(NULL, 0)                              \
+        .tp_name = "kestrel.counting._native." #Name,               \
+        .tp_basicsize = sizeof(Name),                               \
+        .tp_flags = Py_TPFLAGS_DEFAULT,                             \
+        .tp_new = new,                                              \
+        .tp_dealloc = (destructor)dealloc,                          \
+        .tp_methods = Name##_methods,                               \
+    }
+
+extern PyTypeObject RouterType, MatcherType, IdSetType, RanksType, TallyType;
+
+PyObject *partition_of(PyObject *module, PyObject *args);
+PyObject *scan_rows(PyObject *module, PyObject *rows);
+PyObject *select_rows(PyObject *module, PyObject *args);
+PyObject *text_present(PyObject *module, PyObject *args);
+PyObject *text_gather(PyObject *module, PyObject *text);
+PyObject *text_member(PyObject *module, PyObject *args);
+PyObject *hash_keys(PyObject *module, PyObject *args);
+PyObject *match_names(PyObject *module, PyObject *values);
+PyObject *match_substrings(PyObject *module, PyObject *values);
+PyObject *match_networks(PyObject *module, PyObject *values);

@@ -1,0 +1,38 @@
+/* The binary form of an event, as the log stores it. A row stands alone, so runs of rows concatenate.
+ *
+ *   1 byte    version (high four bits), and 1 for a click (lowest bit)
+ *   6 bytes   time, in epoch milliseconds
+ *   3 bytes   lengths of id, advertiser and campaign
+ *   12 bytes  lengths of user, ip, user_agent, publisher, server and extra; 0 means absent
+ *   ...       those nine texts, in UTF-8
+ *
+ * Numbers are little-endian. The log's entries and messages carry the checksums.
+ */
+#pragma once
+
+#include "base.h"
+
+enum { ID, ADVERTISER, CAMPAIGN, USER, IP, USER_AGENT, PUBLISHER, SERVER, EXTRA, TEXT_FIELDS };
+
+#define NAME_FIELDS 3
+#define ROW_VERSION 0x10
+#define ROW_CLICK 0x01
+#define ROW_HEADER 22
+/* In the year 5138. It keeps every minute far below END_OF_TIME. */
+#define TIME_LIMIT 100000000000000
+
+static inline int64_t row_time(const uint8_t *row) { return (int64_t)(load_word(row) >> 8 & 0xffffffffffff); }
+
+static inline size_t row_length(const uint8_t *row, int field) {
+    return field < NAME_FIELDS ? row[7 + field] : row[4 + 2 * field] | (size_t)row[5 + 2 * field] << 8;
+}
+
+static inline void row_begin(uint8_t *row, bool click, int64_t time) {
+    row[0] = ROW_VERSION | (click ? ROW_CLICK : 0);
+    memcpy(row + 1, &time, 6);
+}
+
+static inline void row_set_length(uint8_t *row, int field, size_t length) {
+    if (field < NAME_FIELDS) row[7 + field] = (uint8_t)length;
+    else memcpy(row + 4 + 2 * field, &length, 2);
+}

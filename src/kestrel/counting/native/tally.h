@@ -1,0 +1,58 @@
+/* The counts of each minute, advertiser and campaign. A minute owns its names, so nothing outlives its windows. */
+#pragma once
+
+#include "map.h"
+#include "minutes.h"
+
+#define COUNTS 4
+
+typedef struct {
+    uint32_t start, size;
+} Name;
+
+/* One campaign's minute. Links are entry numbers, and 0 ends a list. */
+typedef struct {
+    Key key;
+    /* Impressions, clicks, invalid impressions and invalid clicks. */
+    uint32_t counts[COUNTS];
+    Name campaign;
+    uint32_t window, next;
+} Cell;
+
+/* One advertiser's minute. */
+typedef struct {
+    Key key;
+    Name advertiser;
+    uint32_t first_cell, last_cell;
+} Window;
+
+typedef struct {
+    Map cells, windows;
+    Buffer names;
+    /* A flag for each window, and whether any is set. */
+    Buffer changed;
+    bool any_changed;
+} Sheet;
+
+typedef struct {
+    PyObject_HEAD
+    /* A Sheet for each minute. */
+    Minutes minutes;
+} Tally;
+
+static inline Cell *sheet_cell(const Sheet *sheet, uint32_t number) {
+    return number ? map_entry(&sheet->cells, number, sizeof(Cell)) : NULL;
+}
+
+static inline Window *sheet_window(const Sheet *sheet, uint32_t number) {
+    return map_entry(&sheet->windows, number, sizeof(Window));
+}
+
+static inline Slice sheet_name(const Sheet *sheet, Name name) { return (Slice){sheet->names.at + name.start, name.size}; }
+
+/* Reading, in tally_read.c. */
+PyObject *tally_counts(Tally *self, PyObject *args);
+PyObject *tally_render(Tally *self, PyObject *args);
+PyObject *tally_changed(Tally *self, PyObject *unused);
+PyObject *tally_export(Tally *self, PyObject *args);
+PyObject *tally_digest(Tally *self, PyObject *args);

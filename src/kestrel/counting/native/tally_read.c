@@ -1,0 +1,142 @@
+/* A tally's counts as Python objects, JSON, Arrow buffers and a checksum. */
+#include "json.h"
+#include "tally.h"
+
+#define FOR_CELLS(cell, sheet, first) for (const Cell *cell = first; cell; cell = sheet_cell(sheet, cell->next))
+
+static const Cell *first_cell(const Sheet *sheet, PyObject *advertiser) {
+    const Window *window = map_find(&sheet->windows, key_of(slice_of(advertiser)), sizeof *window);
+    return window ? sheet_cell(sheet, window->first_cell) : NULL;
+}
+
+static PyObject *name_to_str(const Sheet *sheet, Name name) {
+    return PyUnicode_DecodeUTF8((const char *)sheet_name(sheet, name).at, name.size, "replace");
+}
+
+PyObject *tally_counts(Tally *self, PyObject *args) {
+    PyObject *advertiser;
+    long long start, end;
+    if (!PyArg_ParseTuple(args, "SLL", &advertiser, &start, &end)) return NULL;
+    SCOPED_OBJECT *result = PyDict_New();
+    if (!result) return NULL;
+    FOR_MINUTES(index, &self->minutes, start, end) {
+        Minute item = minutes_at(&self->minutes, index);
+        const Cell *first = first_cell(item.state, advertiser);
+        if (!first) continue;
+        SCOPED_OBJECT *minute = PyLong_FromLongLong(item.minute), *campaigns = PyDict_New();
+        if (!minute || !campaigns || PyDict_SetItem(result, minute, campaigns) < 0) return NULL;
+        FOR_CELLS(cell, item.state, first) {
+            const uint32_t *count = cell->counts;
+            SCOPED_OBJECT *campaign = name_to_str(item.state, cell->campaign);
+            SCOPED_OBJECT *counts = Py_BuildValue("IIII", count[0], count[1], count[2], count[3]);
+            if (!campaign || !counts || PyDict_SetItem(campaigns, campaign, counts) < 0) return NULL;
+        }
+    }
+    return Py_NewRef(result);
+}
+
+static inline uint8_t *write_count(uint8_t *out, Slice label, uint32_t count) {
+    memcpy(out, label.at, label.size);
+    uint8_t *end = out + label.size + 1;
+    for (uint32_t rest = count; rest >= 10; rest /= 10) end++;
+    out = end;
+    do *--out = (uint8_t)('0' + count % 10);
+    while (count /= 10);
+    return end;
+}
+
+PyObject *tally_render(Tally *self, PyObject *args) {
+    enum { ROOM_FOR_COUNTS = 160 };
+    PyObject *advertiser;
+    long long minute;
+    if (!PyArg_ParseTuple(args, "SL", &advertiser, &minute)) return NULL;
+    SCOPED_BUFFER json = {0};
+    if (!buffer_append(&json, "{", 1)) return NULL;
+    FOR_MINUTES(index, &self->minutes, minute, Py_MIN(minute, END_OF_TIME) + 1) {
+        const Sheet *sheet = minutes_at(&self->minutes, index).state;
+        FOR_CELLS(cell, sheet, first_cell(sheet, advertiser)) {
+            uint8_t *out = buffer_reserve(&json, 6 * (size_t)cell->campaign.size + ROOM_FOR_COUNTS);
+            if (!out) return NULL;
+            out = json_quote(sheet_name(sheet, cell->campaign), out);
+            out = write_count(out, SLICE(":{\"impressions\":"), cell->counts[0]);
+            out = write_count(out, SLICE(",\"clicks\":"), cell->counts[1]);
+            out = write_count(out, SLICE(",\"invalid_impressions\":"), cell->counts[2]);
+            out = write_count(out, SLICE(",\"invalid_clicks\":"), cell->counts[3]);
+            *out++ = '}';
+            if (cell->next) *out++ = ',';
+            json.size = (size_t)(out - json.at);
+        }
+    }
+    return buffer_append(&json, "}", 1) ? buffer_to_bytes(&json) : NULL;
+}
+
+PyObject *tally_changed(Tally *self, PyObject *unused) {
+    SCOPED_OBJECT *result = PyList_New(0);
+    if (!result) return NULL;
+    FOR_ALL_MINUTES(index, &self->minutes) {
+        Minute item = minutes_at(&self->minutes, index);
+        Sheet *sheet = item.state;
+        if (!sheet->any_changed) continue;
+        SCOPED_OBJECT *minute = PyLong_FromLongLong(item.minute);
+        uint8_t *flags = sheet->changed.at, *end = flags + sheet->changed.size;
+        for (uint8_t *flag = flags; (flag = memchr(flag, true, (size_t)(end - flag))); *flag = false) {
+            Name advertiser = sheet_window(sheet, (uint32_t)(flag - flags) + 1)->advertiser;
+            SCOPED_OBJECT *window = Py_BuildValue("NO", name_to_str(sheet, advertiser), minute);
+            if (!window || PyList_Append(result, window) < 0) return NULL;
+        }
+        sheet->any_changed = false;
+    }
+    return Py_NewRef(result);
+}
+
+/* Appends value `row` to a text column. */
+static bool export_name(Buffer *data, PyObject *bounds, size_t row, Slice name) {
+    uint32_t *bound = bytes_of(bounds);
+    if (data->size + name.size > INT32_MAX) return PyErr_Format(PyExc_OverflowError, "too many counts for one table");
+    bound[row + 1] = (uint32_t)(data->size + name.size);
+    return buffer_append(data, name.at, name.size);
+}
+
+PyObject *tally_export(Tally *self, PyObject *args) {
+    long long start, end;
+    if (!PyArg_ParseTuple(args, "LL", &start, &end)) return NULL;
+    size_t rows = 0, row = 0;
+    FOR_MINUTES(index, &self->minutes, start, end) rows += ((Sheet *)minutes_at(&self->minutes, index).state)->cells.count;
+
+    SCOPED_BUFFER advertisers = {0}, campaigns = {0};
+    size_t bounds_size = (rows + 1) * sizeof(uint32_t), counts_size = rows * sizeof(int64_t);
+    SCOPED_OBJECT *advertiser_bounds = new_bytes(bounds_size), *campaign_bounds = new_bytes(bounds_size);
+    SCOPED_OBJECT *minutes = new_bytes(rows * sizeof(int32_t));
+    SCOPED_OBJECT *counts = Py_BuildValue("NNNN", new_bytes(counts_size), new_bytes(counts_size), new_bytes(counts_size),
+                                          new_bytes(counts_size));
+    if (!advertiser_bounds || !campaign_bounds || !minutes || !counts) return NULL;
+    *(uint32_t *)bytes_of(advertiser_bounds) = *(uint32_t *)bytes_of(campaign_bounds) = 0;
+    FOR_MINUTES(index, &self->minutes, start, end) {
+        Minute item = minutes_at(&self->minutes, index);
+        const Sheet *sheet = item.state;
+        for (uint32_t number = 1; number <= sheet->cells.count; number++, row++) {
+            const Cell *cell = sheet_cell(sheet, number);
+            Slice advertiser = sheet_name(sheet, sheet_window(sheet, cell->window)->advertiser);
+            if (!export_name(&advertisers, advertiser_bounds, row, advertiser)) return NULL;
+            if (!export_name(&campaigns, campaign_bounds, row, sheet_name(sheet, cell->campaign))) return NULL;
+            ((int32_t *)bytes_of(minutes))[row] = (int32_t)item.minute;
+            for (int kind = 0; kind < COUNTS; kind++)
+                ((int64_t *)bytes_of(PyTuple_GET_ITEM(counts, kind)))[row] = cell->counts[kind];
+        }
+    }
+    return Py_BuildValue("n(ON)(ON)OO", rows, advertiser_bounds, buffer_to_bytes(&advertisers), campaign_bounds,
+                         buffer_to_bytes(&campaigns), minutes, counts);
+}
+
+PyObject *tally_digest(Tally *self, PyObject *args) {
+    long long start, end;
+    if (!PyArg_ParseTuple(args, "LL", &start, &end)) return NULL;
+    uint64_t sum = 0;
+    FOR_MINUTES(index, &self->minutes, start, end) {
+        Minute item = minutes_at(&self->minutes, index);
+        const Sheet *sheet = item.state;
+        for (uint32_t number = 1; number <= sheet->cells.count; number++)
+            sum += XXH3_64bits_withSeed(sheet_cell(sheet, number), offsetof(Cell, campaign), (uint64_t)item.minute);
+    }
+    return PyLong_FromUnsignedLongLong(sum >> 1);
+}

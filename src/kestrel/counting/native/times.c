@@ -1,0 +1,76 @@
+#include "times.h"
+
+#include "row.h"
+
+#define UNREADABLE "is neither epoch milliseconds nor RFC 3339, such as 2027-01-04T12:00:00Z"
+#define TOO_EARLY "is before 1970"
+#define TOO_LATE "is too far in the future"
+
+/* Whether the text has digits where the pattern has '0', and the pattern's other characters. */
+static bool has_shape(const uint8_t *at, const char *pattern) {
+    for (; *pattern; at++, pattern++)
+        if (*pattern == '0' ? !is_digit(*at) : *at != *pattern) return false;
+    return true;
+}
+
+static int two_digits(const uint8_t *at) { return (at[0] - '0') * 10 + at[1] - '0'; }
+
+/* Days since 1970, if the date exists. */
+static bool read_date(const uint8_t *at, int64_t *days) {
+    static const int BEFORE[] = {0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365};
+    int year = two_digits(at) * 100 + two_digits(at + 2), month = two_digits(at + 5), day = two_digits(at + 8);
+    bool leap = year % 4 == 0 && (year % 100 != 0 || year % 400 == 0);
+    if (month < 1 || month > 12 || day < 1 || day > BEFORE[month] - BEFORE[month - 1] + (leap && month == 2))
+        return false;
+    int past = year - 1, leap_days = past / 4 - past / 100 + past / 400 - 477 + (leap && month > 2);
+    *days = (year - 1970) * 365 + leap_days + BEFORE[month - 1] + day - 1;
+    return true;
+}
+
+static const char *parse_rfc3339(Slice text, int64_t *time) {
+    const uint8_t *at = text.at, *end = at + text.size;
+    if ((at[10] != 'T' && at[10] != 't' && at[10] != ' ') || !has_shape(at + 11, "00:00:00")) return UNREADABLE;
+    int64_t days, hour = two_digits(at + 11), minute = two_digits(at + 14), second = two_digits(at + 17);
+    if (!read_date(at, &days) || hour > 23 || minute > 59 || second > 60) return "is not a real date and time";
+    int millisecond = 0, offset = 0;
+    at += 19;
+    if (has_shape(at, ".0")) {
+        at++;
+        for (int scale = 100; is_digit(*at); at++, scale /= 10) millisecond += (*at - '0') * scale;
+    }
+    if (at == end) return "has no offset; add Z for UTC, or an offset such as +01:00";
+    if (*at == '+' || *at == '-') {
+        if (end - at != 6 || !has_shape(at + 1, "00:00") || two_digits(at + 1) > 23 || two_digits(at + 4) > 59)
+            return "has an unreadable offset; write it like +01:00";
+        offset = (*at == '-' ? -1 : 1) * (two_digits(at + 1) * 60 + two_digits(at + 4));
+    } else if (end - at != 1 || (*at != 'Z' && *at != 'z')) {
+        return UNREADABLE;
+    }
+    /* A leap second stays in its own minute. */
+    *time = (days * 1440 + hour * 60 + minute - offset) * MINUTE_MS + Py_MIN(second * 1000 + millisecond, 59999);
+    return *time < 0 ? TOO_EARLY : *time >= TIME_LIMIT ? TOO_LATE : NULL;
+}
+
+static const char *parse_number(Slice text, int64_t *time) {
+    if (has_shape(text.at, "-0")) return TOO_EARLY;
+    if (!is_digit(text.at[0])) return UNREADABLE;
+    size_t digits = 0;
+    int64_t whole = 0;
+    for (; digits < 18 && is_digit(text.at[digits]); digits++) whole = whole * 10 + (text.at[digits] - '0');
+    double value = (double)whole;
+    if (digits < text.size) {
+        char *end;
+        value = PyOS_string_to_double((const char *)text.at, &end, NULL);
+        if (end != (const char *)text.at + text.size) return UNREADABLE;
+    }
+    if (value >= 1e9 && value < 1e11) return "looks like seconds; send milliseconds";
+    if (value >= 1e15 && value < 1e17) return "looks like microseconds; send milliseconds";
+    if (value >= 1e18 && value < 1e20) return "looks like nanoseconds; send milliseconds";
+    if (value >= TIME_LIMIT) return TOO_LATE;
+    *time = (int64_t)value;
+    return NULL;
+}
+
+const char *parse_time(Slice text, int64_t *time) {
+    return has_shape(text.at, "0000-00-00") ? parse_rfc3339(text, time) : parse_number(text, time);
+}

@@ -1,0 +1,67 @@
+/* Checked access to the arrays and text columns that Python passes in. */
+#pragma once
+
+#include "base.h"
+
+#define MAX_VIEWS 32
+
+/* The buffers that one call holds. Once a view has failed, an exception is set and later ones do nothing. */
+typedef struct {
+    int count;
+    bool failed;
+    Py_buffer held[MAX_VIEWS];
+} Views;
+
+void views_release(Views *views);
+
+#define SCOPED_VIEWS(name)                              \
+    __attribute__((cleanup(views_release))) Views name; \
+    name.count = 0, name.failed = false
+
+Slice view_bytes(Views *views, PyObject *object);
+/* These two fail unless the array has exactly `bytes` bytes. */
+const void *view_array(Views *views, PyObject *object, size_t bytes);
+void *view_output(Views *views, PyObject *object, size_t bytes);
+
+/* See `Text` in text.py. */
+typedef struct {
+    Slice data;
+    const uint32_t *bounds;
+    const uint32_t *codes;
+    size_t stride, values, records;
+} Text;
+
+Text view_text(Views *views, PyObject *object);
+
+/* Whatever is out of bounds is absent. */
+static inline Slice text_value(const Text *text, size_t value) {
+    if (value >= text->values) return SLICE("");
+    size_t start = text->bounds[value * text->stride], end = text->bounds[value * text->stride + 1];
+    return start < end && end <= text->data.size ? (Slice){text->data.at + start, end - start} : SLICE("");
+}
+
+/* From 0 to `values` inclusive, the last standing for every absent value. */
+static inline size_t text_code(const Text *text, size_t record) {
+    return text->codes ? Py_MIN(text->codes[record], text->values) : record;
+}
+
+static inline Slice text_at(const Text *text, size_t record) { return text_value(text, text_code(text, record)); }
+
+/* Whether it is less work to go through the values than through the records. */
+static inline bool text_repeats(const Text *text) { return text->values < text->records; }
+
+/* Gives records' keys, hashing each value of a dictionary only once. */
+typedef struct {
+    const Text *text;
+    Key *keys;
+} Hasher;
+
+Hasher hasher_new(const Text *text);
+
+static inline void hasher_free(Hasher *hasher) { free(hasher->keys); }
+
+#define SCOPED_HASHER __attribute__((cleanup(hasher_free))) Hasher
+
+static inline Key hasher_key(const Hasher *hasher, size_t record) {
+    return hasher->keys ? hasher->keys[text_code(hasher->text, record)] : key_of(text_at(hasher->text, record));
+}

@@ -1,0 +1,67 @@
+"""Which events an epoch's rules make invalid. This is version 1; a later version is a subclass."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from kestrel import limits
+from kestrel.counting import _native
+from kestrel.counting.columns import Columns
+from kestrel.counting.custom import BoundRule
+from kestrel.counting.epoch import Rules
+from kestrel.counting.text import Keys, Mask, hash_keys, utf8
+from kestrel.errors import Invalid
+
+_BLOCK_LISTS: tuple[tuple[str, str, Callable[[list[bytes]], _native.Matcher]], ...] = (
+    ("block_publishers", "publisher", _native.names),
+    ("block_servers", "server", _native.names),
+    ("block_user_agents", "user_agent", _native.substrings),
+    ("block_ips", "ip", _native.networks),
+)
+
+
+class Definition:
+    """One rule set, ready to apply. It keeps no state: every method judges each record by itself.
+
+    Invoices are audited under the version that their epoch names, so a released version's answers never change.
+    """
+
+    def __init__(self, rules: Rules) -> None:
+        """Raises `Invalid` if the rules can't be applied."""
+        self.click_cap = rules.max_clicks_per_user
+        if self.click_cap is not None and not 0 <= self.click_cap < 2**31:
+            raise Invalid(f"max_clicks_per_user is {self.click_cap}; give a number from 0 to {2**31 - 1}, or omit it")
+        self._lists = [
+            (field, _compile(rule, getattr(rules, rule), matcher))
+            for rule, field, matcher in _BLOCK_LISTS
+            if getattr(rules, rule)
+        ]
+        self._custom = [BoundRule(name, parameters) for name, parameters in rules.custom.items()]
+
+    def fields(self) -> set[str]:
+        """The columns that the other methods read."""
+        fields = {field for field, _ in self._lists}.union(*(rule.columns for rule in self._custom))
+        return fields if self.click_cap is None else fields | {"user"}
+
+    def blocked(self, events: Columns) -> Mask:
+        """The events that fail a rule other than the click cap."""
+        blocked = np.zeros(len(events), np.bool_)
+        for field, matcher in self._lists:
+            matcher.flag(events.text(field), blocked)
+        for rule in self._custom:
+            blocked |= rule.judge(events)
+        return blocked
+
+    def clickers(self, clicks: Columns) -> tuple[Keys, Mask]:
+        """What the cap counts clicks by, within a minute, and which clicks it applies to."""
+        user = clicks.text("user")
+        return hash_keys(clicks.text("advertiser"), clicks.text("campaign"), user), user.present()
+
+
+def _compile(rule: str, values: tuple[str, ...], matcher: Callable[[list[bytes]], _native.Matcher]) -> _native.Matcher:
+    if len(values) > limits.RULE_VALUES:
+        raise Invalid(f"{rule} has {len(values):,} values; the limit is {limits.RULE_VALUES:,}")
+    try:
+        return matcher([utf8(value) for value in values])
+    except ValueError as error:
+        raise Invalid(f"{rule}: {error}") from None

@@ -1,0 +1,71 @@
+"""A column of text that native code reads in place, whether it lies in event rows or in Arrow buffers."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from kestrel.counting import _native
+
+Mask = NDArray[np.bool_]
+Keys = NDArray[np.uint64]
+"""One 128-bit hash for each record, with shape (records, 2)."""
+
+
+def utf8(text: str) -> bytes:
+    """Never fails: a name that is not valid Unicode just equals no event's."""
+    return text.encode("utf-8", "surrogatepass")
+
+
+class Text(NamedTuple):
+    """Value `i` is `data[bounds[at] : bounds[at + 1]]`, where `at = first + i * stride`. Empty means absent."""
+
+    data: Any
+    bounds: Any
+    first: int
+    stride: int
+    values: int
+    codes: NDArray[np.int32] | None = None
+    """Each record's value, or -1 if it is absent. None: record `i` has value `i`."""
+
+    @classmethod
+    def from_arrow(cls, array: pa.Array) -> "Text":
+        if pa.types.is_dictionary(array.type):
+            codes = array.indices.cast(pa.int32())
+            codes = codes.fill_null(-1) if codes.null_count else codes
+            return cls.from_arrow(array.dictionary)._replace(codes=codes.to_numpy())
+        array = array if array.type in (pa.string(), pa.binary()) else array.cast(pa.string())
+        array = array.fill_null("") if array.null_count else array
+        _, bounds, data = array.buffers()
+        return cls(data or b"", bounds or b"", array.offset, 1, len(array))
+
+    @property
+    def records(self) -> int:
+        return self.values if self.codes is None else len(self.codes)
+
+    def take(self, indexes: NDArray[np.int32]) -> "Text":
+        data, bounds, first, stride, values, codes = self
+        return Text(data, bounds, first, stride, values, indexes if codes is None else codes.take(indexes))
+
+    def present(self) -> Mask:
+        found = np.empty(self.records, np.bool_)
+        _native.present(self, found)
+        return found
+
+    def member(self, name: str) -> "Text":
+        """Of JSON objects: the member `name`. A string is unescaped, and any other value stays JSON text."""
+        bounds, data = _native.member(self, utf8(name))
+        return Text(data, bounds, 0, 1, self.records)
+
+    def to_arrow(self) -> pa.Array:
+        valid, bounds, data, absent = _native.gather(self)
+        buffers = [pa.py_buffer(valid) if absent else None, pa.py_buffer(bounds), pa.py_buffer(data)]
+        return pa.Array.from_buffers(pa.string(), self.records, buffers, absent)
+
+
+def hash_keys(*texts: Text, flag: Mask | None = None) -> Keys:
+    """Hash each record's values together. The result is the same in every process and every release."""
+    keys = np.empty((texts[0].records, 2), np.uint64)
+    _native.hash_keys(texts, flag, keys)
+    return keys

@@ -1,0 +1,39 @@
+"""From an epoch to the version of the definition that it names, with its rules compiled."""
+
+import threading
+from collections import deque
+from collections.abc import Callable
+
+import msgspec
+
+from kestrel.counting.epoch import Epoch
+from kestrel.counting.plugins import Registry
+from kestrel.counting.rules import Definition
+
+_VERSIONS: Registry[int, type[Definition]] = Registry("definition version")
+_VERSIONS.add(1, Definition)
+
+# Long block lists are compiled once for a whole process, not once for each partition or replay task.
+_recent: deque[tuple[bytes, Definition]] = deque(maxlen=8)
+_lock = threading.RLock()
+
+
+def version(number: int) -> Callable[[type[Definition]], type[Definition]]:
+    """Register a subclass of `Definition`, for epochs that name `number`."""
+
+    def register(definition: type[Definition]) -> type[Definition]:
+        _VERSIONS.add(number, definition)
+        return definition
+
+    return register
+
+
+def definition_of(epoch: Epoch) -> Definition:
+    """Raises `Invalid` if this process lacks the epoch's code, or its rules can't be applied."""
+    identity = msgspec.json.encode((epoch.definition, epoch.rules))
+    with _lock:
+        definition = next((definition for known, definition in _recent if known == identity), None)
+        if definition is None:
+            definition = _VERSIONS.find(epoch.definition)(epoch.rules)
+            _recent.append((identity, definition))
+    return definition
