@@ -28,8 +28,13 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
     key: str
     ca: str
 
-    def etcd_context(self) -> ssl.SSLContext:
+    def client_context(self) -> ssl.SSLContext:
         context = ssl.create_default_context(cafile=self.ca)
+        context.load_cert_chain(self.cert, self.key)
+        return context
+
+    def server_context(self) -> ssl.SSLContext:
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         context.load_cert_chain(self.cert, self.key)
         return context
 
@@ -96,7 +101,7 @@ def open_meta(location: str, namespace: str, tls: TlsFiles | None = None) -> Met
     if "://" in location:
         from kestrel.meta.etcd import EtcdStore
 
-        return EtcdStore([url.strip() for url in location.split(",")], tls.etcd_context() if tls else None, namespace)
+        return EtcdStore([url.strip() for url in location.split(",")], tls.client_context() if tls else None, namespace)
     from kestrel.meta.sqlite import SqliteStore
 
     return SqliteStore(Path(location))

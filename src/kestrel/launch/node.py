@@ -107,7 +107,7 @@ def _tls(args: argparse.Namespace) -> TlsFiles | None:
         raise Invalid("TLS needs all of --tls-cert, --tls-key and --tls-ca")
     files = TlsFiles(*paths)
     try:
-        files.etcd_context()
+        files.client_context()
     except (OSError, ssl.SSLError) as error:
         raise Invalid(f"can't load the TLS files {', '.join(paths)}: {error}") from None
     return files

@@ -17,7 +17,6 @@ _DURATIONS = {
     "dedup_window": "how far apart two events with one id are still duplicates",
     "retention": "how long events and counts are kept",
 }
-COUNTING_OPTIONS = ("partitions", *_DURATIONS)
 
 
 def add_counting_arguments(parser: argparse.ArgumentParser) -> None:

@@ -6,11 +6,12 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from types import TracebackType
 
+PORTS_FOR_EACH_NODE = 10
 LIFELINE = "KESTREL_SUPERVISED"
 """Set for a node whose standard input is a pipe from its supervisor. It stops when the pipe closes."""
 _LOG_BYTES = 32 * 1024 * 1024
@@ -34,6 +35,12 @@ class Child:
         return "\n".join(self.log.read_text(errors="replace").splitlines()[-15:]) if self.log else ""
 
 
+def say(message: str) -> None:
+    """A closed terminal or a full disk must not end the supervisor."""
+    with contextlib.suppress(OSError):
+        print(message, file=sys.stderr, flush=True)
+
+
 def node_command(*arguments: object) -> list[str]:
     # Without -P, a folder called kestrel or numpy in the working directory would be imported.
     return [sys.executable, "-P", "-m", "kestrel", "node", *map(str, arguments)]
@@ -42,12 +49,9 @@ def node_command(*arguments: object) -> list[str]:
 class Supervisor:
     """A context manager: leaving it ends every process that it started, and their children."""
 
-    def __init__(
-        self, children: Sequence[Child], say: Callable[[str], None], stop_with: signal.Signals, stop_s: float
-    ) -> None:
+    def __init__(self, children: Sequence[Child], stop_with: signal.Signals, stop_s: float) -> None:
         self.children = children
         self.stopping = False
-        self._say = say
         self._stop_with = stop_with
         self._stop_s = stop_s
 
@@ -94,7 +98,7 @@ class Supervisor:
             child.pause_s = 0.0 if steady else min(_LONGEST_PAUSE_S, 2 * child.pause_s + 0.25)
             child.start_at = now + child.pause_s if restart else None
             where = f" (see {child.log})" if child.log else ""
-            self._say(f"node {child.name} {how}{where}" + ("; starting it again" if restart else ""))
+            say(f"node {child.name} {how}{where}" + ("; starting it again" if restart else ""))
         due = [child for child in self.children if child.start_at is not None and child.start_at <= now]
         for child in due:
             self.start(child)

@@ -13,7 +13,6 @@ import http.client
 import json
 import secrets
 import signal
-import sys
 import time
 from pathlib import Path
 
@@ -28,13 +27,12 @@ from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.gateway.tokens import Kind, Tokens
 from kestrel.launch import options
 from kestrel.launch.lock import locked
-from kestrel.launch.supervisor import Child, Supervisor, node_command
+from kestrel.launch.supervisor import PORTS_FOR_EACH_NODE, Child, Supervisor, node_command, say
 from kestrel.meta import codec
 from kestrel.settings import Settings
 from kestrel.times import parse_duration
 
 HOST = "127.0.0.1"
-PORTS_FOR_EACH_NODE = 10
 _DEFAULT_PORT = 7400
 _STOP_S = 4.0
 _EXPLAIN_EVERY_S = 15.0
@@ -77,7 +75,7 @@ def run(args: argparse.Namespace) -> int:
         (folder / "logs").mkdir(exist_ok=True)
         children = [_child(folder, setup, index, port, args) for index, port in enumerate(ports)]
         token = Tokens(secret).mint(Kind.ADMIN)
-        with Supervisor(children, _say, signal.SIGINT, _STOP_S) as supervisor:
+        with Supervisor(children, signal.SIGINT, _STOP_S) as supervisor:
             for child in children:
                 supervisor.start(child)
             if _await_ready(supervisor, ports, token, folder):
@@ -89,11 +87,6 @@ def run(args: argparse.Namespace) -> int:
                         _write_listing(folder, children, ports, token)
                 time.sleep(0.05)
     return 0
-
-
-def _say(message: str) -> None:
-    with contextlib.suppress(OSError):
-        print(message, file=sys.stderr, flush=True)
 
 
 def _setup(folder: Path, args: argparse.Namespace) -> Setup:
@@ -148,7 +141,7 @@ async def _open_cluster(folder: Path, setup: Setup, secret: str, given: dict[str
             except Unavailable as error:
                 if time.monotonic() > deadline:
                     raise
-                _say(f"waiting for the metadata store: {error}")
+                say(f"waiting for the metadata store: {error}")
                 await asyncio.sleep(1)
 
 
@@ -183,7 +176,8 @@ def _await_ready(supervisor: Supervisor, ports: list[int], token: str, folder: P
     explain_at = time.monotonic() + _EXPLAIN_EVERY_S
     while not supervisor.stopping:
         for child, how in supervisor.reap():
-            raise Unavailable(f"node {child.name} {how} while starting. {child.log} ends:\n{child.last_words()}")
+            say(child.last_words())
+            raise Unavailable(f"node {child.name} {how} while starting; the lines above end its log, {child.log}")
         while waiting and _get(waiting[-1], "/healthz", token) is not None:
             waiting.pop()
         explain = time.monotonic() > explain_at
@@ -200,10 +194,10 @@ def _await_ready(supervisor: Supervisor, ports: list[int], token: str, folder: P
 
 
 def _explain(status: Status, port: int, folder: Path) -> None:
-    _say("the cluster does not accept events yet:")
+    say("the cluster does not accept events yet:")
     for problem in status.problems[:10]:
-        _say(f"  {problem.subject}: {problem.what}. {problem.action}")
-    _say(
+        say(f"  {problem.subject}: {problem.what}. {problem.action}")
+    say(
         f"  Until it does, commands need KESTREL_URL=http://{HOST}:{port} "
         f"KESTREL_TOKEN=$(kestrel cluster admin-token {folder / 'secret'})"
     )

@@ -1,0 +1,141 @@
+"""Change a running cluster. To add nodes, just start them.
+
+examples:
+  kestrel cluster drain n3 --wait --dir data
+  kestrel cluster remove --machine db7
+  kestrel cluster wait
+  export KESTREL_TOKEN=$(kestrel cluster admin-token /etc/kestrel/secret)
+"""
+
+import argparse
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from kestrel.cli import options
+from kestrel.cli.output import say
+from kestrel.client import Client
+from kestrel.client.transport import segment
+from kestrel.control.status import Status
+from kestrel.errors import Invalid, NotFound, Unavailable
+from kestrel.gateway.tokens import Kind, Tokens
+from kestrel.launch.options import read_secret
+from kestrel.times import parse_duration
+
+_POLL_S = 0.5
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    actions = parser.add_subparsers(dest="action", required=True, metavar="ACTION")
+    drain = actions.add_parser("drain", help="move every replica and file off nodes, which keep serving meanwhile")
+    drain.add_argument("--wait", action="store_true", help="return once they hold nothing")
+    undrain = actions.add_parser("undrain", help="let nodes hold data again")
+    remove = actions.add_parser("remove", help="forget drained or dead nodes; a dead one's copies are rebuilt at once")
+    for action in drain, undrain, remove:
+        action.add_argument("nodes", nargs="*", metavar="NODE")
+        action.add_argument("--machine", action="append", default=[], metavar="NAME", help="all of a machine's nodes")
+    wait = actions.add_parser("wait", help="wait until the cluster can lose a machine, as between two restarts")
+    for action in drain, wait:
+        action.add_argument("--timeout", default="24h", metavar="TIME", help="give up waiting (default 24h)")
+    trust = actions.add_parser("trust-disks", help="let a waiting partition go on with the replicas that are left")
+    trust.add_argument("partitions", nargs="+", type=int, metavar="PARTITION")
+    trust.add_argument("--accept-loss", action="store_true", help="confirm that saved events may be lost")
+    for action in actions.choices.values():
+        options.add_cluster(action, json=False)
+    first = actions.add_parser("admin-token", help="print an admin token, made from the cluster's secret")
+    first.add_argument("secret_file", type=Path, metavar="SECRET_FILE")
+
+
+def run(args: argparse.Namespace) -> int:
+    if args.action == "admin-token":
+        say(Tokens(read_secret(args.secret_file)).mint(Kind.ADMIN))
+        return 0
+    actions = {"drain": _drain, "undrain": _undrain, "remove": _remove, "wait": _wait, "trust-disks": _trust_disks}
+    with Client(options.access(args)) as client:
+        actions[args.action](client, args)
+    return 0
+
+
+def _drain(client: Client, args: argparse.Namespace) -> None:
+    timeout_ms = parse_duration(args.timeout, "--timeout")
+    names = _chosen(client, args)
+    for name in names:
+        client.call("POST", f"/v1/nodes/{segment(name)}/drain")
+    say(f"Draining {', '.join(names)}.")
+    if args.wait:
+
+        def obstacle(status: Status) -> str:
+            left = [
+                f"{node.name} is {node.state}"
+                for node in status.nodes
+                if node.name in names and node.state != "drained"
+            ]
+            causes = [problem.what for problem in status.problems if problem.subject == "cluster"]
+            return "; ".join(left + causes) if left else ""
+
+        _poll(client, obstacle, timeout_ms)
+        say("Drained. Stop them, then run `kestrel cluster remove`.")
+
+
+def _undrain(client: Client, args: argparse.Namespace) -> None:
+    for name in _chosen(client, args):
+        client.call("POST", f"/v1/nodes/{segment(name)}/undrain")
+        say(f"{name} may hold data again.")
+
+
+def _remove(client: Client, args: argparse.Namespace) -> None:
+    for name in _chosen(client, args):
+        client.call("DELETE", f"/v1/nodes/{segment(name)}")
+        say(f"Removed {name}. If it is started again, it joins again.")
+
+
+def _wait(client: Client, args: argparse.Namespace) -> None:
+    def obstacle(status: Status) -> str:
+        unwell = [partition for partition in status.partitions if partition.state != "healthy"]
+        if unwell:
+            return f"{len(unwell)} partitions are not settled; partition {unwell[0].partition} is {unwell[0].state}"
+        return "the cluster is forming" if status.state == "forming" else ""
+
+    _poll(client, obstacle, parse_duration(args.timeout, "--timeout"))
+    say("Every partition has all its copies.")
+
+
+def _trust_disks(client: Client, args: argparse.Namespace) -> None:
+    if not args.accept_loss:
+        raise Invalid(
+            "events that only the missing replicas hold would be lost for good. "
+            "Bring a replica back if you can; otherwise add --accept-loss"
+        )
+    for partition in args.partitions:
+        client.call("POST", f"/v1/partitions/{partition}/trust-disks")
+        say(f"Partition {partition} goes on with the replicas that are left.")
+
+
+def _status(client: Client) -> Status:
+    return msgspec.convert(client.call("GET", "/v1/status", params={"nodes": "all"}), Status)
+
+
+def _chosen(client: Client, args: argparse.Namespace) -> list[str]:
+    """Checks every name before anything is changed."""
+    if not args.nodes and not args.machine:
+        raise Invalid("name at least one node, or a machine with --machine")
+    nodes = _status(client).nodes
+    unknown = [f"node named {name}" for name in set(args.nodes) - {node.name for node in nodes}]
+    unknown += [f"machine named {name}" for name in set(args.machine) - {node.machine for node in nodes}]
+    if unknown:
+        raise NotFound(f"the cluster has no {unknown[0]}; `kestrel status` lists the nodes")
+    return [node.name for node in nodes if node.name in args.nodes or node.machine in args.machine]
+
+
+def _poll(client: Client, obstacle: Callable[[Status], str], timeout_ms: int) -> None:
+    deadline = time.monotonic() + timeout_ms / 1000
+    said = ""
+    while waiting_for := obstacle(_status(client)):
+        if time.monotonic() > deadline:
+            raise Unavailable(f"gave up waiting: {waiting_for}")
+        if waiting_for != said:
+            said = waiting_for
+            say(f"Waiting: {waiting_for}")
+        time.sleep(_POLL_S)
