@@ -1,0 +1,117 @@
+"""Real files, networks, keeper and timeline, with one partition whose log commits at once."""
+
+import asyncio
+import os
+from types import SimpleNamespace
+
+from kestrel.errors import NotLeader
+from kestrel.log.entry import Entry
+from kestrel.net.rpc import Network
+from kestrel.settings import DAY_MINUTES, Settings
+from kestrel.storage.files import Files
+from kestrel.storage.keeper import keep
+from kestrel.timeline.records import Cutover, encode_record
+from kestrel.timeline.timeline import Timeline
+
+TODAY = 20_000
+
+
+class Rig:
+    def __init__(self, folder):
+        self.folder = folder
+        self.nodes = {}
+        self.machines = {}
+        self.states = {}
+        self.history_nodes = ()
+        self.paused = self.deposed = False
+        self.number, self.observers, self.missing_copies = 0, [], 0
+        self.timeline = Timeline(Settings(), exact_until=TODAY * DAY_MINUTES)
+        self.replica = SimpleNamespace(route=SimpleNamespace(nodes=("a", "b", "c")))
+        self._keeping = None
+
+    async def start(self, *names):
+        for name in names:
+            network = Network(name, "secret", self._resolve)
+            node = SimpleNamespace(name=name, network=network, partitions={}, wal=SimpleNamespace(full=False))
+            node.config = SimpleNamespace(dir=self.folder / name)
+            node.view = node.control = node.pacer = self
+            node.leaders = SimpleNamespace(call=lambda partition, *call, network=network: network.call("a", *call))
+            node.files = Files(node)
+            await network.start("127.0.0.1", 0)
+            node.task = asyncio.create_task(node.files.run())
+            self.nodes[name] = node
+
+    async def stop(self, *names):
+        for name in names:
+            await end(self.nodes[name].task)
+            await self.nodes[name].network.close()
+
+    async def take_over(self):
+        """Node a starts to lead, knowing only the timeline."""
+        await end(self._keeping)
+        self._keeping = asyncio.create_task(keep(self.nodes["a"], self))
+
+    async def close(self):
+        await end(self._keeping)
+        await self.stop(*self.nodes)
+
+    def write(self, kind="block", day=TODAY, size=1000):
+        shelf = self.nodes["a"].files.shelf
+        name, path = shelf.new(0, f".{kind}")
+        path.write_bytes(os.urandom(size))
+        return shelf.seal(name, kind, 1, day * DAY_MINUTES, day * DAY_MINUTES + 1)
+
+    async def publish(self, *refs):
+        refs = await self.nodes["a"].files.spread(refs, self.replica.route.nodes)
+        assert await self.propose(Cutover(0, 0, 0, self.timeline.exact_until, 0, refs))
+        return refs[0]
+
+    def path(self, node, ref):
+        return self.folder / node / "files" / ref.name
+
+    def copies(self, ref):
+        """The nodes with an intact copy."""
+        found = ""
+        for name, node in sorted(self.nodes.items()):
+            try:
+                found += name * (node.files.shelf.checksum(ref.name) == ref.checksum)
+            except FileNotFoundError:
+                continue
+        return found
+
+    def holders(self, ref):
+        return "".join(sorted(self.timeline.files[ref.name].holders))
+
+    async def confirm(self):
+        if self.deposed:
+            raise NotLeader("deposed")
+
+    async def propose(self, record):
+        applied = self.timeline.apply(Entry(self.timeline.position + 1, 1, 0, False, encode_record(record)))
+        for observer in self.observers if applied else ():
+            observer(applied)
+        return applied is not None
+
+    def machine_of(self, name):
+        return self.machines.get(name, name)
+
+    async def health(self, names):
+        return {name: self.states.get(name, "up") for name in names}
+
+    async def homes(self, partition, days):
+        return dict.fromkeys(days, tuple(name for name in self.history_nodes if name not in self.states)[:3])
+
+    async def spend(self, size, essential):
+        while self.paused and not essential:
+            await asyncio.sleep(0.01)
+
+    async def _resolve(self, name):
+        return f"127.0.0.1:{self.nodes[name].network.port}"
+
+
+async def end(task):
+    if task and not task.cancelled():
+        task.cancel()
+        await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()

@@ -1,0 +1,238 @@
+import asyncio
+import pickle
+import random
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from kestrel.errors import Invalid, Unavailable
+from kestrel.net import connection
+from kestrel.storage import copies, duties, files, garbage, keeper
+from kestrel.storage.shelf import DamagedFile, MissingFiles, Shelf
+from kestrel.timeline.records import Rewrite
+from tests.storage.rig import TODAY, Rig
+from tests.storage.waiting import flip, until
+
+
+@pytest.fixture
+async def rig(tmp_path, monkeypatch):
+    """Everything runs quickly, apart from garbage collection, whose rounds the tests make themselves."""
+    for name in "TICK_S", "HEALTH_S", "CALL_REPLICA_S", "CALL_HOLDER_S", "RETRY_S", "REVIEW_S":
+        monkeypatch.setattr(keeper, name, 0.02)
+    monkeypatch.setattr(keeper, "SETTLE_S", 0)
+    monkeypatch.setattr(duties, "REPAIR_RETRY_S", 0.02)
+    monkeypatch.setattr(duties, "SCRUB_REST_S", 0.05)
+    monkeypatch.setattr(files, "ROUND_S", 3600)
+    monkeypatch.setattr(files, "STRAGGLER_S", 30)
+    rig = Rig(tmp_path)
+    await rig.start(*"abcdefg")
+    await rig.take_over()
+    yield rig
+    await rig.close()
+
+
+async def rounds(rig, names, count):
+    for _ in range(count):
+        for name in names:
+            await rig.nodes[name].files.tidy(0)
+
+
+async def told(rig, names, ref, held=True):
+    await until(lambda: all(bool(rig.nodes[name].files.duties.ref(ref.name)) == held for name in names))
+
+
+@pytest.mark.parametrize("name", ["../x", "0/../../x", "/etc/x", "0/", "x/y", "0/a\n", "0/.."])
+def test_a_name_cannot_leave_the_shelf(tmp_path, name):
+    with pytest.raises(Invalid):
+        Shelf(tmp_path).path(name)
+
+
+async def test_a_job_learns_of_all_its_missing_files_and_they_are_fetched(rig):
+    refs = [await rig.publish(rig.write(size=size)) for size in (0, 1, 2 * copies.CHUNK_BYTES + 1)]
+    with pytest.raises(MissingFiles) as raised:
+        rig.nodes["d"].files.shelf.need(refs)
+    await rig.nodes["d"].files.fetch(pickle.loads(pickle.dumps(raised.value)).refs)
+    assert [rig.copies(ref) for ref in refs] == ["abcd"] * 3
+
+
+async def test_fetching_passes_over_dead_and_damaged_holders(rig):
+    ref = await rig.publish(rig.write())
+    await rig.close()
+    await rig.start("b", "c", "d")
+    flip(rig.path("b", ref), 5)
+    await rig.nodes["d"].files.fetch([ref])
+    assert rig.copies(ref) == "acd"
+    rig.path("d", ref).unlink()
+    await rig.stop("c")
+    with pytest.raises(Unavailable, match="no copy"):
+        await rig.nodes["d"].files.fetch([ref])
+    assert not rig.nodes["d"].files.shelf.names(0)
+
+
+async def test_a_silent_third_node_is_not_waited_for_and_gets_its_copy_later(rig, monkeypatch):
+    monkeypatch.setattr(files, "STRAGGLER_S", 0)
+    monkeypatch.setattr(connection, "HANDSHAKE_S", 3600)
+    await rig.stop("c")
+    held = []
+    async with await asyncio.start_server(lambda reader, writer: held.append(writer), "127.0.0.1", 0) as silent:
+        rig.nodes["c"].network.port = silent.sockets[0].getsockname()[1]
+        ref = await rig.publish(rig.write())
+        assert ref.holders == ("a", "b")
+        await until(lambda: rig.missing_copies == 1)
+        await rig.start("c")
+        for writer in held:
+            writer.close()
+    await until(lambda: rig.holders(ref) == rig.copies(ref) == "abc" and not rig.missing_copies)
+
+
+async def test_new_files_need_two_machines_and_an_intact_original(rig):
+    ref = rig.write()
+    flip(rig.path("a", ref), 0)
+    with pytest.raises(DamagedFile):
+        await rig.publish(ref)
+    await rig.stop("c")
+    rig.machines["b"] = "a"
+    with pytest.raises(Unavailable, match="two machines"):
+        await rig.publish(rig.write())
+
+
+async def test_the_scrub_replaces_flipped_shortened_and_missing_copies(rig):
+    refs = [await rig.publish(rig.write()) for _ in range(3)]
+    await told(rig, "abc", refs[2])
+    flip(rig.path("a", refs[0]), 999)
+    flip(rig.path("b", refs[0]), 0)
+    rig.path("b", refs[1]).write_bytes(b"short")
+    rig.path("c", refs[2]).unlink()
+    await until(lambda: all(rig.copies(ref) == "abc" for ref in refs))
+
+
+async def test_a_false_report_of_damage_costs_no_copy(rig):
+    ref = await rig.publish(rig.write())
+    await told(rig, "a", ref)
+    await rig.nodes["a"].files.discard(ref.name)
+    assert rig.nodes["a"].files.duties.damaged == 0
+
+
+async def test_an_emptied_history_node_gets_its_files_back(rig):
+    rig.history_nodes = "def"
+    ref = await rig.publish(rig.write("archive", TODAY - 5))
+    await until(lambda: rig.holders(ref) == "def")
+    await rig.stop("e")
+    shutil.rmtree(rig.folder / "e")
+    await rig.start("e")
+    await until(lambda: "e" in rig.copies(ref))
+
+
+async def test_only_cold_archives_move_and_the_old_copies_go(rig):
+    rig.history_nodes = "def"
+    cold, *others = rig.write("archive", TODAY - 5), rig.write("archive"), rig.write("block", TODAY - 5)
+    await rig.publish(cold, *others)
+    await until(lambda: rig.holders(cold) == "def")
+    await told(rig, "abc", cold, held=False)
+    await rounds(rig, "abcdef", garbage.WRITER_ROUNDS)
+    assert [rig.copies(ref) for ref in (cold, *others)] == ["def", "abc", "abc"]
+
+
+async def test_a_gone_nodes_copies_are_rebuilt_while_moves_are_paused(rig):
+    rig.history_nodes = "defg"
+    ref = await rig.publish(rig.write("archive", TODAY - 5))
+    await until(lambda: rig.holders(ref) == "def")
+    rig.paused = True
+    await rig.stop("d")
+    rig.states["d"] = "gone"
+    await until(lambda: "g" in rig.holders(ref) and not rig.missing_copies)
+    rig.paused = False
+    await until(lambda: rig.holders(ref) == "efg")
+
+
+async def test_a_draining_node_and_a_former_replica_are_emptied(rig):
+    rig.history_nodes = "defg"
+    cold, block = rig.write("archive", TODAY - 5), rig.write()
+    await rig.publish(cold, block)
+    await until(lambda: rig.holders(cold) == "def")
+    rig.states["d"] = "draining"
+    rig.replica.route.nodes = ("a", "b", "e")
+    await until(lambda: (rig.holders(cold), rig.holders(block)) == ("efg", "abe"))
+
+
+async def test_a_gone_holder_stays_listed_while_it_may_have_the_last_copy(rig):
+    ref = await rig.publish(rig.write())
+    await told(rig, "abc", ref)
+    await rig.stop("c")
+    rig.states["c"], rig.replica.route.nodes = "gone", ("a", "b", "d")
+    rig.path("a", ref).unlink()
+    rig.path("b", ref).unlink()
+    await until(lambda: rig.missing_copies == 3)
+    assert rig.holders(ref) == "abc"
+    await rig.start("c")
+    await until(lambda: rig.holders(ref) == "abd" and rig.copies(ref) == "abcd")
+
+
+async def test_garbage_goes_after_its_grace_and_only_on_a_confirmed_leaders_word(rig):
+    old, unpublished = await rig.publish(rig.write()), rig.write()
+    (new,) = await rig.nodes["a"].files.spread([rig.write()], "abc")
+    await rig.propose(Rewrite((old.name,), (new,)))
+    await rig.nodes["d"].files.fetch([new])
+    await told(rig, "abc", new)
+    rig.deposed = True
+    await rounds(rig, "ad", garbage.WRITER_ROUNDS)
+    rig.deposed = False
+    await rounds(rig, "abcd", garbage.READER_ROUNDS - 1)
+    assert [rig.copies(ref) for ref in (old, new, unpublished)] == ["abc", "abcd", "a"]
+    rig.nodes["b"].files.shelf.need([old])
+    await rounds(rig, "abcd", 1)
+    assert [rig.copies(ref) for ref in (old, new, unpublished)] == ["b", "abc", "a"]
+    await rounds(rig, "ab", garbage.WRITER_ROUNDS)
+    assert [rig.copies(ref) for ref in (old, new, unpublished)] == ["", "abc", ""]
+
+
+async def test_a_spare_copy_that_turns_out_to_be_the_last_restores_the_others(rig):
+    ref = await rig.publish(rig.write())
+    await rig.nodes["d"].files.fetch([ref])
+    for name in "abc":
+        rig.path(name, ref).unlink()
+    await rounds(rig, "d", garbage.READER_ROUNDS)
+    await until(lambda: rig.copies(ref).startswith("abc"))
+
+
+async def test_a_reader_does_not_wait_behind_a_paused_move(rig):
+    ref = await rig.publish(rig.write())
+    rig.paused = True
+    move = asyncio.create_task(rig.nodes["a"].files.transfers.store_on("d", [ref], essential=False))
+    await until(lambda: rig.nodes["d"].files.shelf.names(0))
+    await asyncio.gather(*(rig.nodes["d"].files.fetch([ref]) for _ in range(3)))
+    assert rig.copies(ref) == "abcd"
+    await move
+
+
+async def test_a_settled_catalog_costs_the_same_traffic_whatever_its_size(rig):
+    refs = await rig.nodes["a"].files.spread([rig.write(size=1) for _ in range(300)], "abc")
+    await rig.publish(*(replace(ref, holders=()) for ref in refs))
+    await until(lambda: all(rig.nodes[name].files.duties.ref(ref.name) for name in "bc" for ref in refs))
+    counters = rig.nodes["a"].network.counters
+    before = counters.messages_sent, counters.bytes_sent
+    await until(lambda: counters.messages_sent > before[0] + 20)
+    assert (counters.bytes_sent - before[1]) / (counters.messages_sent - before[0]) < 200
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_no_file_is_lost_while_it_is_moved_collected_and_damaged_at_once(rig, monkeypatch, seed):
+    monkeypatch.setattr(garbage, "READER_ROUNDS", 1)
+    chance = random.Random(seed)
+    refs = [rig.write(*kind) for kind in [("block", TODAY), ("archive", TODAY - 5), ("archive", TODAY - 9)] * 2]
+    await rig.publish(*refs)
+    for _ in range(60):
+        draw, ref = chance.random(), chance.choice(refs)
+        if draw < 0.2:
+            rig.history_nodes = chance.sample("bcdefg", 3)
+        elif draw < 0.4:
+            rig.replica.route.nodes = ("a", *chance.sample("bcdefg", 2))
+        elif draw < 0.5:
+            await rig.take_over()
+        elif draw < 0.7 and len(intact := set(rig.holders(ref)) & set(rig.copies(ref))) >= 3:
+            rig.path(chance.choice(sorted(intact)), ref).unlink(missing_ok=True)
+        await asyncio.gather(*(rounds(rig, name, 1) for name in rig.nodes), asyncio.sleep(chance.random() / 30))
+    async with asyncio.timeout(60):
+        while not all(len(rig.holders(ref)) == 3 and rig.holders(ref) == rig.copies(ref) for ref in refs):
+            await rounds(rig, rig.nodes, 1)
