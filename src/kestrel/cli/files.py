@@ -43,8 +43,8 @@ def add_arguments(parser: argparse.ArgumentParser, patience: str) -> None:
     add("--null", action="append", default=[], metavar="TEXT", help="a text that means 'no value', such as NA")
     add("--click-column", metavar="COLUMN", help="each row is an impression, and also a click where this is 1")
     add("--drop-unmapped", action="store_true", help="leave other columns out of the raw log")
-    add("--verbatim", action="store_true", help="don't trim spaces, and accept names such as 2.0 and 1E+5")
-    add("--time-format", metavar="FORMAT", help="s, ms, us, ns, or a pattern such as '%%d/%%m/%%Y %%H:%%M:%%S'")
+    add("--verbatim", action="store_true", help="take text exactly as written: spaces, accents, names such as 2.0")
+    add("--time-format", metavar="FORMAT", help="s, ms, us, ns, excel, or a pattern: '%%d/%%m/%%Y %%H:%%M:%%S'")
     add("--tz", metavar="ZONE", help="the zone of times without an offset: UTC, Asia/Shanghai or +08:00")
     add("--shift", metavar="DURATION", default="0", help="move every time later, to try an old sample: 4800d")
 
@@ -71,10 +71,13 @@ def run(args: argparse.Namespace, wait: bool) -> int:
             asyncio.run(_load(args, sources, rejects, wait))
     finally:
         rejects.close()
-        for name, reject in rejects.examples:
-            note(f"{name}, line {reject.line:,}: {reject.reason}")
         if rejects.count:
-            note(f"{plural(rejects.count, 'row')} rejected; {rejects.path} has each with its line and reason.")
+            note(f"{plural(rejects.count, 'row')} rejected; {rejects.path} has each with its line and reason:")
+        for name, reject in rejects.examples:
+            note(f"  {name}, line {reject.line:,}: {reject.reason}")
+    for source in sources:
+        if source.is_empty:
+            note(f"{source.name} holds no events.")
     return 1 if rejects.count else 0
 
 
@@ -151,8 +154,6 @@ async def _load(args: argparse.Namespace, sources: Sequence[Source], rejects: Re
     say(f"{loader.saved:,} saved, {loader.pending:,} pending, {rejects.count:,} rejected, in {seconds:.1f} s")
     if loader.pending:
         note("Pending events came late. They are durable, and are counted shortly whether or not anyone waits.")
-    elif not (loader.saved or rejects.count):
-        note(f"No events were found in {', '.join(args.files)}.")
 
 
 def _explain_stop(loader: Loader, sources: Sequence[Source]) -> None:

@@ -7,7 +7,8 @@ import asyncio
 import atexit
 import os
 import threading
-from collections.abc import AsyncGenerator, Coroutine, Generator, Iterable, Sequence
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, Self, TypeVar, Unpack
 
 from kestrel.client.access import Access
@@ -22,9 +23,25 @@ from kestrel.errors import KestrelError
 T = TypeVar("T")
 
 
+class _Executor(ThreadPoolExecutor):
+    """Python stops thread pools before it runs `atexit`. The last flush still has to resolve names and sync files."""
+
+    def submit(self, fn: Callable[..., T], /, *args: Any, **kwargs: Any) -> Future[T]:
+        try:
+            return super().submit(fn, *args, **kwargs)
+        except RuntimeError:
+            future: Future[T] = Future()
+            try:
+                future.set_result(fn(*args, **kwargs))
+            except Exception as error:
+                future.set_exception(error)
+            return future
+
+
 class _LoopThread:
     def __init__(self) -> None:
         self.loop = asyncio.new_event_loop()
+        self.loop.set_default_executor(_Executor(thread_name_prefix="kestrel-client"))
         self.process = os.getpid()
         self._thread = threading.Thread(target=self.loop.run_forever, name="kestrel-client", daemon=True)
         self._thread.start()

@@ -29,6 +29,8 @@ log = logging.getLogger("kestrel.client")
 
 SYNC_S = 0.1
 CHECK_S = 0.005
+IDLE_S = 0.05
+"""Lanes look for work this often rather than being woken, so that `offer` never has to cross threads."""
 
 
 class SenderOptions(TypedDict, total=False):
@@ -191,7 +193,7 @@ class AsyncSender:
                     batch = None if held else lane.take(unfilled=now >= due or self._flushing > 0)
                 if batch is not None:
                     break
-                await asyncio.sleep(due - now if now < due else self._linger)
+                await asyncio.sleep(min(due - now if now < due else self._linger, IDLE_S))
             due = now + self._linger
             tasks.create_task(self._try(lane, batch, backoff)).add_done_callback(lambda _: slots.release())
 

@@ -45,8 +45,10 @@ def read_delimited(text: Text, mapping: Mapping, delimiter: str | None, has_head
         for number, line in enumerate(lines[: max(0, skipped - 1)], 1)
         if sum(map(bool, cells := _cells(line, delimiter))) == len(names) and any(map(_has_digit, cells))
     ]
-    while piece := text.read_lines():
-        first = text.line - piece.count("\n")
+    while True:
+        first, piece = text.line, text.read_lines()
+        if not piece:
+            return
         rows = table.parse_regular(piece, first) or table.parse_any(piece, first)
         rows.rejects[:0], above = above, []
         yield rows

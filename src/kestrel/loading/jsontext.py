@@ -26,13 +26,19 @@ def objects(members: Iterable[tuple[str, pa.Array]], rest: pa.Array | None) -> p
         quote, values = _values(column)
         member = [f"{',' if pieces else '{'}{dumps(name)}:{quote}", values, quote]
         if values.null_count:
-            member = [pc.binary_join_element_wise(*member, "")]
+            member = [_join(member)]
         elif pieces and isinstance(pieces[-1], str):
             member[0] = pieces.pop() + member[0]
         pieces += member
     if rest is not None:
         pieces.append(rest)
-    return pc.binary_join_element_wise(*pieces, "}\n", "", null_handling="replace")
+    return _join([*pieces, "}\n"], null_handling="replace")
+
+
+def _join(pieces: list[Any], null_handling: str = "emit_null") -> pa.Array:
+    # Arrow takes longer to infer a constant's type than to join a small batch.
+    typed = (pa.scalar(piece, pa.string()) if isinstance(piece, str) else piece for piece in [*pieces, ""])
+    return pc.binary_join_element_wise(*typed, null_handling=null_handling)
 
 
 def _values(column: pa.Array) -> tuple[str, pa.Array]:

@@ -1,5 +1,6 @@
 """Says where each field of an event comes from, and turns rows into events."""
 
+import unicodedata
 import uuid
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -129,6 +130,8 @@ class Mapping:
             return columns[0]
         parts = [self._clean(_text(name, column, faults)) for column in columns]
         text = parts[0] if len(parts) == 1 else pc.binary_join_element_wise(*parts, " " if name == "time" else ":")
+        if name in ("advertiser", "campaign") and not self.verbatim:
+            text = _one_spelling(text)
         if replacements := self.values.get(name):
             found = pc.index_in(text.fill_null(""), pa.array(list(replacements)))
             text = pc.coalesce(pa.array(list(replacements.values())).take(found), text)
@@ -172,6 +175,15 @@ def _text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
         return column.cast(pa.string())
     except (pa.ArrowInvalid, pa.ArrowNotImplementedError):
         raise Invalid(f"{name} comes from a column of {column.type}, which is not text or a number") from None
+
+
+def _one_spelling(names: pa.Array) -> pa.Array:
+    """Names that look the same must not become two campaigns because of the editor that saved them."""
+    if layout_of(names)[1].max(initial=0) < 0x80:
+        return names
+    encoded = names.dictionary_encode()
+    spellings = [unicodedata.normalize("NFC", name).replace("\xa0", " ") for name in encoded.dictionary.to_pylist()]
+    return pa.array(spellings, pa.string()).take(encoded.indices)
 
 
 def _require(name: str, column: pa.Array, keys: tuple[str, ...], faults: Faults) -> None:

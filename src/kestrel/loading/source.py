@@ -66,6 +66,7 @@ class Source:
         self._layout = layout
         self._mapping = mapping
         self._parquet: Parquet | None = None
+        self.is_empty = True
         self.bytes_read = 0
         self.size: int | None = None
         if name != "-":
@@ -83,6 +84,7 @@ class Source:
                         self.bytes_read = int(self._parquet.fraction_read * self.size) if self._parquet else file.tell()
                     lines = [*batch.lines[-1:].tolist(), *(reject.line for reject in batch.rejects[-1:])]
                     if lines:
+                        self.is_empty = False
                         yield Part(max(lines), partial(self._convert, batch))
             except Invalid as error:
                 raise Invalid(f"{self.name}: {error}") from error

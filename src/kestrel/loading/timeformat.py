@@ -58,7 +58,7 @@ class TimeFormat:
         self._shift_ms = shift_ms
         self._regexes: tuple[str, ...] = _UNAMBIGUOUS
         if pattern is not None:
-            self._regexes = () if pattern in NANOSECONDS_IN else (_regex_for(pattern),)
+            self._regexes = () if pattern in (*NANOSECONDS_IN, "excel") else (_regex_for(pattern),)
 
     def read(self, column: pa.Array, faults: Faults) -> Integers:
         """`column` holds text or timestamps. The result is meaningless for rows with a fault."""
@@ -70,6 +70,8 @@ class TimeFormat:
         return times + self._shift_ms
 
     def _parse(self, column: pa.Array) -> tuple[Integers, Mask, Mask]:
+        if self._pattern == "excel" and pa.types.is_string(column.type):
+            return _spreadsheet_times(column)
         stamps = column if pa.types.is_timestamp(column.type) else None if self._pattern else _all_iso(column)
         if stamps is not None:
             times = _in_milliseconds(stamps.cast(pa.int64()).fill_null(0).to_numpy(), stamps.type.unit)
@@ -107,6 +109,8 @@ class TimeFormat:
             advice = f"is not a real time in --time-format {self._pattern!r}"
         elif re.fullmatch(r"\d([.,]\d+)?[Ee]\+?\d+", text):
             advice = "was rounded by a spreadsheet; export the column as text"
+        elif re.fullmatch(r"\d{5}([.,]\d+)?", text):
+            advice = "looks like a spreadsheet's day number; pass --time-format excel and --tz"
         elif re.fullmatch(r"\d+(\.\d+)?", text):
             advice = "is not epoch milliseconds; say what it is: --time-format s, us, ns or a pattern like '%Y%m%d%H%M'"
         elif re.match(r"\d\d?[-/.]\d\d?[-/.]\d\d", text):
@@ -135,7 +139,7 @@ def _regex_for(pattern: str) -> str:
     groups = re.findall(r"\(\?P<(\w)>", regex)
     if len(set(groups)) < len(groups) or not all(set(groups) & set(part) for part in ("Yy", "mb", "d")):
         raise Invalid(
-            f"--time-format {pattern!r} must be s, ms, us, ns, or hold the year, month and day once each, "
+            f"--time-format {pattern!r} must be s, ms, us, ns, excel, or hold the year, month and day once each, "
             "as in '%Y-%m-%d %H:%M:%S'"
         )
     if "%I" in tokens and "%p" not in tokens:
@@ -169,6 +173,13 @@ def _epoch_times(text: pa.Array, unit: str) -> tuple[Integers, Mask]:
     if unit == "s":
         return whole * 1000 + thousandths, is_read & (whole < 10**12)
     return _in_milliseconds(whole, unit), is_read
+
+
+def _spreadsheet_times(text: pa.Array) -> tuple[Integers, Mask, Mask]:
+    """Days since 1899-12-30. Their fractions are rounded on export, so noon can read 11:59:59.998: go to the second."""
+    is_read = mask_of(pc.match_substring_regex(text, r"^\d{5}([.,]\d+)?$"))
+    days = pc.if_else(is_read, pc.replace_substring(text, ",", "."), "0").cast(pa.float64()).to_numpy()
+    return np.rint((days - 25_569) * 86_400).astype(np.int64) * 1000, np.ones(len(text), np.bool_), is_read
 
 
 def _numbers(digits: pa.Array) -> Integers:

@@ -1,0 +1,60 @@
+import os
+import re
+import signal
+import subprocess
+import urllib.request
+
+import psutil
+import pytest
+
+from kestrel.client import Client
+from tests.cluster import KESTREL, Ports
+
+
+@pytest.fixture
+def demo(tmp_path):
+    ports = Ports(40)
+    command = [*KESTREL, "demo", "--port", str(ports.first)]
+    environment = {**os.environ, "TMPDIR": str(tmp_path)}
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen(command, env=environment, start_new_session=True, **pipes) as process:
+        yield process
+        process.terminate()
+    ports.release()
+
+
+def read_until(demo, text):
+    told = ""
+    while text not in told:
+        line = demo.stdout.readline()
+        assert line, told
+        told += line
+    return told
+
+
+def press_ctrl_c(demo, folder):
+    family = psutil.Process(demo.pid).children(recursive=True)
+    os.killpg(demo.pid, signal.SIGINT)
+    assert demo.stdout.read().endswith("its data is deleted.\n") and demo.wait(60) == 0
+    _, alive = psutil.wait_procs(family, timeout=10)
+    assert not [each for each in alive if each.status() != psutil.STATUS_ZOMBIE]
+    assert not list(folder.iterdir())
+
+
+def test_the_demo_tells_its_story_and_leaves_nothing_behind(demo, tmp_path):
+    told = " ".join(read_until(demo, "until Ctrl-C").split())
+    exact, live = re.search(r"made it exact: ([\d,]+) impressions. Live, it had shown ([\d,]+)", told).groups()
+    assert exact == live
+    assert re.search(r"adjusts it by -[\d,]+ clicks, -[\d.]+ USD", told)
+    gateway, token, advertiser = re.search(r"Dashboard: (\S+)/#token=(\S+)&advertiser=(\S+)", told).groups()
+    for page in "/", "/admin":
+        with urllib.request.urlopen(gateway + page) as response:
+            assert response.status == 200
+    with Client(gateway, token) as client:
+        assert len(client.call("GET", "/v1/invoices", query={"advertiser": advertiser})["invoices"]) == 2
+    press_ctrl_c(demo, tmp_path)
+
+
+def test_ctrl_c_while_the_demo_starts(demo, tmp_path):
+    read_until(demo, "Starting")
+    press_ctrl_c(demo, tmp_path)

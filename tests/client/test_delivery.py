@@ -1,0 +1,153 @@
+import asyncio
+import json
+import socket
+import ssl
+import subprocess
+import sys
+from contextlib import aclosing
+
+import pytest
+
+from kestrel.client import Access, AsyncClient, Denied, Undelivered
+from kestrel.client.backoff import LONGEST_S, Backoff
+from kestrel.errors import Conflict, Invalid, Unavailable
+from tests.client.fake_gateway import FakeGateway, event
+
+
+@pytest.fixture
+def nobody():
+    """An address that refuses connections."""
+    with socket.socket() as held:
+        held.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{held.getsockname()[1]}"
+
+
+async def test_only_refused_and_unconfirmed_events_are_sent_again():
+    script = {"e1": ["refused", "refused", "saved"], "e2": ["unconfirmed", "rejected"], "e3": ["refused", "pending"]}
+    async with (
+        FakeGateway(lambda e, n: script.get(e["id"], ["saved"])[n]) as gateway,
+        AsyncClient(gateway.url, "t") as client,
+    ):
+        delivery = await client.send(map(event, range(5)))
+        await client.wait_saved(delivery)
+    assert gateway.seen == {"e0": 1, "e1": 3, "e2": 2, "e3": 2, "e4": 1}
+    assert (delivery.saved, delivery.pending) == (3, 1)
+    assert [(each.index, json.loads(each.event), each.reason) for each in delivery.rejected] == [
+        (2, event(2), "no good")
+    ]
+
+
+async def test_retry_after_is_respected():
+    async with FakeGateway() as gateway, AsyncClient(gateway.url, "t") as client:
+        gateway.problems, gateway.retry_after = [429], "1"
+        assert (await client.send([event(1)])).saved == 1
+    assert gateway.request_times[1] - gateway.request_times[0] >= 1
+
+
+def test_backoff_grows_to_a_limit_and_is_jittered():
+    backoff = Backoff()
+    delays = [backoff.next_delay() for _ in range(30)]
+    assert delays[0] < 0.1 < LONGEST_S / 2 <= min(delays[10:]) < max(delays) <= LONGEST_S
+
+
+async def test_a_dead_gateway_is_passed_over(nobody):
+    async with FakeGateway() as gateway, AsyncClient([nobody, gateway.url], "t") as client:
+        for number in range(6):
+            assert (await client.send([event(number)])).saved == 1
+
+
+async def test_a_wrong_address_fails_without_waiting_for_the_timeout(nobody):
+    async with AsyncClient(nobody, "t", timeout=3600) as client:
+        with pytest.raises(Undelivered, match="can't connect") as caught:
+            await client.send([event(1)])
+    assert [json.loads(each) for each in caught.value.events] == [event(1)]
+
+
+async def test_a_timeout_hands_back_exactly_what_is_unconfirmed():
+    async with (
+        FakeGateway(lambda e, _: "refused" if e["id"] == "e1" else "saved") as gateway,
+        AsyncClient(gateway.url, "t", timeout=0.3) as client,
+    ):
+        with pytest.raises(Undelivered) as caught:
+            await client.send(map(event, range(3)))
+    assert [json.loads(each) for each in caught.value.events] == [event(1)]
+
+
+async def test_a_body_that_is_too_large_is_split():
+    async with (
+        FakeGateway(lambda e, n: "rejected" if e["id"] == "e7" else "saved" if n else "refused") as gateway,
+        AsyncClient(gateway.url, "t") as client,
+    ):
+        gateway.most_events = 3
+        delivery = await client.send(map(event, range(10)))
+    assert (delivery.saved, [each.index for each in delivery.rejected]) == (9, [7])
+    assert len(gateway.written) == len(set(gateway.written))
+
+
+async def test_a_wrong_token_is_not_retried():
+    async with FakeGateway() as gateway, AsyncClient(gateway.url, "t") as client:
+        gateway.problems = [401]
+        with pytest.raises(Denied, match="problem 401"):
+            await client.send([event(1)])
+
+
+async def test_waiting_for_a_receipt_times_out():
+    async with FakeGateway(lambda *_: "pending") as gateway, AsyncClient(gateway.url, "t") as client:
+        gateway.receipts_due = False
+        with pytest.raises(Unavailable, match="1 events are durable but not counted"):
+            await client.wait_saved(await client.send([event(1)]), timeout=0.2)
+
+
+async def test_a_stream_resumes_from_its_cursor_and_marks_the_gap_stale():
+    def message(cursor):
+        return b"id: %d\ndata: %b\n\n" % (
+            cursor,
+            json.dumps({"cursor": cursor, "stale": False, "windows": [1]}).encode(),
+        )
+
+    async with FakeGateway() as gateway, AsyncClient(gateway.url, "t") as client:
+        gateway.streams = [
+            [message(5)[:20], message(5)[20:], message(6)[:25]],
+            [message(7), b'event: error\ndata: {"status": 409, "detail": "restored"}\n\n'],
+        ]
+        seen = []
+        with pytest.raises(Conflict, match="restored"):
+            async with aclosing(client.reader("a1").stream()) as stream:
+                async for each in stream:
+                    seen.append((each["cursor"], each["stale"], each["windows"]))
+    assert seen == [(5, False, [1]), (5, True, []), (7, False, [1])]
+    assert gateway.stream_cursors == [None, "5"]
+
+
+async def test_tls_trusts_only_the_named_authority(tmp_path):
+    key, certificate = tmp_path / "key.pem", tmp_path / "certificate.pem"
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    await asyncio.to_thread(
+        subprocess.run, [*command.split(), "-keyout", key, "-out", certificate], check=True, capture_output=True
+    )
+    tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    tls.load_cert_chain(certificate, key)
+    async with FakeGateway(tls=tls) as gateway:
+        async with AsyncClient(gateway.url, "t", ca_file=certificate) as client:
+            assert (await client.send([event(1)])).saved == 1
+        async with AsyncClient(gateway.url, "t") as client:
+            with pytest.raises(Undelivered, match="KESTREL_CA_FILE"):
+                await client.send([event(2)])
+
+
+@pytest.mark.parametrize(
+    ("url", "token"), [("localhost:7400", "t"), ("http://h:x", "t"), ("", "t"), ("http://h", "a\nb")]
+)
+def test_bad_addresses_and_tokens_are_named(url, token):
+    with pytest.raises(Invalid):
+        Access.of(url, token)
+
+
+def test_importing_starts_and_loads_nothing():
+    script = """
+import sys, threading, kestrel.client
+kestrel.client.Client("http://127.0.0.1:1", "t")
+assert threading.active_count() == 1
+assert not {"aiohttp", "numpy", "pyarrow", "rich"} & sys.modules.keys()
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
