@@ -7,7 +7,7 @@ from typing import Self
 
 from xxhash import xxh3_64_digest
 
-from kestrel.errors import Damaged
+from kestrel.errors import Unavailable
 from kestrel.storage.shelf import DamagedFile
 
 CHECKSUM_BYTES = 8
@@ -24,7 +24,7 @@ def file_name(path: Path) -> str:
 
 def check_format(path: Path, found: int, known: int) -> None:
     if found != known:
-        raise Damaged(f"{file_name(path)} has format {found}, which is unknown to this release; upgrade the node")
+        raise Unavailable(f"{file_name(path)} has format {found}, which this release does not know; upgrade the node")
 
 
 class FrameWriter:

@@ -46,7 +46,8 @@ def _pages_of(keys: Keys, pages: int) -> Integers:
 
 
 def _bits_of(keys: Keys) -> NDArray[np.uint16]:
-    return np.ascontiguousarray(keys, "<u8").view("<u2") & np.uint16(_PAGE_BITS - 1)
+    lanes: NDArray[np.uint16] = np.ascontiguousarray(keys, "<u8").view("<u2")
+    return lanes & np.uint16(_PAGE_BITS - 1)
 
 
 def write_filter(file: FrameWriter, group: Group, keys: Keys, bits_per_key: int) -> Filter:

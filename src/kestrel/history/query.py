@@ -56,9 +56,9 @@ def read_counts(
         ) from None
     if total:
         names = [split_key(key)[1] for key in total.keys]
-        rows = zip(*total.values.tolist(), strict=True)
-        for key, index, values in zip(total.key.tolist(), total.minute.tolist(), rows, strict=True):
-            buckets[index].campaigns[names[key]] = values
+        values = zip(*total.values.tolist(), strict=True)
+        for key, index, four in zip(total.key.tolist(), total.minute.tolist(), values, strict=True):
+            buckets[index].campaigns[names[key]] = four
     if total := marks.result():
         for index, version, through in zip(total.minute.tolist(), *total.values.tolist(), strict=True):
             buckets[index].version, buckets[index].through = version, through

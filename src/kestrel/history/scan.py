@@ -94,8 +94,8 @@ class Selection:
 
     def _is_advertiser(self, column: pa.Array) -> Mask:
         encoded = pc.dictionary_encode(column)
-        wanted: Mask = as_mask(pc.is_in(encoded.dictionary, self._advertiser_set))
-        return wanted.take(encoded.indices.to_numpy())
+        wanted: Mask = as_mask(pc.is_in(encoded.dictionary, self._advertiser_set)).take(encoded.indices.to_numpy())
+        return wanted
 
 
 def as_mask(column: pa.Array | pa.ChunkedArray) -> Mask:

@@ -84,7 +84,7 @@ def pack(events: pa.Table) -> pa.Table:
     columns = dict(zip(events.column_names, events.columns, strict=True))
     for field, packing in PACKED.items():
         columns |= packing.pack(whole(events[field].cast(pa.string())))
-    return pa.table({name: columns[name] for name in SCHEMA.names})
+    return pa.table([columns[name] for name in SCHEMA.names], schema=SCHEMA)
 
 
 def unpack(stored: pa.Table) -> pa.Table:
