@@ -21,7 +21,7 @@ SLICE_ROWS = 16_384
 
 def restore_fold(shelf: Shelf, fold: Fold, files: Iterable[FileRef], closed_until: int, schedule: Schedule) -> None:
     """Brings an empty fold to the end of the archive. Raises `MissingFiles` before it changes the fold."""
-    selection = Selection(Minutes(closed_until - fold._margin, END_OF_TIME))
+    selection = Selection(Minutes(closed_until - fold.dedup_minutes, END_OF_TIME))
     for part in selection.parts(shelf, files):
         open_epochs = reigns(schedule, max(closed_until, part.group.start), part.group.end)
         fields = {*ID_COLUMNS, *(field for *_, epoch in open_epochs for field in needed_columns(epoch))}
