@@ -1,6 +1,9 @@
 import asyncio
+import ctypes
 import random
+import socket
 import ssl
+import struct
 import subprocess
 from types import SimpleNamespace
 
@@ -95,6 +98,28 @@ async def test_a_dead_peer_is_unreachable_until_it_is_back(start):
     with pytest.raises(Unreachable):
         await a.call("b", Echo(), Echo, 30)
     await start("b")
+    await asyncio.sleep(2 * link.BACK_OFF_S)
+    assert await a.call("b", Echo(), Echo, 30) == Echo()
+
+
+def cut_off(sock, cut):
+    """Makes the kernel drop every packet for this socket without a word, as a broken network does."""
+    attach_filter, detach_filter, accept_nothing = 26, 27, ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    program = struct.pack("HP", 1, ctypes.addressof(accept_nothing))
+    sock.setsockopt(socket.SOL_SOCKET, attach_filter if cut else detach_filter, program)
+
+
+async def test_a_silent_cut_ends_the_connection_and_a_new_one_follows_the_heal(start):
+    a, b = await start("a"), await start("b")
+    await a.call("b", Echo(), Echo, 30)
+    listener = b._server.sockets[0]
+    for sock in listener, b._accepted["a", False].transport.get_extra_info("socket"):
+        cut_off(sock, True)
+    with pytest.raises(Unconfirmed, match="disconnected"):
+        await a.call("b", Echo(), Echo, 50)
+    with pytest.raises(Unreachable, match="did not answer"):
+        await a.call("b", Echo(), Echo, 50)
+    cut_off(listener, False)
     await asyncio.sleep(2 * link.BACK_OFF_S)
     assert await a.call("b", Echo(), Echo, 30) == Echo()
 

@@ -79,7 +79,7 @@ async def test_positions_must_be_the_ends_of_entries(open_wal):
         lambda: log.read(2, 1),
         lambda: log.checkpoint(Snapshot(3, 0, b"")),
     ):
-        with pytest.raises(ValueError, match="position|ends at"):
+        with pytest.raises(ValueError, match=r"position|ends at"):
             misuse()
     assert (log.term, log.last) == (0, 5)
 

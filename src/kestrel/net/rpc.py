@@ -10,6 +10,7 @@ from typing import Any, TypeVar, overload
 from kestrel.errors import Invalid, KestrelError, Overloaded, Unconfirmed, Unreachable
 from kestrel.net import codec
 from kestrel.net.connection import Accepted, Counters, Dialled, Identity
+from kestrel.net.dial import dial
 from kestrel.net.frames import MESSAGE_BYTES, Frame, Kind, Malformed
 from kestrel.net.link import Link
 from kestrel.net.tls import Tls
@@ -18,7 +19,6 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-CONNECT_S = 1.0
 IDLE_S = 60.0
 UNPROVEN_CONNECTIONS = 4096
 REQUESTS_IN_PROGRESS = 16_384
@@ -101,19 +101,9 @@ class Network:
         return link
 
     async def _dial(self, node: str, bulk: bool) -> Dialled:
-        host, _, port = (await self._resolve(node)).rpartition(":")
         connection = Dialled(self._identity, self.counters, node, bulk)
         connection.compress = self._compress and not bulk
-        async with asyncio.timeout(CONNECT_S):
-            loop = asyncio.get_running_loop()
-            await loop.create_connection(lambda: connection, host.strip("[]"), int(port), ssl=self._client_tls)
-        try:
-            await connection.greeted.wait()
-        finally:
-            if not connection.usable:
-                connection.abort()
-        if not connection.usable:
-            raise Unreachable("no handshake; it is stalled, or differs in its name, cluster secret or TLS setting")
+        await dial(await self._resolve(node), connection, self._client_tls)
         return connection
 
     async def _close_idle_links(self) -> None:

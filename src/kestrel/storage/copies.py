@@ -31,10 +31,16 @@ class Copies:
         """Orders a deletion against the arrival or the claim of the same name."""
 
     async def run(self, step: Callable[..., T], *arguments: object) -> T:
+        """Cancelling waits for the step, so that nobody closes or reuses a file that the thread is still working on."""
+        future = asyncio.get_running_loop().run_in_executor(self._threads, step, *arguments)
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._threads, step, *arguments)
+            return await asyncio.shield(future)
         except OSError as error:
             raise Unavailable(f"the disk of {self.shelf.root} failed: {error.strerror}") from error
+        finally:
+            while not future.done():
+                with contextlib.suppress(asyncio.CancelledError):
+                    await asyncio.wait([future])
 
     async def read(self, ref: FileRef, offset: int) -> bytes:
         return await self.run(self._read, ref, offset)

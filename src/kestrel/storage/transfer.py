@@ -131,10 +131,10 @@ class Transfers:
                 raise Overloaded(f"node {self._node.name} has paused background work") from None
         return chunk
 
-    async def _try_sources(self, ref: FileRef, essential: bool, preferred: str) -> KestrelError | None:
+    async def _try_sources(self, ref: FileRef, essential: bool, sender: str) -> KestrelError | None:
         failures = []
         async with self._turns[essential]:
-            for source in self._in_order(preferred, ref.holders):
+            for source in self._in_order(sender, ref.holders):
                 try:
                     await self._copies.write(ref, partial(self._pull, source, ref, essential))
                     return None
@@ -147,11 +147,11 @@ class Transfers:
                         self._silent[source] = time.monotonic() + _SHUN_S
         return Unavailable(f"no copy of {ref.name} can be fetched ({'; '.join(failures) or 'no other node holds it'})")
 
-    def _in_order(self, preferred: str, holders: Iterable[str]) -> list[str]:
+    def _in_order(self, sender: str, holders: Iterable[str]) -> list[str]:
         now = time.monotonic()
         self._silent = {name: until for name, until in self._silent.items() if until > now}
-        sources = {preferred, *holders} - {"", self._node.name}
-        return sorted(sources, key=lambda name: (name in self._silent, name != preferred, random.random()))
+        sources = {sender, *holders} - {"", self._node.name}
+        return sorted(sources, key=lambda name: (name in self._silent, random.random()))
 
     async def _pull(self, source: str, ref: FileRef, essential: bool, offset: int) -> memoryview:
         await self.pace(essential, min(CHUNK_BYTES, ref.size - offset))

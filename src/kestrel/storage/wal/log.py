@@ -161,6 +161,7 @@ class PartitionLog:
 
     def _release(self, start: int, end: int) -> None:
         for slot in self._slots[start:end]:
+            slot.entry = None
             slot.segment.entries -= 1
             self.unarchived_bytes -= slot.size
         del self._slots[start:end]

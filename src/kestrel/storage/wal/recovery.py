@@ -1,5 +1,6 @@
 """Reads the log's files after a restart, and tells a torn last write from damage."""
 
+import errno
 import logging
 import os
 from bisect import bisect_right
@@ -56,9 +57,12 @@ def recover(directory: Path) -> Recovered:
 
 
 def _read(path: Path) -> bytes:
+    """A file that the disk can't read counts as missing."""
     try:
         return path.read_bytes()
-    except FileNotFoundError:
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.EIO):
+            raise
         return b""
 
 

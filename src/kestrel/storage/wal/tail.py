@@ -11,6 +11,8 @@ from kestrel.storage.wal.format import HEADER_BYTES, Head, Kind, Manifest, Segme
 CACHE_BYTES = 32 * 1024 * 1024
 _SLOT_BYTES = 1024
 """Charged for each cached entry, so that a flood of small ones is bounded too."""
+_SMALL_BYTES = 32 * 1024
+"""A smaller payload is copied: as a view it could keep a much larger network buffer alive."""
 
 
 @dataclass(slots=True)
@@ -35,6 +37,8 @@ class Tail:
 
     def add_entry(self, partition: int, run: int, entry: Entry) -> Slot:
         segment = self.batch.segment
+        if len(entry.payload) < _SMALL_BYTES:
+            entry = Entry(entry.position, entry.count, entry.time, entry.events, bytes(entry.payload))
         slot = Slot(
             entry.position, entry.last, entry.time, segment, segment.size, HEADER_BYTES + len(entry.payload), entry
         )

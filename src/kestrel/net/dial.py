@@ -1,0 +1,53 @@
+"""Opens a connection, with a short time limit on the one step that a silent network would drag out."""
+
+import asyncio
+import socket
+import ssl
+
+from kestrel.errors import Unreachable
+from kestrel.net.connection import HANDSHAKE_S, Dialled
+
+CONNECT_S = 0.9
+"""A fresh attempt every second finds a healed network sooner than TCP's own retries, which back off."""
+
+
+async def dial(address: str, connection: Dialled, tls: ssl.SSLContext | None) -> None:
+    host, _, port = address.rpartition(":")
+    host = host.strip("[]")
+    sock = await _connect(host, int(port))
+    await asyncio.get_running_loop().create_connection(
+        lambda: connection,
+        sock=sock,
+        ssl=tls,
+        server_hostname=host if tls else None,
+        ssl_handshake_timeout=HANDSHAKE_S if tls else None,
+    )
+    try:
+        await connection.greeted.wait()
+    finally:
+        if not connection.usable:
+            connection.abort()
+    if not connection.usable:
+        raise Unreachable("no handshake; it is stalled, or differs in its name, cluster secret or TLS setting")
+
+
+async def _connect(host: str, port: int) -> socket.socket:
+    loop = asyncio.get_running_loop()
+    failure = OSError(f"{host} has no address")
+    for family, kind, protocol, _, address in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+        try:
+            return await _attempt(socket.socket(family, kind, protocol), address)
+        except OSError as error:
+            failure = error
+    raise failure
+
+
+async def _attempt(sock: socket.socket, address: tuple[object, ...]) -> socket.socket:
+    try:
+        sock.setblocking(False)
+        async with asyncio.timeout(CONNECT_S):
+            await asyncio.get_running_loop().sock_connect(sock, address)
+    except BaseException:
+        sock.close()
+        raise
+    return sock
