@@ -1,0 +1,77 @@
+"""A stream that applies only the changes that it is sent must always show what a whole answer shows."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from kestrel.serving.changes import Changes, Notes, Want, present_end
+from kestrel.serving.polls import Backlog, read_backlogs
+from kestrel.serving.windows import Query, visible_blocks
+from kestrel.times import parse_minute
+from tests.serving.world import ADVERTISERS, START, World
+
+
+class Leader:
+    def __init__(self, world: World) -> None:
+        self.world = world
+        self.take_over()
+
+    def take_over(self) -> None:
+        self.notes = Notes(self.world.fold, self.world.timeline.position)
+        self.world.observers = [self.notes.observe]
+
+    def poll(self, want: Want) -> tuple[Want, list[dict[str, Any]]]:
+        timeline = self.world.timeline
+        self.notes.catch_up(timeline)
+        backlog = Backlog(want, *Changes(timeline, self.world.fold, self.notes).of(want))
+        (windows,) = read_backlogs(self.world.shelf, timeline, visible_blocks(timeline, *self.world.span), [backlog])
+        return replace(want, since=timeline.position, listed=present_end(timeline.time)), json.loads(b"[%b]" % windows)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_every_change_reaches_quick_and_slow_readers_across_takeovers(tmp_path: Path, seed: int) -> None:
+    world = World(tmp_path, seed, retention_minutes=45)
+    leader = Leader(world)
+    wants = [Want(name, campaign, START + at) for name in ADVERTISERS for campaign, at in ((None, -20), ("c1", 3))]
+    chances = [1, 0.5, 0.05, 1, 0.2, 0.02]
+    shown: list[dict[int, dict[str, Any]]] = [{} for _ in wants]
+    for _ in range(150):
+        world.act()
+        if world.random.random() < 0.05:
+            leader.take_over()
+        for index, (want, windows) in enumerate(zip(wants, shown, strict=True)):
+            if world.random.random() > chances[index]:
+                continue
+            wants[index], sent = leader.poll(want)
+            assert [window["start"] for window in sent] == sorted({window["start"] for window in sent})
+            for window in sent:
+                minute = parse_minute(window["start"])
+                assert minute >= want.start
+                assert window["version"] >= windows.get(minute, window)["version"]
+                windows[minute] = window
+            start = max(want.start, world.timeline.floor)
+            answer = world.read(
+                Query(want.advertiser, want.campaign, list(range(start, max(start, world.span[1]) + 1)))
+            )
+            for minute, window in enumerate(answer, start):
+                if minute < wants[index].listed or window["campaigns"]:
+                    # An open window's version follows the log, whether or not anything changed.
+                    ignored = {} if window["closed"] else {"version": 0}
+                    assert windows[minute] | ignored == window | ignored
+
+
+def test_nothing_is_sent_twice_by_one_leader_and_no_exact_window_by_the_next(tmp_path: Path) -> None:
+    world = World(tmp_path, 3)
+    leader = Leader(world)
+    for _ in range(100):
+        world.act()
+    want, sent = leader.poll(Want("a1", None, START - 20))
+    assert len(sent) > 20
+    assert leader.poll(want)[1] == []
+    world.compact()
+    world.expire()
+    leader.take_over()
+    assert not any(window["closed"] for window in leader.poll(want)[1])

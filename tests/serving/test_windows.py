@@ -1,0 +1,103 @@
+"""Answers, checked against a naive count after every move of a seeded partition."""
+
+import csv
+import io
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from kestrel.errors import Expired, NotLeader
+from kestrel.serving.counts import write_windows
+from kestrel.serving.render import Label, Window, csv_rows, finish_csv
+from kestrel.serving.windows import Query, capture
+from kestrel.storage.shelf import MissingFiles
+from tests.serving.world import ADVERTISERS, START, World
+
+
+def check_succession(old: dict[str, Any], new: dict[str, Any]) -> None:
+    assert new["version"] >= old["version"]
+    if new["version"] == old["version"]:
+        assert new == old
+    assert (old["kind"], new["kind"]) != ("exact", "provisional")
+    assert new["closed"] >= old["closed"]
+    if old["closed"] and old["campaigns"] != new["campaigns"]:
+        assert new["cause"] in ("amendment", "epoch")
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_minutes_equal_a_recount_and_only_move_forward(tmp_path: Path, seed: int) -> None:
+    world = World(tmp_path, seed, retention_minutes=45)
+    seen: dict[tuple[str, int], dict[str, Any]] = {}
+    causes = set()
+    for _ in range(150):
+        world.act()
+        advertiser, (start, end) = world.random.choice(ADVERTISERS), world.span
+        for minute, window in enumerate(world.read(Query(advertiser, None, list(range(start, end + 1)))), start):
+            assert window["campaigns"] == world.expected(advertiser, minute, minute + 1)
+            assert window["epoch"] == world.timeline.epoch_of(minute).number
+            if window["kind"] == "exact":
+                assert window["campaigns"] == world.expected(advertiser, minute, minute + 1, window["through"])
+            check_succession(seen.get((advertiser, minute), window), window)
+            seen[advertiser, minute] = window
+            causes.add(window.get("cause"))
+    assert causes >= {None, "close", "amendment"}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_roll_up_is_the_sum_of_its_minutes(tmp_path: Path, seed: int) -> None:
+    world = World(tmp_path, seed)
+    for _ in range(150):
+        world.act()
+        advertiser, campaign = world.random.choice(ADVERTISERS), world.random.choice((None, "c1", "absent"))
+        edges = sorted(world.random.sample(range(*world.span), 4))
+        for (start, end), rollup in zip(
+            pairwise(edges), world.read(Query(advertiser, campaign, edges, True)), strict=True
+        ):
+            minutes = world.read(Query(advertiser, None, list(range(start, end + 1))))
+            expected = world.expected(advertiser, start, end)
+            assert rollup["campaigns"] == {name: each for name, each in expected.items() if campaign in (None, name)}
+            assert rollup["version"] == max(minute["version"] for minute in minutes)
+            assert rollup["epochs"] == sorted({minute["epoch"] for minute in minutes})
+            assert rollup["epoch"] == rollup["epochs"][-1]
+            assert (rollup["kind"], rollup["closed"]) == (minutes[-1]["kind"], minutes[-1]["closed"])
+
+
+def test_a_capture_is_one_snapshot_however_late_its_blocks_are_read(tmp_path: Path) -> None:
+    world = World(tmp_path, 1)
+    for _ in range(40):
+        world.act()
+    captured = capture(world.timeline, world.fold, Query("a1", None, list(range(*world.span))))
+    before = write_windows(world.shelf, captured, csv=False)
+    for _ in range(80):
+        world.act()
+    assert write_windows(world.shelf, captured, csv=False) == before
+
+
+def test_what_is_unknown_is_an_error_and_never_zero(tmp_path: Path) -> None:
+    world = World(tmp_path, 2, retention_minutes=20)
+    for _ in range(60):
+        world.act()
+    world.settle()
+    world.expire()
+    start, end = world.span
+    with pytest.raises(Expired):
+        world.read(Query("a1", None, [start - 1, end], True))
+    with pytest.raises(NotLeader):
+        capture(world.timeline, None, Query("a1", None, [start, end], True))
+    for block in world.timeline.select("block"):
+        world.shelf.path(block.name).unlink()
+    with pytest.raises(MissingFiles):
+        world.read(Query("a1", None, [start, end], True))
+
+
+def test_csv_keeps_names_as_text_and_lists_empty_windows() -> None:
+    counts = b'{"impressions":1,"clicks":2,"invalid_impressions":3,"invalid_clicks":4}'
+    campaigns = b'{"=1+1":%b," @x":%b,"a,\\"b\\"\\r\\n\\u00ff":%b}' % (counts, counts, counts)
+    label = Label(START, START + 1, "exact", True, 7, 1)
+    text = finish_csv(csv_rows("-a", [Window(label, campaigns), Window(label, b"{}")]), 0, stale=True).decode()
+    rows = list(csv.DictReader(io.StringIO(text, newline="")))
+    assert [row["campaign"] for row in rows] == ["' @x", "'=1+1", 'a,"b"\r\nÿ', ""]
+    assert [row["clicks"] for row in rows] == ["2", "2", "2", "0"]
+    assert {(row["advertiser"], row["version"], row["stale"]) for row in rows} == {("'-a", "7", "true")}
