@@ -34,10 +34,13 @@ class Connection(asyncio.Protocol):
         self._server = server
         self._target = bytearray()
         self._fields: Fields = {}
+        self._pieces: list[bytes] = []
+        """The body in the current read. Most bodies are one piece, which is passed on without a copy."""
         self._body = bytearray()
+        """The body in earlier reads."""
         self.on_url = self._target.extend
         self.on_header = self._fields.__setitem__
-        self.on_body = self._body.extend
+        self.on_body = self._pieces.append
         self._parser = httptools.HttpRequestParser(self)
         self._in_body = False
         self._head: Head | None = None
@@ -107,10 +110,11 @@ class Connection(asyncio.Protocol):
     def on_message_complete(self) -> None:
         head = self._head
         if head is not None:
-            if len(self._body) > head.endpoint.body_bytes:
+            body = b"".join([self._body, *self._pieces] if self._body else self._pieces)
+            if len(body) > head.endpoint.body_bytes:
                 self._fail(head.too_large())
             else:
-                self.out.take(head, bytes(self._body), self._parser.should_keep_alive())
+                self.out.take(head, body, self._parser.should_keep_alive())
         self._drop_body()
         self._fields.clear()  # trailers
         self._in_body = False
@@ -147,6 +151,8 @@ class Connection(asyncio.Protocol):
     def _check_unfinished(self) -> None:
         if self._started_at is None:
             self._started_at = self._server.now
+        self._body += b"".join(self._pieces)
+        self._pieces.clear()
         received = len(self._body)
         if self._head is None:
             self._body.clear()
@@ -193,6 +199,7 @@ class Connection(asyncio.Protocol):
 
     def _drop_body(self) -> None:
         self._head = None
+        self._pieces.clear()
         self._body.clear()
         if self._reserved_bytes:
             self._server.reserve(-self._reserved_bytes)
