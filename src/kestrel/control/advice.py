@@ -78,7 +78,8 @@ def about_partition(partition: PartitionStatus, roster: Roster) -> Iterator[Prob
     reasons += [f"{name} is catching up" for name in joining if not ((report := reports[name]) and report.waiting)]
     why = "; ".join(reasons)
     if partition.state == "unavailable":
-        last_resort = f"`kestrel cluster trust-disks {number} --accept-loss` goes on with the copies left, and may lose saved events."
+        command = f"kestrel cluster trust-disks {number} --accept-loss"
+        last_resort = f"`{command}` goes on with the copies that are left, and may lose saved events."
         action = f"Start {' or '.join(down)} again. If that can't be done, " if down else "Wait. If this doesn't pass, "
         yield Problem("critical", subject, f"has no working leader: {why or 'electing one'}", action + last_resort)
     elif down or joining:

@@ -106,12 +106,20 @@ class Layout:
     def apart(self, nodes: Nodes) -> bool:
         return len({self.host(name).machine for name in nodes}) == len(nodes)
 
-    def best_beside(self, others: Nodes) -> str | None:
-        """The best node for one more copy."""
+    def best_beside(self, others: Nodes, partition: int) -> str | None:
+        """The best node for one more copy.
+
+        Among equals it is the one some steps after the last copy. Equal steps share copies out evenly, and other
+        steps for a node's other partitions share out its load if it fails.
+        """
+        names = [host.name for host in self._takers]
+        start = 0
+        if others and others[-1] in names:
+            start = (names.index(others[-1]) + 1 + partition // len(names) % max(1, len(names) - 1)) % len(names)
         machines = {self.host(name).machine for name in others}
         zones = {self.host(name).zone for name in others}
         best = min(
-            (host for host in self._takers if host.machine not in machines),
+            (host for host in self._takers[start:] + self._takers[:start] if host.machine not in machines),
             key=lambda host: (host.zone in zones, host.condition, self._busyness(host)),
             default=None,
         )
@@ -172,7 +180,7 @@ def first_plans(hosts: Sequence[Host], placed: Sequence[Standing], partitions: S
     # All leaders first, then all standbys, so that each kind is spread evenly.
     for _ in range(COPIES):
         for partition, nodes in chosen.items():
-            if node := layout.best_beside(nodes):
+            if node := layout.best_beside(nodes, partition):
                 chosen[partition] = (*nodes, node)
                 layout.move(nodes, chosen[partition], IDLE_LOAD)
     return [Plan(partition, nodes) for partition, nodes in chosen.items()]
@@ -195,7 +203,9 @@ def next_plans(hosts: Sequence[Host], standings: Sequence[Standing], balance: bo
             repairs -= nodes != standing.plan.nodes and not standing.reseating
         if (nodes := _ranked(layout, nodes, standing.route)) != standing.plan.nodes:
             change(standing, nodes)
-    if changed or not balance:
+    # Load that an absent node has shed will soon return to it, or go to its replacement.
+    seated = (layout.host(name) for standing in standings for name in standing.plan.nodes)
+    if changed or not balance or any(host.condition > Condition.SUSPECT and not host.retired for host in seated):
         return list(changed.values())
 
     at_once = 1 + len(standings) // _PARTITIONS_FOR_EACH_MOVE
@@ -219,7 +229,9 @@ def _repaired(layout: Layout, standing: Standing) -> Nodes:
         others = tuple(other for other in nodes if other != name)
         never_arrived = name not in seated and host.condition >= Condition.LEAVING
         crowded = any(layout.host(other).machine == host.machine for other in others)
-        if (host.retired or never_arrived or crowded) and (successor := layout.best_beside(others)):
+        if (host.retired or never_arrived or crowded) and (
+            successor := layout.best_beside(others, standing.plan.partition)
+        ):
             return (*others, successor)
     return nodes
 

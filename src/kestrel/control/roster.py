@@ -131,7 +131,7 @@ class Roster:
                 _condition(record, now),
                 record.member.draining or record.liveness == Liveness.GONE or Role.STORE not in record.member.roles,
             )
-            for record in self.records.values()
+            for _, record in sorted(self.records.items())
         ]
 
 

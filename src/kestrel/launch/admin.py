@@ -114,7 +114,7 @@ def _trust_disks(client: Client, args: argparse.Namespace) -> None:
 
 
 def _status(client: Client) -> Status:
-    return msgspec.convert(client.call("GET", "/v1/status", params={"nodes": "all"}), Status)
+    return msgspec.convert(client.call("GET", "/v1/status", query={"nodes": "all"}), Status)
 
 
 def _chosen(client: Client, args: argparse.Namespace) -> list[str]:

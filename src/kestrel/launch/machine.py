@@ -124,12 +124,12 @@ def node_arguments(machine: Machine, base: Path) -> list[list[str]]:
     if machine.tls:
         shared |= {f"tls_{key}": base / path for key, path in msgspec.structs.asdict(machine.tls).items()}
     nodes = []
-    for index, group in enumerate(group for group in groups for _ in range(group.count)):
+    for index, roles in enumerate(group.roles for group in groups for _ in range(group.count)):
         own = {
             "name": f"{name}-{index}",
             "dir": base / machine.dir / f"{name}-{index}",
             "port": machine.port + PORTS_FOR_EACH_NODE * index,
-            "roles": ",".join(group.roles),
+            "roles": ",".join(roles),
         }
         nodes.append([f"{options.flag(key)}={value}" for key, value in (own | shared).items() if value is not None])
     return nodes

@@ -1,0 +1,71 @@
+from kestrel.control.config import Role
+from kestrel.control.messages import CheckIn
+from kestrel.control.placement import Condition
+from kestrel.control.records import Member
+from kestrel.control.reports import NodeReport
+from kestrel.control.roster import PROBATION_S, Roster
+
+
+def roster_of(count):
+    roster = Roster(gone_after_s=60)
+    for index in range(count):
+        roster.enrol(Member(f"n{index}", "", "", f"m{index}", tuple(Role)), now=0)
+    return roster
+
+
+def live(roster, start, end, speaking, run="first"):
+    for now in range(start, end):
+        for index in speaking:
+            roster.hear(CheckIn(f"n{index}", run, NodeReport()), 1.0, now)
+        roster.review(now)
+
+
+def test_silence_means_down_and_then_gone():
+    roster = roster_of(3)
+    live(roster, 0, 5, [0, 1, 2])
+    live(roster, 5, 15, [0, 1])
+    assert roster.health("n2") == "down" and not roster.hosts(15)[2].retired
+    live(roster, 15, 70, [0, 1])
+    assert roster.health("n2") == "gone" and roster.hosts(70)[2].retired
+    live(roster, 70, 71, [0, 1, 2])
+    assert roster.health("n2") == "up" and roster.hosts(71)[2].condition == Condition.SUSPECT
+
+
+def test_a_new_coordinator_of_thousands_gives_them_time_to_report():
+    roster = roster_of(3000)
+    roster.review(30)
+    assert {host.condition for host in roster.hosts(30)} == {Condition.UNKNOWN}
+
+
+def test_a_coordinator_that_hears_few_is_slow_to_write_off_the_rest():
+    roster = roster_of(9)
+    live(roster, 0, 200, [0])
+    assert not roster.hears_most and roster.health("n1") == "down"
+    live(roster, 200, 400, [0])
+    assert roster.health("n1") == "gone"
+
+
+def test_the_coordinators_own_pause_counts_against_nobody():
+    roster = roster_of(3)
+    live(roster, 0, 5, [0, 1, 2])
+    roster.excuse(100, now=105)
+    roster.review(105)
+    assert roster.health("n1") == "up"
+
+
+def test_probation_grows_while_a_node_flaps():
+    roster = roster_of(1)
+    probations = []
+    for restart in range(5):
+        live(roster, 10 * restart, 10 * restart + 10, [0], run=str(restart))
+        probations.append(roster.records["n0"].suspect_until - 10 * restart)
+    assert probations[1:] == [PROBATION_S * times for times in (1, 2, 4, 8)]
+
+
+def test_a_takeover_and_the_restart_after_it_are_one_failure():
+    roster = roster_of(1)
+    live(roster, 0, 10, [0])
+    roster.blame("n0", 10)
+    live(roster, 10, 40, [])
+    live(roster, 40, 41, [0], run="second")
+    assert roster.records["n0"].failures == 1
