@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Awaitable
@@ -71,6 +72,7 @@ class Duties:
         self._transfers = transfers
         self._suspects: dict[str, FileRef] = {}
         self._work = asyncio.Event()
+        self._alarm = asyncio.Event()
         node.network.handle(Assign, self._assign)
         node.network.listen(Suspect, self._suspect)
 
@@ -99,6 +101,7 @@ class Duties:
         if stamp is not None:
             log.error("the copy of %s is damaged, and will be replaced from another node", name)
             self.damaged += 1
+            self._alarm.set()
             await self._copies.run(self._copies.set_aside, name, stamp)
         self.lacks(name)
 
@@ -120,7 +123,10 @@ class Duties:
     async def scrub(self) -> None:
         rest = SCRUB_REST_S
         while True:
-            await asyncio.sleep(rest)
+            # Damage seldom comes alone, so one find cuts the rest short.
+            self._alarm.clear()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._alarm.wait(), rest)
             working = 0.0
             for ref in [ref for duty in self.of.values() for ref in duty.refs.values()]:
                 if self.ref(ref.name):
