@@ -114,6 +114,8 @@ class Timeline(Struct):
         closed_until = self.settings.closed_until(entry.time)
         if closed_until > self.closed_until:
             self.closings.append(Closing(closed_until, self.position))
+        if not self.time:
+            self.floor = max(0, (entry.time - self.settings.retention_ms) // MINUTE_MS)
         self.position, self.time = entry.last, entry.time
         if entry.events or not entry.payload:
             return None
