@@ -12,19 +12,21 @@ from msgspec import Struct
 from xxhash import xxh3_64_hexdigest
 
 from kestrel.history.frames import check_format, file_name
-from kestrel.history.schema import DICTIONARIES, SCHEMA
+from kestrel.history.schema import DICTIONARIES, SCHEMA, whole
 from kestrel.storage.shelf import DamagedFile
 
 FORMAT = 1
 _LISTING, _CHECKSUM = "kestrel.listing", "kestrel.checksum"
-_COMPRESSION = {name: "none" if name in ("id_uuid", "position") else "zstd" for name in SCHEMA.names}
-_ENCODING = {"position": "DELTA_BINARY_PACKED", "time": "BYTE_STREAM_SPLIT", "ip_v4": "BYTE_STREAM_SPLIT"}
+_COMPRESSION = {name: "none" if name in ("id_uuid", "position", "time") else "zstd" for name in SCHEMA.names}
+_ENCODING = {"position": "DELTA_BINARY_PACKED", "time": "DELTA_BINARY_PACKED", "ip_v4": "BYTE_STREAM_SPLIT"}
 
 
 class Group(Struct, frozen=True, array_like=True, gc=False):
     """One row group: only clicks or only impressions, sorted by advertiser and then by position."""
 
     rows: int
+    size: int
+    """In memory."""
     clicks: bool
     start: int
     end: int
@@ -54,7 +56,7 @@ def open_writer(path: Path) -> pq.ParquetWriter:
         compression=_COMPRESSION,
         use_dictionary=DICTIONARIES,
         column_encoding=_ENCODING,
-        write_statistics=["position", "time", "advertiser", "type"],
+        write_statistics=["position", "time", "advertiser"],
         write_page_checksum=True,
         store_schema=False,
         write_batch_size=8192,
@@ -89,19 +91,17 @@ def groups_of(path: Path) -> list[Group]:
     return msgspec.json.decode(listing.groups, type=list[Group])
 
 
-def read_group(path: Path, number: int, names: Sequence[str]) -> pa.Table:
-    """Some of the stored columns of one row group."""
-    with (
-        _reporting_damage(path),
-        pq.ParquetFile(
-            path,
+def read_column(path: Path, number: int, name: str) -> pa.Array:
+    """One column of one row group."""
+    with _reporting_damage(path), pa.OSFile(str(path)) as source:
+        file = pq.ParquetFile(
+            source,
             metadata=_footer(path),
-            read_dictionary=DICTIONARIES,
+            read_dictionary=[name] if name in DICTIONARIES else None,
             page_checksum_verification=True,
             pre_buffer=False,
-        ) as file,
-    ):
-        table = file.read_row_group(number, names, use_threads=False)
-        if len(table) != groups_of(path)[number].rows or table.column_names != list(names):
+        )
+        column = file.reader.read_row_group(number, [SCHEMA.get_field_index(name)], use_threads=False)[name]
+        if len(column) != groups_of(path)[number].rows or column.type != SCHEMA.field(name).type:
             raise ValueError("the row group is not as listed")
-        return table
+        return whole(column)

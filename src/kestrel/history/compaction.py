@@ -7,14 +7,14 @@ from itertools import accumulate
 import pyarrow as pa
 from msgspec import Struct
 
-from kestrel.counting.columns import Columns
 from kestrel.counting.definition import id_keys
-from kestrel.history import index, schema
+from kestrel.history import index
 from kestrel.history.block import COMBINE, Kind, read_pages, write_block
 from kestrel.history.epochs import governed
-from kestrel.history.layout import Records, write_archive
+from kestrel.history.layout import write_archive
 from kestrel.history.merge import merge_pages
-from kestrel.history.scan import Selection, as_mask
+from kestrel.history.records import CARRIED, Piece, Records
+from kestrel.history.scan import Reading, Selection
 from kestrel.history.series import Series, sort_order
 from kestrel.history.splice import splice
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
@@ -26,8 +26,7 @@ from kestrel.timeline.timeline import Timeline
 MOST_INPUTS = 32
 QUIET_MINUTES = 60
 """A day that has got no file for this long is merged as far as it goes, even from files of unlike sizes."""
-REWRITE_ROWS = 1_000_000
-REWRITE_BYTES = 48 * 1024 * 1024
+REWRITE_BYTES = 128 * 1024 * 1024
 SPLICE_ROWS = 32_768
 """Archives that average this many records have good row groups already, and are joined without decoding them."""
 
@@ -138,16 +137,16 @@ def _merge_archives(shelf: Shelf, job: Job, partition: int, level: int) -> tuple
     for file in job.files:
         shelf.verify(file)
     archives = [file for file in job.files if file.kind == "archive"]
-    rows, size = sum(file.rows for file in archives), sum(file.size for file in archives)
-    if rows >= SPLICE_ROWS * len(archives) or rows > REWRITE_ROWS or size > REWRITE_BYTES:
+    parts = Selection().parts(shelf, archives)
+    rows, size = sum(part.group.rows for part in parts), sum(part.group.size for part in parts)
+    if rows >= SPLICE_ROWS * len(archives) or size > REWRITE_BYTES:
         return splice(shelf, partition, archives, level)
-
-    everything = Selection()
-    parts = everything.parts(shelf, archives)
-    fields = [*schema.EVENT_FIELDS, "position", "duplicate"]
-    table = pa.concat_tables(schema.plain(everything.read(part, fields)) for part in parts).combine_chunks()
-    columns, position = Columns.from_arrow(table), table["position"].to_numpy()
-    records = Records(columns, id_keys(columns), position, as_mask(table["duplicate"]))
+    records = Records([_piece(Reading(part)) for part in parts])
     versions = {part.group.definition for part in parts}
     definition = versions.pop() if len(versions) == 1 else 0
-    return write_archive(shelf, partition, records, sort_order(position), definition, index.RICH_BITS, level)
+    return write_archive(shelf, partition, records, sort_order(records.position), definition, index.RICH_BITS, level)
+
+
+def _piece(reading: Reading) -> Piece:
+    events, table = reading.events(), pa.table({name: reading.stored(name) for name in CARRIED})
+    return Piece(table, id_keys(events), events.click, reading.stored("position").to_numpy(), reading.duplicate())

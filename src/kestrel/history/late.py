@@ -8,18 +8,17 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
-from kestrel.counting.columns import Columns
 from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Schedule
-from kestrel.counting.text import Mask
+from kestrel.counting.text import Keys, Mask
 from kestrel.history import index
 from kestrel.history.archive import Group
 from kestrel.history.frames import FrameReader
-from kestrel.history.layout import Records
 from kestrel.history.minutes import Minutes
-from kestrel.history.repeats import SIGHTING_FIELDS, Sieve, Sightings
+from kestrel.history.records import Records
+from kestrel.history.repeats import Sightings
 from kestrel.history.scan import Part, Selection
-from kestrel.history.series import Integers, rank_texts, sort_order
+from kestrel.history.series import Integers, sort_order
 from kestrel.history.tally import caps_clicks, prime_parts
 from kestrel.settings import Settings
 from kestrel.storage.shelf import Shelf
@@ -33,16 +32,19 @@ class LateRecords:
         self, shelf: Shelf, settings: Settings, files: Sequence[FileRef], records: Records, late: Mask
     ) -> None:
         self._shelf, self._settings, self._files = shelf, settings, files
-        self._columns: Columns = records.columns.take(late)
-        self._advertisers, self._advertiser = rank_texts(self._columns.text("advertiser").to_arrow())
+        rows = late.nonzero()[0]
+        self._columns = records.columns(rows)
+        self._advertisers, self._advertiser = records.advertisers, records.advertiser.take(rows)
         self._names: list[str] = self._advertisers.to_pylist()
-        step = Sightings(records.keys, records.columns.minute, records.position)
-        self._own = step.take(late.nonzero()[0])
-        self._sieve = Sieve(self._own.keys[:, 0])
-        alike = self._sieve.passing(step.keys[:, 0])
-        everyone = Sightings.join([self._own, step.take(alike[~late.take(alike)]), *self._archived_twins()])
-        self.duplicate: Mask = everyone.duplicates(settings)[: len(self._columns)]
-        self._resent: Mask = everyone.duplicates(replace(settings, dedup_window_ms=0))[: len(self._columns)]
+        step = Sightings(records.keys, records.minute, records.position)
+        self._own = step.take(rows)
+        self._sieve_bits = min(len(rows).bit_length() + 6, 26)
+        self._sieve = np.zeros(2**self._sieve_bits, np.bool_)
+        self._sieve[self._slots(self._own.keys)] = True
+        nearby = ~late & (step.minute <= self._own.minute.max() + settings.dedup_minutes)
+        everyone = Sightings.join([self._own, self._alike(step.take(nearby.nonzero()[0])), *self._archived_twins()])
+        self.duplicate: Mask = everyone.duplicates(settings)[: len(rows)]
+        self._resent: Mask = everyone.duplicates(replace(settings, dedup_window_ms=0))[: len(rows)]
 
     def counts(self, schedule: Schedule) -> pa.Table:
         counter, counted = Counter(), ~self.duplicate
@@ -97,8 +99,14 @@ class LateRecords:
         ]
         for path, (_, number, group, rows) in zip(self._shelf.need([hit[0] for hit in hits]), hits, strict=True):
             selection = Selection(Minutes.of(self._own.minute.take(rows)).widen(margin), advertisers=self._named(rows))
-            found = Sightings.of(selection.read(Part(path, number, group), SIGHTING_FIELDS))
-            yield found.take(self._sieve.passing(found.keys[:, 0]))
+            yield self._alike(Sightings.of(selection.open(Part(path, number, group))))
+
+    def _alike(self, others: Sightings) -> Sightings:
+        """Those that have a late record's key, and about one in 64 of the rest."""
+        return others.take(self._sieve.take(self._slots(others.keys)).nonzero()[0])
+
+    def _slots(self, keys: Keys) -> Integers:
+        return (keys[:, 1] >> np.uint64(64 - self._sieve_bits)).view(np.int64)
 
     def _probe(self, path: Path, order: Integers, minutes: list[int]) -> Iterator[tuple[int, Group, Integers]]:
         """The row groups of one archive that may hold twins, each with the late records that it may hold them of."""

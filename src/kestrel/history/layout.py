@@ -1,33 +1,21 @@
 """Arranges records into row groups, and writes them as an archive with its index."""
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
 
 import numpy as np
-import pyarrow as pa
 
-from kestrel.counting.columns import Columns
-from kestrel.counting.text import Keys, Mask
-from kestrel.history import index, schema
+from kestrel.history import index
 from kestrel.history.archive import Group, describe, open_writer
 from kestrel.history.frames import FrameWriter
-from kestrel.history.series import Integers, rank_texts, sort_order
+from kestrel.history.records import Records
+from kestrel.history.series import Integers, sort_order
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
 
 GROUP_ROWS = 2**17
+GROUP_BYTES = 32 * 1024 * 1024
 BAND_ROWS = 2**15
 """A minute with this many impressions, or clicks, has row groups to itself. Quieter minutes share them."""
-
-
-@dataclass(frozen=True)
-class Records:
-    """Events, with what the archive adds to each."""
-
-    columns: Columns
-    keys: Keys
-    position: Integers
-    duplicate: Mask
 
 
 def write_archive(
@@ -37,14 +25,22 @@ def write_archive(
     name, path = shelf.new(partition, ".parquet")
     filters = []
     with open_writer(path) as writer, FrameWriter(shelf.path(index.index_name(name))) as index_file:
-        for members in _groups(records.columns, rows):
-            columns, position = _pick(records.columns, members), records.position.take(members)
-            table = columns.to_arrow().append_column("position", pa.array(position))
-            table = table.append_column("duplicate", pa.array(records.duplicate.take(members)))
-            writer.write_table(schema.pack(table))
-            lowest, highest = table["advertiser"][0].as_py(), table["advertiser"][-1].as_py()
-            first, last = int(position.min()), int(position.max())
-            group = Group(len(table), bool(columns.click[0]), *columns.span, first, last, lowest, highest, definition)
+        for members in _groups(records, rows):
+            table, minute = records.stored(members), records.minute.take(members)
+            writer.write_table(table)
+            position = table["position"].to_numpy()
+            group = Group(
+                rows=len(table),
+                size=table.nbytes,
+                clicks=bool(records.click[members[0]]),
+                start=int(minute.min()),
+                end=int(minute.max()) + 1,
+                first=int(position.min()),
+                last=int(position.max()),
+                lowest_advertiser=table["advertiser"][0].as_py(),
+                highest_advertiser=table["advertiser"][-1].as_py(),
+                definition=definition,
+            )
             filters.append(index.write_filter(index_file, group, records.keys.take(members, axis=0), filter_bits))
         groups = [each.group for each in filters]
         writer.add_key_value_metadata(describe(groups))
@@ -59,23 +55,15 @@ def seal_archive(shelf: Shelf, name: str, groups: Sequence[Group], level: int) -
     return archive, shelf.seal(index.index_name(name), "index", *extent, **fields)
 
 
-def _pick(columns: Columns, rows: Integers) -> Columns:
-    codes = rows.astype(np.int32)
-    time, minute, click = columns.time.take(rows), columns.minute.take(rows), columns.click.take(rows)
-    return Columns(time, minute, click, lambda name: columns.text(name).take(codes))
-
-
-def _groups(columns: Columns, rows: Integers) -> Iterator[Integers]:
-    click = columns.click.take(rows)
-    for typed in (rows[~click], rows[click]):
-        if not len(typed):
-            continue
-        picked = _pick(columns, typed)
-        advertisers, advertiser = rank_texts(picked.text("advertiser").to_arrow())
-        band = _bands(picked.minute - picked.span[0])
-        ordered = typed.take(sort_order(band * len(advertisers) + advertiser))
+def _groups(records: Records, rows: Integers) -> Iterator[Integers]:
+    most_rows = max(1, min(GROUP_ROWS, GROUP_BYTES * len(records) // records.size))
+    click = records.click.take(rows)
+    for typed in filter(len, (rows[~click], rows[click])):
+        minute = records.minute.take(typed)
+        band = _bands(minute - minute.min())
+        ordered = typed.take(sort_order(band * len(records.advertisers) + records.advertiser.take(typed)))
         for members in np.split(ordered, np.bincount(band).cumsum()[:-1]):
-            yield from np.array_split(members, -(-len(members) // GROUP_ROWS))
+            yield from np.array_split(members, -(-len(members) // most_rows))
 
 
 def _bands(minute: Integers) -> Integers:

@@ -8,13 +8,14 @@ import numpy as np
 import pyarrow as pa
 from msgspec import Struct
 
+from kestrel.counting.columns import SCHEMA
 from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch
 from kestrel.history.minutes import Minutes
 from kestrel.history.repeats import find_duplicates
 from kestrel.history.replay import plan_tasks
-from kestrel.history.scan import END_OF_LOG, Selection
-from kestrel.history.schema import EVENT_FIELDS, plain
+from kestrel.history.scan import END_OF_LOG, Part, Selection
+from kestrel.history.schema import EVENT_FIELDS
 from kestrel.history.tail import Batch, gather
 from kestrel.history.tally import count_parts
 from kestrel.settings import Settings
@@ -24,6 +25,7 @@ from kestrel.timeline.files import FileRef
 
 PAGE_BYTES = 16 * 1024 * 1024
 _BATCH_ROWS = 256
+_RECORD = SCHEMA.append(pa.field("position", pa.int64()))
 
 
 class LogPage(Struct):
@@ -46,33 +48,36 @@ def read_log(
 ) -> LogPage:
     """The advertiser's next records in the minutes [start, end), in log order. `tail` follows on from the files."""
     selection = Selection(Minutes(start, end), after_position, advertisers=[advertiser])
+    parts = selection.parts(shelf, files)
+    limit = min([limit, *(1 + PAGE_BYTES * part.group.rows // part.group.size for part in parts)])
     page = _Page(after_position, limit)
-    for table in _archived(shelf, files, selection, limit):
+    for table in _archived(parts, selection, limit):
         if not page.add(table):
             return page.result(more=True)
     entries = (entry for entry in read_located(tail) if entry.last > after_position) if tail else iter(())
     while gathered := gather(entries, PAGE_BYTES):
         columns, position = Batch.of(gathered)
-        light = columns.to_arrow(["time", "advertiser"]).append_column("position", pa.array(position))
-        keep = np.isin(position, selection.filter(light)["position"].to_numpy())
+        light = {"time": pa.array(columns.time), "position": pa.array(position)}
+        light["advertiser"] = columns.text("advertiser").to_arrow()
+        keep = selection.mask(light.__getitem__, list(light))
         if not page.add(columns.take(keep).to_arrow().append_column("position", pa.array(position[keep]))):
             return page.result(more=True)
     return page.result(more=False)
 
 
-def _archived(shelf: Shelf, files: Sequence[FileRef], selection: Selection, limit: int) -> Iterator[pa.Table]:
+def _archived(parts: Sequence[Part], selection: Selection, limit: int) -> Iterator[pa.Table]:
     """The first `limit` + 1 selected records. Their positions are found first, so that few groups are read whole."""
     positions, through, holding = np.empty(0, np.int64), END_OF_LOG, []
-    for part in sorted(selection.parts(shelf, files), key=lambda part: part.group.first):
+    for part in sorted(parts, key=lambda part: part.group.first):
         if part.group.first > through:
             break
-        found = selection.read(part, ["position"])["position"].to_numpy()
+        found = selection.open(part).stored("position").to_numpy()
         if len(found):
             holding.append((part, found.min()))
             positions = np.sort(np.append(positions, found))[: limit + 1]
             through = int(positions[-1]) if len(positions) > limit else through
     selection, fields = replace(selection, through=through), [*EVENT_FIELDS, "position"]
-    tables = [plain(selection.read(part, fields).select(fields)) for part, first in holding if first <= through]
+    tables = [selection.read(part, fields) for part, first in holding if first <= through]
     if tables:
         yield pa.concat_tables(tables).sort_by("position")
 
@@ -85,7 +90,7 @@ class _Page:
     def add(self, table: pa.Table) -> bool:
         """Whether all the records fitted."""
         for batch in table.to_batches(_BATCH_ROWS):
-            for record in batch.to_pylist():
+            for record in batch.cast(_RECORD).to_pylist():
                 if not self._room or len(self._lines) >= PAGE_BYTES:
                     return False
                 self._last, extra = record.pop("position"), record.pop("extra")

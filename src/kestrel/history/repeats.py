@@ -4,19 +4,16 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
-import pyarrow as pa
 
-from kestrel.counting.columns import Columns
-from kestrel.counting.definition import ID_COLUMNS, Ids, id_keys
-from kestrel.counting.text import Keys, Mask, Text, hash_keys
-from kestrel.history import schema
-from kestrel.history.scan import Part, Selection, as_mask
-from kestrel.history.series import Integers, sort_order
+from kestrel.counting.definition import Ids, id_keys
+from kestrel.counting.text import Keys, Mask
+from kestrel.history.scan import Part, Reading, Selection, as_mask
+from kestrel.history.series import Integers, run_starts, sort_order
 from kestrel.settings import Settings
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
 
-SIGHTING_FIELDS = (*ID_COLUMNS, "position")
+_STRIDE = 2**16
 
 
 class Sightings(NamedTuple):
@@ -27,9 +24,9 @@ class Sightings(NamedTuple):
     position: Integers
 
     @classmethod
-    def of(cls, table: pa.Table) -> "Sightings":
-        columns = Columns.from_arrow(table)
-        return cls(id_keys(columns), columns.minute, table["position"].to_numpy())
+    def of(cls, reading: Reading) -> "Sightings":
+        columns = reading.events()
+        return cls(id_keys(columns), columns.minute, reading.stored("position").to_numpy())
 
     @classmethod
     def join(cls, pieces: Sequence["Sightings"]) -> "Sightings":
@@ -39,67 +36,88 @@ class Sightings(NamedTuple):
         return Sightings(self.keys.take(rows, axis=0), self.minute.take(rows), self.position.take(rows))
 
     def duplicates(self, settings: Settings) -> Mask:
-        order = sort_order(self.position)
-        duplicate = np.empty(len(order), np.bool_)
-        duplicate[order] = Ids(settings).mark_keys(self.keys.take(order, axis=0), self.minute.take(order))
+        rows = suspects(self.keys)
+        rows = rows.take(sort_order(self.position.take(rows)))
+        duplicate = np.zeros(len(self.position), np.bool_)
+        duplicate[rows] = Ids(settings).mark_keys(self.keys.take(rows, axis=0), self.minute.take(rows))
         return duplicate
 
 
-class Sieve:
-    """Passes every value that it was given, and at most about one in 64 of the others."""
+class Hashes:
+    """Finds the repeated ones among many hashes, with one sort and 8 bytes for each.
 
-    def __init__(self, hashes: Keys) -> None:
-        bits = min(len(hashes).bit_length() + 6, 28)
-        self._shift = np.uint64(64 - bits)
-        self._slots = np.zeros(2**bits, np.bool_)
-        self._slots[(hashes >> self._shift).view(np.int64)] = True
+    A hash's low bits make way for its index, so a few that are merely alike are reported too.
+    """
 
-    def passing(self, hashes: Keys) -> Integers:
-        return self._slots.take((hashes >> self._shift).view(np.int64)).nonzero()[0]
+    def __init__(self, most: int) -> None:
+        self._words = np.empty(most, np.uint64)
+        self._index_bits = np.uint64(2 ** most.bit_length() - 1)
+        self.count = 0
+
+    def add(self, hashes: Keys) -> None:
+        words = self._words[self.count : self.count + len(hashes)]
+        np.bitwise_and(hashes, ~self._index_bits, out=words)
+        words |= np.arange(self.count, self.count + len(hashes), dtype=np.uint64)
+        self.count += len(hashes)
+
+    def repeated(self) -> Integers:
+        """The ascending indexes of all the copies. Call it once."""
+        words = self._words[: self.count]
+        words.sort()
+        found = [np.empty(0, np.uint64)]
+        for start in range(0, len(words), _STRIDE):
+            stretch = words[start : start + _STRIDE + 1]
+            pairs = ((stretch[1:] ^ stretch[:-1]) <= self._index_bits).nonzero()[0]
+            found += [stretch.take(pairs), stretch.take(pairs + 1)]
+        indexes = np.sort(np.concatenate(found) & self._index_bits).view(np.int64)
+        return indexes.take(run_starts(indexes))
+
+
+def suspects(keys: Keys) -> Integers:
+    """The indexes of all the keys that occur twice, and of very few others."""
+    hashes = Hashes(len(keys))
+    hashes.add(keys[:, 0])
+    return hashes.repeated()
 
 
 def find_duplicates(
     shelf: Shelf, settings: Settings, files: Iterable[FileRef], selection: Selection
 ) -> dict[Part, Integers]:
-    """The positions of the duplicates in each part that has any, ignoring the verdicts that the archive holds.
+    """The rows of each part that are duplicates, whatever the archive's own verdicts say.
 
-    A first pass keeps 8 bytes of each id. Only the ids seen twice there can matter, and the second pass fetches those.
+    A first pass reads only ids. The few records whose ids it meets twice are all that the definition has to judge.
     """
     nearby = Selection(selection.minutes.widen(settings.dedup_minutes), 0, selection.through, selection.advertisers)
     parts = nearby.parts(shelf, files)
-    repeated = _repeated(nearby, parts)
-    if not len(repeated):
+    hashes, starts = Hashes(sum(part.group.rows for part in parts)), []
+    for part in parts:
+        starts.append(hashes.count)
+        hashes.add(_fingerprints(nearby.open(part)))
+    repeated = hashes.repeated()
+    del hashes
+    rows, sightings = {}, []
+    for part, start, indexes in zip(parts, starts, np.split(repeated, repeated.searchsorted(starts))[1:], strict=True):
+        if len(indexes):
+            reading = nearby.open(part)
+            rows[part] = reading.numbers(indexes - start)
+            sightings.append(Sightings.of(reading.take(indexes - start)))
+    if not rows:
         return {}
-    sieve, suspects = Sieve(repeated), []
-    for part in parts:
-        table = nearby.read_stored(part, SIGHTING_FIELDS)
-        suspects.append(Sightings.of(schema.unpack(table.take(sieve.passing(_fingerprints(table))))))
-    verdicts = Sightings.join(suspects).duplicates(settings)
-    by_part = np.split(verdicts, np.cumsum([len(each.position) for each in suspects])[:-1])
-    return {part: each.position[mask] for part, each, mask in zip(parts, suspects, by_part, strict=True) if mask.any()}
+    verdicts = np.split(Sightings.join(sightings).duplicates(settings), np.cumsum([*map(len, rows.values())])[:-1])
+    return {part: numbers[duplicate] for (part, numbers), duplicate in zip(rows.items(), verdicts, strict=True)}
 
 
-def _repeated(selection: Selection, parts: Sequence[Part]) -> Keys:
-    seen, count = np.empty(sum(part.group.rows for part in parts), np.uint64), 0
-    for part in parts:
-        fingerprints = _fingerprints(selection.read_stored(part, ["id"]))
-        seen[count : count + len(fingerprints)] = fingerprints
-        count += len(fingerprints)
-    seen = seen[:count]
-    seen.sort()
-    repeated: Keys = seen[1:][seen[1:] == seen[:-1]]
-    return repeated
-
-
-def _fingerprints(stored: pa.Table) -> Keys:
-    """Equal for equal ids. An id is always stored in the same one of its two columns."""
-    uuids = schema.whole(stored["id_uuid"])
-    if uuids.null_count < len(uuids):
-        words = np.frombuffer(uuids.buffers()[1], np.uint64, 2 * len(uuids), 16 * uuids.offset)
-        fingerprints = (words[::2] * np.uint64(0x9E3779B97F4A7C15) + words[1::2]) * np.uint64(0xD6E8FEB86659FD93)
-    else:
-        fingerprints = np.empty(len(uuids), np.uint64)
+def _fingerprints(reading: Reading) -> Keys:
+    """Equal for records with equal keys. A UUID is not printed for this: an id is always stored in the same form."""
+    uuids = reading.stored("id_uuid")
+    if uuids.null_count == len(uuids):
+        return id_keys(reading.events())[:, 0]
+    words = np.frombuffer(uuids.buffers()[1], np.uint64, 2 * len(uuids), 16 * uuids.offset)
+    fingerprints = words[::2] * np.uint64(0x9E3779B97F4A7C15)
+    fingerprints ^= fingerprints >> np.uint64(32)
+    fingerprints += words[1::2]
+    fingerprints *= np.uint64(0xD6E8FEB86659FD93)
     if uuids.null_count:
-        hashed = hash_keys(Text.from_arrow(schema.whole(stored["id_text"])))[:, 0]
-        np.copyto(fingerprints, hashed, where=as_mask(uuids.is_null()))
+        texts = as_mask(uuids.is_null()).nonzero()[0]
+        fingerprints[texts] = id_keys(reading.take(texts).events())[:, 0]
     return fingerprints

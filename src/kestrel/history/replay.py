@@ -14,7 +14,7 @@ from kestrel.history.repeats import find_duplicates
 from kestrel.history.scan import Part, Selection
 from kestrel.history.series import Sum, split_key
 from kestrel.history.tally import caps_clicks, count_parts, prime_parts, write_blocks
-from kestrel.settings import DAY_MINUTES, MINUTE_MS, Settings
+from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
 
@@ -87,7 +87,7 @@ def count_range(
 
 def _narrow(selection: Selection, parts: Sequence[Part]) -> Selection:
     """To the minutes in which the parts have selected records. In a later round there are few."""
-    minutes = [np.unique(selection.read(part, ["time"])["time"].to_numpy() // MINUTE_MS) for part in parts]
+    minutes = [np.unique(selection.open(part).events().minute) for part in parts]
     return replace(selection, minutes=Minutes.of(np.concatenate([np.empty(0, np.int64), *minutes])))
 
 

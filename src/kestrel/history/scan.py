@@ -1,9 +1,9 @@
 """Reads just the row groups, columns and records of the archive that a job asks for."""
 
 from bisect import bisect_left
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial, reduce
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,10 +11,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from kestrel.counting.columns import Columns
 from kestrel.counting.text import Mask
 from kestrel.history import schema
-from kestrel.history.archive import Group, groups_of, read_group
+from kestrel.history.archive import Group, groups_of, read_column
 from kestrel.history.minutes import Minutes
+from kestrel.history.series import Integers
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
@@ -26,6 +28,42 @@ class Part(NamedTuple):
     path: Path
     number: int
     group: Group
+
+
+class Reading(schema.Fields):
+    """Some rows of a part. A column is read from the file when it is first asked for, so a job pays for no other."""
+
+    def __init__(
+        self, part: Part, stored: Callable[[str], pa.Array] | None = None, rows: Integers | None = None
+    ) -> None:
+        super().__init__(stored or partial(read_column, part.path, part.number))
+        self.part = part
+        self._rows = rows
+
+    def __len__(self) -> int:
+        return self.part.group.rows if self._rows is None else len(self._rows)
+
+    def take(self, rows: Integers) -> "Reading":
+        stored, indexes = self.stored, pa.array(rows)
+        return Reading(self.part, lambda name: stored(name).take(indexes), self.numbers(rows))
+
+    def numbers(self, rows: Integers) -> Integers:
+        """Where some of these rows lie in the whole part."""
+        return rows if self._rows is None else self._rows.take(rows)
+
+    def among(self, numbers: Integers) -> Mask:
+        """Which of these rows lie at the given places in the whole part."""
+        mask = np.zeros(self.part.group.rows, np.bool_)
+        mask[numbers] = True
+        return mask if self._rows is None else mask.take(self._rows)
+
+    def events(self) -> Columns:
+        time, group = self.stored("time").to_numpy(), self.part.group
+        minute = np.full(len(time), group.start) if group.end == group.start + 1 else time // MINUTE_MS
+        return self.columns(time, minute, np.full(len(time), group.clicks))
+
+    def duplicate(self) -> Mask:
+        return as_mask(self.stored("duplicate"))
 
 
 @dataclass(frozen=True)
@@ -49,26 +87,30 @@ class Selection:
             if self._reaches(group) and (group.clicks or not self.only_clicks) and self._may_hold_advertiser(group)
         ]
 
+    def open(self, part: Part) -> "Reading":
+        """The part's selected records."""
+        everything = Reading(part)
+        if not (tested := self._tested(part.group)):
+            return everything
+        keep = self.mask(everything.stored, tested)
+        return everything if keep.all() else everything.take(keep.nonzero()[0])
+
     def read(self, part: Part, fields: Iterable[str]) -> pa.Table:
-        """The part's selected records, with at least these event fields, `position` or `duplicate`."""
-        return schema.unpack(self.read_stored(part, fields))
+        """Some event fields, `position` or `duplicate` of the part's selected records."""
+        reading = self.open(part)
+        return pa.table({field: reading.array(field) for field in fields})
 
-    def read_stored(self, part: Part, fields: Iterable[str]) -> pa.Table:
-        """`read`, but with ids and addresses still packed."""
-        tested = self._tested(part.group)
-        table = read_group(part.path, part.number, schema.stored_names([*fields, *tested]))
-        return self.filter(table, tested)
-
-    def filter(self, table: pa.Table, tested: Sequence[str] = ("time", "position", "advertiser")) -> pa.Table:
-        keep = np.ones(len(table), np.bool_)
+    def mask(self, column: Callable[[str], pa.Array], tested: Sequence[str]) -> Mask:
+        """Which records are selected, judging by some of `time`, `position` and `advertiser`."""
+        masks = []
         if "time" in tested:
-            keep &= self.minutes.contains(table["time"].to_numpy() // MINUTE_MS)
+            masks.append(self.minutes.contains(column("time").to_numpy() // MINUTE_MS))
         if "position" in tested:
-            position = table["position"].to_numpy()
-            keep &= (position > self.after) & (position <= self.through)
-        if "advertiser" in tested and self.advertisers is not None:
-            keep &= self._is_advertiser(schema.whole(table["advertiser"]))
-        return table if keep.all() else table.take(keep.nonzero()[0])
+            position = column("position").to_numpy()
+            masks.append((position > self.after) & (position <= self.through))
+        if "advertiser" in tested:
+            masks.append(self._is_advertiser(column("advertiser")))
+        return reduce(np.logical_and, masks)
 
     def _reaches(self, each: FileRef | Group) -> bool:
         return self.after < each.last and each.first <= self.through and self.minutes.overlaps(each.start, each.end)
@@ -99,4 +141,7 @@ class Selection:
 
 
 def as_mask(column: pa.Array | pa.ChunkedArray) -> Mask:
-    return np.asarray(column.to_numpy(zero_copy_only=False), np.bool_)
+    """Of a boolean column without nulls."""
+    array = schema.whole(column) if isinstance(column, pa.ChunkedArray) else column
+    bits = np.frombuffer(array.buffers()[1] or b"", np.uint8)
+    return np.unpackbits(bits, count=array.offset + len(array), bitorder="little")[array.offset :].view(np.bool_)

@@ -2,35 +2,40 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import cache
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from kestrel.counting.columns import SCHEMA as EVENT_SCHEMA
+from kestrel.counting.columns import Columns
+from kestrel.counting.text import Mask, Text
 from kestrel.history import _pack
+from kestrel.history.series import Integers
 
+_CODED = pa.dictionary(pa.int32(), pa.string())
 SCHEMA = pa.schema(
     [
         pa.field("position", pa.int64(), nullable=False),
         pa.field("duplicate", pa.bool_(), nullable=False),
         pa.field("id_uuid", pa.binary(16)),
         pa.field("id_text", pa.string()),
-        pa.field("type", pa.string(), nullable=False),
-        pa.field("advertiser", pa.string(), nullable=False),
-        pa.field("campaign", pa.string(), nullable=False),
+        pa.field("type", _CODED, nullable=False),
+        pa.field("advertiser", _CODED, nullable=False),
+        pa.field("campaign", _CODED, nullable=False),
         pa.field("time", pa.int64(), nullable=False),
         pa.field("user", pa.string()),
         pa.field("ip_v4", pa.uint32()),
         pa.field("ip_text", pa.string()),
-        pa.field("user_agent", pa.string()),
-        pa.field("publisher", pa.string()),
-        pa.field("server", pa.string()),
+        pa.field("user_agent", _CODED),
+        pa.field("publisher", _CODED),
+        pa.field("server", _CODED),
         pa.field("extra", pa.string()),
     ]
 )
-DICTIONARIES = ["type", "advertiser", "campaign", "user_agent", "publisher", "server"]
-REQUIRED_FIELDS = ("id", "type", "advertiser", "campaign", "time")
-EVENT_FIELDS = (*REQUIRED_FIELDS, "user", "ip", "user_agent", "publisher", "server", "extra")
+DICTIONARIES = [field.name for field in SCHEMA if field.type == _CODED]
+EVENT_FIELDS = tuple(EVENT_SCHEMA.names)
 
 
 @dataclass(frozen=True)
@@ -52,15 +57,16 @@ class _Packing:
         binary = pa.Array.from_buffers(kind, count, [is_packed.buffers()[1], values])
         return {self.binary: binary, self.text: pc.if_else(is_packed, None, text)}
 
-    def unpack(self, table: pa.Table) -> pa.Array:
-        binary, count = whole(table[self.binary]), len(table)
+    def unpack(self, stored: Callable[[str], pa.Array]) -> pa.Array:
+        binary = stored(self.binary)
+        count = len(binary)
         if binary.null_count == count:
-            return table[self.text]
+            return stored(self.text)
         width = binary.type.byte_width
         offsets, data = pa.allocate_buffer(4 * count + 4), pa.allocate_buffer(count * self.longest_text + 1)
         self.unpack_column(binary.buffers()[1].slice(binary.offset * width, count * width), offsets, data)
         text = pa.Array.from_buffers(pa.string(), count, [None, offsets, data])
-        return pc.if_else(binary.is_valid(), text, table[self.text]) if binary.null_count else text
+        return pc.if_else(binary.is_valid(), text, stored(self.text)) if binary.null_count else text
 
 
 PACKED = {
@@ -80,22 +86,29 @@ def stored_names(fields: Iterable[str]) -> list[str]:
 
 
 def pack(events: pa.Table) -> pa.Table:
-    """From `EVENT_FIELDS`, `position` and `duplicate` to the archive's columns."""
-    columns = dict(zip(events.column_names, events.columns, strict=True))
+    """From event fields to the columns that store them."""
+    columns = {name: whole(events[name]) for name in events.column_names}
     for field, packing in PACKED.items():
-        columns |= packing.pack(whole(events[field].cast(pa.string())))
-    return pa.table([columns[name] for name in SCHEMA.names], schema=SCHEMA)
+        columns |= packing.pack(columns.pop(field))
+    # The one long field with few values. The others are coded later, when many records share one dictionary.
+    columns["user_agent"] = columns["user_agent"].dictionary_encode()
+    return pa.table(columns)
 
 
-def unpack(stored: pa.Table) -> pa.Table:
-    """The inverse of `pack`, for whichever columns were read."""
-    for field, packing in PACKED.items():
-        if packing.binary in stored.column_names:
-            stored = stored.append_column(field, packing.unpack(stored)).drop_columns([packing.binary, packing.text])
-    return stored
+class Fields:
+    """Event fields, each made from its stored columns when it is first asked for."""
 
+    def __init__(self, stored: Callable[[str], pa.Array]) -> None:
+        self.stored = cache(stored)
+        self._texts: dict[str, Text] = {}
 
-def plain(table: pa.Table) -> pa.Table:
-    """Without dictionaries, so that tables from different row groups can be joined."""
-    columns = (column.cast(pa.string()) if pa.types.is_dictionary(column.type) else column for column in table.columns)
-    return pa.table(list(columns), names=table.column_names)
+    def array(self, field: str) -> pa.Array:
+        return PACKED[field].unpack(self.stored) if field in PACKED else self.stored(field)
+
+    def text(self, field: str) -> Text:
+        if field not in self._texts:
+            self._texts[field] = Text.from_arrow(self.array(field))
+        return self._texts[field]
+
+    def columns(self, time: Integers, minute: Integers, click: Mask) -> Columns:
+        return Columns(time, minute, click, self.text)

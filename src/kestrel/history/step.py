@@ -8,27 +8,29 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from kestrel.counting.definition import DUPLICATE, LATE, id_keys
+from kestrel.counting.definition import DUPLICATE
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
 from kestrel.errors import Damaged
 from kestrel.history import index
 from kestrel.history.epochs import reigns
 from kestrel.history.late import LateRecords
-from kestrel.history.layout import Records, write_archive
+from kestrel.history.layout import write_archive
+from kestrel.history.records import Piece, Records
 from kestrel.history.restore import restore_fold
 from kestrel.history.series import group_rows
 from kestrel.history.tail import Batch, gather
 from kestrel.history.tally import write_blocks
-from kestrel.log.entry import Entry
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.storage.shelf import Shelf
 from kestrel.storage.wal import Located, read_located
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Cutover
 
-STEP_BYTES = 256 * 1024 * 1024
-"""A step holds its stretch of the log in memory, so it stops early after this much."""
+STEP_BYTES = 384 * 1024 * 1024
+"""A step holds its records in memory, so it stops early after this much of the log."""
+SLICE_BYTES = 2 * 1024 * 1024
+"""A slice of the log stays in the processor's cache while it is folded and packed."""
 
 
 class Step(Struct, frozen=True):
@@ -50,16 +52,16 @@ class Step(Struct, frozen=True):
 
 @dataclass
 class _Rolling:
-    """A fold at position `through`, and the flags that it gave to the events after `after`.
+    """A fold at position `through`, and its verdicts on the events after `after`.
 
-    A step that was never published is run again, perhaps over more entries. With the flags, the fold need not rewind.
+    A step that was never published is run again, perhaps over more entries. The verdicts spare it a rewind.
     """
 
     fold: Fold
     closed_until: int
     after: int
     through: int
-    flags: NDArray[np.uint8] = field(default_factory=lambda: np.empty(0, np.uint8))
+    duplicate: bytearray = field(default_factory=bytearray)
 
 
 _rolling: dict[tuple[Path, int], _Rolling] = {}
@@ -71,60 +73,69 @@ def forget_partition(shelf: Shelf, partition: int) -> None:
 
 def run_step(shelf: Shelf, step: Step) -> Cutover:
     """If the result's `through` is below the step's, it stopped early and closes nothing. It is safe to run again."""
-    wanted = (entry for entry in read_located(step.entries) if step.after < entry.position <= step.through)
-    entries = gather(wanted, STEP_BYTES)
-    through, through_time, close_until = _reach(step, entries, stopped_early=next(wanted, None) is not None)
-    batch = Batch.of(entries)
-    del entries
-    fold, flags = _fold(shelf, step, batch, through)
+    # Taken out while it changes, so that a fold which fails halfway is never used again.
+    state = _resume(shelf, step, _rolling.pop((shelf.root, step.partition), None))
+    pieces, through, through_time = _fold_log(step, state)
+    _rolling[shelf.root, step.partition] = state
 
-    late = (flags & LATE).astype(np.bool_)
-    records = Records(batch.columns, id_keys(batch.columns), batch.position, (flags & DUPLICATE).astype(np.bool_))
     files: list[FileRef] = []
     amended = {}
-    if late.any():
-        amendment = LateRecords(shelf, step.settings, step.files, records, late)
-        records.duplicate[late] = amendment.duplicate
-        counts, amended = amendment.counts(step.schedule), amendment.amended()
-        files += write_blocks(shelf, step.partition, step.schedule, counts, amendment.marks(through))
-    files += _archive(shelf, step, records, late)
-    digest = 0
+    if pieces:
+        records = Records(pieces)
+        del pieces
+        late = records.minute < step.closed_until
+        if late.any():
+            amendment = LateRecords(shelf, step.settings, step.files, records, late)
+            records.duplicate[late] = amendment.duplicate
+            counts, amended = amendment.counts(step.schedule), amendment.amended()
+            files += write_blocks(shelf, step.partition, step.schedule, counts, amendment.marks(through))
+        files += _archive(shelf, step, records, late)
+    close_until, digest = step.close_until if through == step.through else step.closed_until, 0
     if close_until > step.closed_until:
-        files += write_blocks(shelf, step.partition, step.schedule, fold.table(step.closed_until, close_until))
-        digest = fold.digest(step.closed_until, close_until)
+        files += write_blocks(shelf, step.partition, step.schedule, state.fold.table(step.closed_until, close_until))
+        digest = state.fold.digest(step.closed_until, close_until)
     return Cutover(step.after, through, through_time, close_until, step.switched, tuple(files), digest, amended)
 
 
-def _reach(step: Step, entries: list[Entry], stopped_early: bool) -> tuple[int, int, int]:
-    """The position and log time that the step reaches, and the minute until which windows are then exact."""
-    reached = entries[-1].last if entries else step.after
-    if sum(entry.count for entry in entries) != reached - step.after or not (stopped_early or reached == step.through):
-        raise Damaged(f"partition {step.partition}'s log has a gap within positions {step.after + 1}-{step.through}")
-    if stopped_early:
-        return reached, entries[-1].time, step.closed_until
-    return step.through, step.through_time, step.close_until
-
-
-def _fold(shelf: Shelf, step: Step, batch: Batch, through: int) -> tuple[Fold, NDArray[np.uint8]]:
-    # Taken out while it changes, so that a fold which fails halfway is never used again.
-    state = _rolling.pop((shelf.root, step.partition), None)
+def _resume(shelf: Shelf, step: Step, state: _Rolling | None) -> _Rolling:
     if state and state.through == step.after and state.closed_until <= step.closed_until:
-        state = _Rolling(state.fold, step.closed_until, step.after, step.after)
-    if not state or (state.after, state.closed_until) != (step.after, step.closed_until) or state.through > through:
-        state = _Rolling(Fold(step.settings), step.closed_until, step.after, step.after)
-        restore_fold(shelf, state.fold, step.files, step.closed_until, step.schedule)
-    state.fold.forget(step.closed_until)
-    unseen = batch.columns.take(batch.position > state.through) if len(state.flags) else batch.columns
-    state.flags = np.append(state.flags, state.fold.add(unseen, step.closed_until, step.schedule))
-    state.through = through
-    _rolling[shelf.root, step.partition] = state
-    return state.fold, state.flags
+        state.fold.forget(step.closed_until)
+        return _Rolling(state.fold, step.closed_until, step.after, step.after)
+    if state and (state.after, state.closed_until) == (step.after, step.closed_until) and state.through <= step.through:
+        return state
+    fold = Fold(step.settings)
+    restore_fold(shelf, fold, step.files, step.closed_until, step.schedule)
+    return _Rolling(fold, step.closed_until, step.after, step.after)
+
+
+def _fold_log(step: Step, state: _Rolling) -> tuple[list[Piece], int, int]:
+    """The step's records, and the position and log time that it reaches."""
+    entries = (entry for entry in read_located(step.entries) if step.after < entry.position <= step.through)
+    pieces, reached, events, size = [], step.after, 0, 0
+    while gathered := gather(entries, SLICE_BYTES):
+        if gathered[-1].last != (reached := reached + sum(entry.count for entry in gathered)):
+            break
+        columns, position = Batch.of(gathered)
+        unseen = position > state.through
+        if unseen.any():
+            flags = state.fold.add(columns if unseen[0] else columns.take(unseen), step.closed_until, step.schedule)
+            state.duplicate += (flags & DUPLICATE).tobytes()
+        state.through = max(state.through, reached)
+        if len(columns):
+            duplicate = np.frombuffer(state.duplicate[events : events + len(columns)], np.bool_)
+            pieces.append(Piece.of(columns, position, duplicate))
+        events, size = events + len(columns), size + sum(len(entry.payload) for entry in gathered)
+        if size >= STEP_BYTES and state.through == reached < step.through:
+            return pieces, reached, gathered[-1].time
+    if gathered or reached != step.through:
+        raise Damaged(f"partition {step.partition}'s log has a gap within positions {step.after + 1}-{step.through}")
+    return pieces, step.through, step.through_time
 
 
 def _archive(shelf: Shelf, step: Step, records: Records, late: NDArray[np.bool_]) -> list[FileRef]:
     """One file for each day. Late records get their own, so that the large files cover few minutes."""
     files: list[FileRef] = []
-    minute = records.columns.minute
+    minute = records.minute
     for place, rows in group_rows(minute // DAY_MINUTES * 2 + late):
         minutes = minute.take(rows)
         versions = {epoch.definition for *_, epoch in reigns(step.schedule, int(minutes.min()), int(minutes.max()) + 1)}

@@ -6,13 +6,13 @@ import numpy as np
 import pyarrow as pa
 
 from kestrel.counting.columns import Columns
-from kestrel.counting.definition import COUNT_NAMES, Counter, needed_columns
+from kestrel.counting.definition import COUNT_NAMES, Counter
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.text import Mask
 from kestrel.counting.versions import definition_of
 from kestrel.history.block import COMBINE, Kind, write_block
 from kestrel.history.epochs import reigns
-from kestrel.history.scan import Part, Selection, as_mask
+from kestrel.history.scan import Part, Selection
 from kestrel.history.series import Integers, Series
 from kestrel.settings import DAY_MINUTES
 from kestrel.storage.shelf import Shelf
@@ -21,7 +21,7 @@ from kestrel.timeline.files import FileRef
 Verdicts = Mapping[Part, Integers] | None
 """The result of `find_duplicates`, or None to trust the archive's `duplicate` column."""
 
-_NO_POSITIONS = np.empty(0, np.int64)
+_NO_ROWS = np.empty(0, np.int64)
 
 
 def caps_clicks(schedule: Schedule) -> bool:
@@ -37,7 +37,7 @@ def count_parts(
     """
     records = 0
     for part in parts:
-        columns, original = _read(selection, part, schedule, verdicts)
+        columns, original = _read(selection, part, verdicts)
         counter.add(columns, schedule, original)
         records += len(columns)
     return records
@@ -48,18 +48,14 @@ def prime_parts(
 ) -> None:
     """Lets clicks that were counted before use up their users' caps."""
     for part in parts:
-        columns, original = _read(selection, part, schedule, verdicts)
+        columns, original = _read(selection, part, verdicts)
         counter.prime(columns.take(original), schedule)
 
 
-def _read(selection: Selection, part: Part, schedule: Schedule, verdicts: Verdicts) -> tuple[Columns, Mask]:
-    governing = reigns(schedule, part.group.start, part.group.end)
-    fields = {field for *_, epoch in governing for field in needed_columns(epoch)}
-    table = selection.read(part, [*sorted(fields), "duplicate" if verdicts is None else "position"])
-    if verdicts is None:
-        return Columns.from_arrow(table), ~as_mask(table["duplicate"])
-    original = np.isin(table["position"].to_numpy(), verdicts.get(part, _NO_POSITIONS), invert=True)
-    return Columns.from_arrow(table), original
+def _read(selection: Selection, part: Part, verdicts: Verdicts) -> tuple[Columns, Mask]:
+    reading = selection.open(part)
+    duplicate = reading.duplicate() if verdicts is None else reading.among(verdicts.get(part, _NO_ROWS))
+    return reading.events(), ~duplicate
 
 
 def write_blocks(
