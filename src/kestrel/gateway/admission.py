@@ -12,6 +12,11 @@ _STALL_S = 0.3
 """A longer turn counts as this long, so that one stall alone refuses nothing."""
 _SMALLEST_BUDGET = 512 * KIB
 _LARGEST_BUDGET = 32 * MIB
+_ADMITTED_BYTES_PER_REFUSAL = 24 * KIB
+"""Holds refusing to about a tenth of the processor."""
+_SHORTEST_REST_S = 0.05
+_LONGEST_REST_S = 1.0
+"""No longer than Retry-After, so a client that obeys it never notices."""
 _PERIOD_S = 1.0
 _SHARED_OUT = 0.75
 """Less than all, so that the largest senders stand out even when it is a leader, not this process, that refuses."""
@@ -44,11 +49,16 @@ class Admission:
 
     Ticks come later when the event loop is busier, so the budget bounds the length of a turn without ever leaving the
     processor idle. Senders that ask for less than a fair share may exceed it, so the flood is what gets refused.
+
+    Refusing a small request costs a fifth as much as saving it, so senders that come straight back could use up the
+    processor on refusals. While there are too many, a refused connection must rest before it is read again.
     """
 
     def __init__(self) -> None:
         self._budget = float(_LARGEST_BUDGET)
         self._spent = 0
+        self._refusals = 0
+        self.rest_s = 0.0
         self._turns: deque[float] = deque([0.0] * 4, maxlen=4)
         self._origins = _Demand()
         self._connections = _Demand()
@@ -67,6 +77,7 @@ class Admission:
         origins[origin] = origins.get(origin, 0) + size
         connections[connection] = connections.get(connection, 0) + size
         if self._spent >= self._budget and not self.has_room(sender):
+            self._refusals += 1
             return False
         self._spent += size
         return True
@@ -78,8 +89,12 @@ class Admission:
             self._budget = min(_LARGEST_BUDGET, self._budget * 1.1)
         elif elapsed_s > _LONGEST_TURN_S:
             self._budget = max(_SMALLEST_BUDGET, min(self._budget, self._spent) * _LONGEST_TURN_S / turn)
+        if self._refusals * _ADMITTED_BYTES_PER_REFUSAL > self._spent:
+            self.rest_s = min(_LONGEST_REST_S, max(_SHORTEST_REST_S, self.rest_s * 1.5))
+        else:
+            self.rest_s = self.rest_s * (1 - min(elapsed_s, 0.5)) if self.rest_s > _SHORTEST_REST_S else 0.0
         self._period_bytes += self._spent
-        self._spent = 0
+        self._spent = self._refusals = 0
         self._period_s += elapsed_s
         if self._period_s >= _PERIOD_S:
             self._origins.next_period(self._period_bytes)

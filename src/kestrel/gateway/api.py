@@ -28,6 +28,9 @@ class Exchange(Protocol):
 
     def respond(self, response: Response) -> None: ...
 
+    def rest(self, seconds: float) -> None:
+        """Reads nothing more from this client for a while."""
+
 
 class Sender(NamedTuple):
     """Whom a request is charged to when load is shared out."""

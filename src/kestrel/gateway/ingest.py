@@ -1,6 +1,7 @@
 """`POST /v1/events`: decodes requests as they arrive, and sends their events on together."""
 
 import asyncio
+import random
 import time
 from functools import lru_cache
 
@@ -61,6 +62,8 @@ class Ingest:
         if request.zipped and body and small is not None and self._admission.has_room(sender):
             small = unzip_small(body, _SMALL_BODY_BYTES)
         if not self._admission.admit(sender, len(small or body)):
+            if self._admission.rest_s and not self._admission.is_modest(sender):
+                exchange.rest(self._admission.rest_s * random.uniform(0.5, 1))
             exchange.respond(_shed(body, countable=not (array or request.zipped)))
         elif small is None:
             self._large.start(exchange, body, request.zipped, array)

@@ -43,6 +43,9 @@ class Turn:
         self.answer = response
         self._responder.advance()
 
+    def rest(self, seconds: float) -> None:
+        self._responder.rest(seconds)
+
 
 class Responder:
     """Direct requests run as they arrive. Any other waits until all before it are answered, and sees their effects."""
@@ -57,6 +60,8 @@ class Responder:
         self._drained: asyncio.Event | None = None
         self._active_at = server.now
         self._unsent = 0
+        self._reading = True
+        self._resting = False
         self._lingering = False
         self._client_finished = False
         self._owes_continue = False
@@ -265,9 +270,24 @@ class Responder:
         if hold and self._feed is not None:
             # A feed may never end, and only by reading can the server see its client leave.
             self.closing, hold = True, False
-        if hold != self.holding_back and not self._transport.is_closing() and not self._client_finished:
-            self._transport.pause_reading() if hold else self._transport.resume_reading()
         self.holding_back = hold
+        self._steer_reading()
+
+    def rest(self, seconds: float) -> None:
+        if not self._resting:
+            self._resting = True
+            self._steer_reading()
+            asyncio.get_running_loop().call_later(seconds, self._wake)
+
+    def _wake(self) -> None:
+        self._resting = False
+        self._steer_reading()
+
+    def _steer_reading(self) -> None:
+        read = not (self.holding_back or self._resting)
+        if read != self._reading and not self._transport.is_closing() and not self._client_finished:
+            self._transport.resume_reading() if read else self._transport.pause_reading()
+        self._reading = read
 
     def _linger(self) -> None:
         if self._lingering or self._transport.is_closing():
