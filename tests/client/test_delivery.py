@@ -108,7 +108,11 @@ async def test_a_stream_resumes_from_its_cursor_and_marks_the_gap_stale():
     async with FakeGateway() as gateway, AsyncClient(gateway.url, "t") as client:
         gateway.streams = [
             [message(5)[:20], message(5)[20:], message(6)[:25]],
-            [message(7), b'event: error\ndata: {"status": 409, "detail": "restored"}\n\n'],
+            [
+                message(7),
+                b'event: error\ndata: {"status": 503, "detail": "restored", '
+                b'"type": "/problems/cursor-ahead-of-the-log"}\n\n',
+            ],
         ]
         seen = []
         with pytest.raises(Conflict, match="restored"):

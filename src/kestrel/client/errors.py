@@ -29,6 +29,7 @@ class Undelivered(Unavailable):
 
 
 class _Problem(msgspec.Struct):
+    type: str = ""
     title: str = ""
     detail: str = ""
 
@@ -53,4 +54,6 @@ def error_for(status: int, body: bytes, gateway: str) -> KestrelError:
         problem = msgspec.json.decode(body, type=_Problem)
     except msgspec.DecodeError:
         problem = _Problem()
+    if problem.type.endswith("/cursor-ahead-of-the-log"):
+        kind = Conflict  # The cluster was restored from a backup. Asking again with this cursor will never work.
     return kind(problem.detail or problem.title or f"{gateway} answered HTTP {status}; is it a Kestrel gateway?")

@@ -1,8 +1,9 @@
 """Sends files to a cluster: one thread reads, others convert, and several requests are in flight."""
 
 import asyncio
+import threading
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import closing
 
 from kestrel.client import AsyncClient
@@ -34,6 +35,25 @@ def usable_parts(source: Source, from_line: int = 1) -> Iterator[Part]:
                     reject = first.rejects[0]
                     raise Invalid(f"{source.name}, line {reject.line:,}: {reject.reason}")
             yield part
+
+
+async def _read_next(parts: Iterator[Part]) -> Part | None:
+    """Reads on a thread that can be left behind: a pipe may stay silent for ever, and Ctrl-C must still work."""
+    future: Future[Part | None] = Future()
+    future.set_running_or_notify_cancel()
+
+    def read() -> None:
+        try:
+            future.set_result(next(parts, None))
+        except Exception as error:
+            future.set_exception(error)
+
+    thread = threading.Thread(target=read, name="kestrel-read", daemon=True)
+    thread.start()
+    try:
+        return await asyncio.wrap_future(future)
+    finally:
+        thread.join(timeout=1)
 
 
 class Loader:
@@ -77,21 +97,19 @@ class Loader:
         await self._receipts.settle()
 
     async def _send_all(self, sources: Sequence[Source]) -> None:
-        loop = asyncio.get_running_loop()
         slots = asyncio.Semaphore(self._concurrency)
-        with ThreadPoolExecutor(1, "kestrel-read") as reader:
-            async with task_group() as tasks:
-                for index, source in enumerate(sources):
-                    self._next = max(self._next, (index, 1))
-                    parts = usable_parts(source, self._next[1])
-                    while part := await loop.run_in_executor(reader, next, parts, None):
-                        await slots.acquire()
-                        while self._receipts.full:
-                            await asyncio.sleep(POLL_S)
-                        # Not the line after: a line of a JSON document may go on in the next part.
-                        start, self._next = self._next, (index, part.last_line)
-                        self._unfinished.append(start)
-                        tasks.create_task(self._send(source, part, start)).add_done_callback(lambda _: slots.release())
+        async with task_group() as tasks:
+            for index, source in enumerate(sources):
+                self._next = max(self._next, (index, 1))
+                parts = usable_parts(source, self._next[1])
+                while part := await _read_next(parts):
+                    await slots.acquire()
+                    while self._receipts.full:
+                        await asyncio.sleep(POLL_S)
+                    # Not the line after: a line of a JSON document may go on in the next part.
+                    start, self._next = self._next, (index, part.last_line)
+                    self._unfinished.append(start)
+                    tasks.create_task(self._send(source, part, start)).add_done_callback(lambda _: slots.release())
 
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
         events = (await asyncio.to_thread(part.convert)).since(start[1])

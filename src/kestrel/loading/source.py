@@ -76,8 +76,11 @@ class Source:
             self.size = status.st_size if stat.S_ISREG(status.st_mode) else None
 
     def parts(self) -> Generator[Part]:
-        with ExitStack() as stack:
-            file = sys.stdin.buffer if self.name == "-" else stack.enter_context(open(self.name, "rb"))
+        is_stdin = self.name == "-"
+        with (
+            open(sys.stdin.fileno() if is_stdin else self.name, "rb", closefd=not is_stdin) as file,
+            ExitStack() as stack,
+        ):
             try:
                 for batch in self._batches(file, stack):
                     if self.size is not None:
