@@ -11,7 +11,8 @@ import msgspec
 from kestrel.bench.plan import Access
 from kestrel.errors import KestrelError, Unavailable
 
-_RETRY_S = 0.25
+_FIRST_RETRY_S = 0.25
+_LONGEST_RETRY_S = 4.0
 
 
 class Declined(KestrelError):
@@ -70,7 +71,8 @@ class Api:
         """Tries other gateways for `patience` seconds while the cluster is unreachable, overloaded or unavailable."""
         deadline = time.monotonic() + patience
         timeout = aiohttp.ClientTimeout(total=max(patience / 2, 5.0), sock_connect=2.0)
-        for attempt in itertools.count():
+        pause = 0.0
+        while True:
             url = self._gateways[next(self._turn) % len(self._gateways)] + path
             try:
                 async with self._session.request(method, url, json=body, timeout=timeout) as response:
@@ -83,10 +85,10 @@ class Api:
                 cause = f"{method} {url}: {response.status} {content[:500].decode(errors='replace')}"
                 if response.status not in (429, 503):
                     raise Declined(response.status, cause)
-            if time.monotonic() > deadline:
-                break
-            await asyncio.sleep(_RETRY_S if attempt else 0)
-        raise Unavailable(cause)
+            if time.monotonic() + pause > deadline:
+                raise Unavailable(cause)
+            await asyncio.sleep(pause)
+            pause = min(max(2 * pause, _FIRST_RETRY_S), _LONGEST_RETRY_S)
 
     async def json(self, method: str, path: str, body: Any = None, patience: float = 60.0) -> Any:
         return msgspec.json.decode(await self.request(method, path, body, patience))

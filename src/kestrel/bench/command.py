@@ -17,7 +17,7 @@ from pathlib import Path
 import psutil
 
 from kestrel.bench.cluster import local_cluster
-from kestrel.bench.flags import add_flags, flags_for_up, options_of
+from kestrel.bench.flags import add_flags, flags_for_up, nodes_for, options_of
 from kestrel.bench.ledger import Ledger
 from kestrel.bench.measures import Measures
 from kestrel.bench.plan import Access, Plan
@@ -74,7 +74,7 @@ async def _perform(args: argparse.Namespace, options: Options) -> tuple[Plan, Ru
             running = Run(options, _existing_cluster(args), None)
         else:
             directory = args.dir or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-bench-")))
-            say(f"starting {args.nodes} nodes in {directory}")
+            say(f"starting {nodes_for(args, options.load)} nodes in {directory}")
             cluster = await stack.enter_async_context(local_cluster(directory, flags_for_up(args, options.load)))
             running = Run(options, cluster.access(), cluster)
         return await running.perform(), running

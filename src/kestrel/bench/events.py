@@ -84,7 +84,7 @@ def _user_agents() -> tuple[str, ...]:
         "iPhone; CPU iPhone OS 17_5",
     )
     browsers = [
-        f"Mozilla/5.0 ({system}) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/{release}.0 Safari/537.36"
+        f"Mozilla/5.0 ({system}) AppleWebKit/537.36 Chrome/{release}.0 Safari/537.36"
         for release in range(140, 102, -1)
         for system in systems
     ]
@@ -149,6 +149,11 @@ class Zipf:
 @cache
 def _address_halves() -> pa.Array:
     return pa.array([f"{high}.{low}" for high in range(256) for low in range(256)])
+
+
+@cache
+def _constant(text: str) -> pa.Scalar:
+    return pa.scalar(text, pa.string())
 
 
 def _digits(numbers: NDArray[Any]) -> pa.Array:
@@ -233,7 +238,7 @@ class EventSource:
     def render(self, events: Events) -> Lines:
         """Up to 2 GiB at a time."""
         halves = _address_halves()
-        lines = pc.binary_join_element_wise(
+        parts = (
             self._opening,
             _digits(events.id) if self.shape.ids == "numeric" else _uuids(events.id),
             self._type_text.take(events.click.view(np.uint8)),
@@ -253,7 +258,7 @@ class EventSource:
             '","server":"s',
             _digits(events.server),
             self._endings.take(events.user % _EXTRA_VARIANTS),
-            "",
         )
+        lines = pc.binary_join_element_wise(*(_constant(p) if isinstance(p, str) else p for p in (*parts, "")))
         _, offsets, data = lines.buffers()
         return Lines(memoryview(data).cast("B"), np.frombuffer(offsets, np.int32, len(events) + 1).astype(np.int64))

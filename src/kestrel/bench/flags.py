@@ -79,7 +79,7 @@ def add_flags(parser: argparse.ArgumentParser) -> None:
 
     add = parser.add_argument_group("the cluster that it starts").add_argument
     add("--dir", type=Path, help="keep it here, or reuse it and its history (default: a temporary folder)")
-    add("--nodes", type=positive, default=3, help="default: 3")
+    add("--nodes", type=positive, help="default: three for each 200,000 events/s")
     add("--partitions", type=positive, help="default: that of `kestrel up`")
     add("--port", type=positive, default=13500, help="the first port (default: %(default)s)")
     add("--etcd", metavar="URLS", help="as for `kestrel up`")
@@ -135,6 +135,11 @@ def _load(args: argparse.Namespace) -> plan.Load:
     )
 
 
+def nodes_for(args: argparse.Namespace, load: plan.Load) -> int:
+    """A node has one core for its live work, so a larger load needs more of them."""
+    return int(args.nodes or 3 * math.ceil(load.rate / 200_000))
+
+
 def _check(args: argparse.Namespace, load: plan.Load) -> None:
     sharded = args.shard[1] > 1
     mistakes = {
@@ -142,14 +147,14 @@ def _check(args: argparse.Namespace, load: plan.Load) -> None:
         "--campaigns must be at least --advertisers": load.shape.campaigns < load.shape.advertisers,
         "--seed must be from 0 to 2^63 - 1": args.seed is not None and not 0 <= args.seed < 2**63,
         f"a request would exceed {BODY_BYTES // 2**20} MiB; give a smaller --batch or more --senders": (
-            load.rate / load.requests * (load.shape.extra_bytes + (440 if args.ids == "long" else 335)) > BODY_BYTES
+            load.rate / load.requests * (load.shape.extra_bytes + (440 if args.ids == "long" else 320)) > BODY_BYTES
         ),
         "--dir and --kill-at are for a cluster that the benchmark starts, and can't go with --url": (
             args.url and (args.dir or args.kill_at is not None)
         ),
         "--pid goes with --url": args.pid and not args.url,
         "--kill-at must be within --duration": args.kill_at is not None and args.kill_at >= load.duration,
-        "--kill-node counts from 0, and must be less than --nodes": args.kill_node >= args.nodes,
+        "--kill-node counts from 0, and must be less than --nodes": args.kill_node >= nodes_for(args, load),
         "--shard needs --url, --result, and the same --seed and --start-at time on every machine": (
             sharded and not (args.url and args.result and args.seed is not None and args.start_at not in (None, "now"))
         ),
@@ -188,7 +193,7 @@ def flags_for_up(args: argparse.Namespace, load: plan.Load) -> list[str]:
         "dedup-window": args.dedup_window,
         "retention": retention,
     }
-    values = {"nodes": args.nodes, "port": args.port, "partitions": args.partitions, "etcd": args.etcd}
+    values = {"nodes": nodes_for(args, load), "port": args.port, "partitions": args.partitions, "etcd": args.etcd}
     values |= {name: format_duration(round(s * 1000)) for name, s in durations.items() if s is not None}
     flags = [f"--{name}={value}" for name, value in values.items() if value is not None]
     return [*flags, "--no-restart"] if args.no_restart else flags

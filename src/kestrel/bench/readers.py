@@ -15,6 +15,7 @@ from kestrel.bench.events import Zipf, advertiser_name
 from kestrel.bench.measures import Measures
 from kestrel.bench.plan import Plan, sleep_until
 from kestrel.bench.probes import ProbeBoard
+from kestrel.bench.processes import say
 from kestrel.bench.wire import Connection, Gateway, connect_any
 from kestrel.errors import Unavailable
 from kestrel.limits import STALE_AFTER_MS
@@ -23,6 +24,7 @@ from kestrel.times import format_minute
 
 QUERIES = {"hour_by_minute": (60, "minute"), "day_by_hour": (DAY_MINUTES, "hour"), "90_days_by_day": (129_600, "day")}
 _STALE_S = STALE_AFTER_MS / 1000
+_FIRST_RETRY_S = 0.1
 _QUERIES_IN_FLIGHT = 500
 _QUERY_PATIENCE_S = 10.0
 _ANSWERS_KEPT = 300
@@ -77,6 +79,7 @@ class Stream:
         self._seen: Seen = {}
         self._cursor: int | None = None
         self._heard = 0.0
+        self._retry_s = _FIRST_RETRY_S
         minutes = range(int(plan.start - plan.load.lateness) // 60 - 1, plan.span.end)
         self._closings = {format_minute(m): plan.closing(m) for m in minutes if plan.measures(plan.closing(m))}
 
@@ -94,10 +97,10 @@ class Stream:
                 connection.transport.abort()
             self._measures.add("streams_broken")
             home += random.randint(1, max(1, len(gateways) - 1))
-            await asyncio.sleep(random.uniform(0.05, 0.25))
+            self._retry_s = min(2 * self._retry_s, _STALE_S)
+            await asyncio.sleep(self._retry_s * random.uniform(0.5, 1))
 
     async def _follow(self, connection: _Events) -> None:
-        # The default range is the last hour. In a longer run, a stream that resumes has had all that came before.
         after = "" if self._cursor is None else f"&after={self._cursor}"
         path = f"/v1/counts/stream?advertiser={self._advertiser}{after}"
         connection.transport.write(connection.gateway.head("GET", path) + b"\r\n")
@@ -117,7 +120,7 @@ class Stream:
         except msgspec.DecodeError as error:
             self._measures.fail(f"a stream message is not an answer: {error}")
             return
-        self._cursor = answer.cursor
+        self._cursor, self._retry_s = answer.cursor, _FIRST_RETRY_S
         if self._plan.measures(now):
             self._measures.add("stream_messages")
             _check_age(answer, now, self._measures)
@@ -169,7 +172,9 @@ class Queries:
         self._in_flight += 1
         try:
             answer = await self._api.counts(advertiser, end - minutes, end, step, _QUERY_PATIENCE_S)
-        except (Unavailable, Declined):
+        except (Unavailable, Declined) as error:
+            if not self._measures.sums.get("reads_failed") and self._plan.measures(due):
+                say(f"a query failed: {error}")
             return False
         finally:
             self._in_flight -= 1
