@@ -1,5 +1,8 @@
 """Request bodies to event rows, grouped by partition. `native/row.h` describes a row."""
 
+import sys
+from operator import itemgetter
+
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
@@ -12,6 +15,11 @@ from kestrel.errors import Invalid
 
 def partition_of(advertiser: str, partitions: int) -> int:
     return _native.partition_of(utf8(advertiser), partitions)
+
+
+def count_lines(body: bytes | bytearray | memoryview) -> int:
+    """How many events an NDJSON body has, without decoding them."""
+    return _native.count_lines(body)
 
 
 class Chunk(Struct, frozen=True, gc=False):
@@ -27,7 +35,7 @@ class Chunk(Struct, frozen=True, gc=False):
 
 
 class Router:
-    """Collects the valid events of many bodies."""
+    """Collects the valid events of many bodies. It is for one thread at a time; large bodies let others run."""
 
     def __init__(self, partitions: int) -> None:
         self._router = _native.Router(
@@ -44,8 +52,11 @@ class Router:
         except ValueError as error:
             raise Invalid(str(error)) from None
 
-    def drain(self) -> list[Chunk]:
+    def drain(self, max_bytes: int = sys.maxsize) -> list[Chunk]:
+        """By partition. One with more than `max_bytes` of rows gets several chunks, in order."""
         return [
             Chunk(partition, rows, len(ordinals) // 4, min_time, max_time, np.frombuffer(ordinals, np.uint32))
-            for partition, rows, min_time, max_time, ordinals in self._router.drain()
+            for partition, rows, min_time, max_time, ordinals in sorted(
+                self._router.drain(max_bytes), key=itemgetter(0)
+            )
         ]

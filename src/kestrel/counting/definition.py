@@ -87,9 +87,10 @@ class Ids:
 
 
 class Counter:
-    """Stage 2. It takes records that are not duplicates, in log order within each minute."""
+    """Stage 2. It takes records that are not duplicates.
 
-    needed_columns = staticmethod(needed_columns)
+    Their order decides which of a user's clicks exceed the cap, but not how many, so it changes no count.
+    """
 
     def __init__(self) -> None:
         self._tally = _native.Tally()
@@ -123,9 +124,10 @@ class Counter:
             passed = columns.click & where & ~invalid
             if np.count_nonzero(passed):
                 clicks = columns.take(passed)
-                keys, capped = definition.clickers(clicks)
+                clicker = definition.clicker(clicks)
+                keys = hash_keys(clicks.text("advertiser"), clicks.text("campaign"), clicker)
                 rank = np.empty(len(clicks), np.uint32)
-                self._clicks.add(keys, clicks.minute, capped, rank)
+                self._clicks.add(keys, clicks.minute, clicker.present(), rank)
                 invalid[passed] = rank > definition.click_cap
         return invalid
 
@@ -149,13 +151,19 @@ class Counter:
         """The (advertiser, minute) windows whose counts have changed since the last call."""
         return self._tally.changed()
 
-    def table(self, start: int = 0, end: int = END_OF_TIME) -> pa.Table:
+    def table(self, start: int = 0, end: int = END_OF_TIME, dictionaries: bool = False) -> pa.Table:
         """`advertiser`, `campaign`, `minute` (int32) and `COUNT_NAMES` (int64), in order of minute."""
-        size, advertiser, campaign, minute, counts = self._tally.export(start, end)
-        columns = [Text(data, bounds, 0, 1, size).to_arrow() for bounds, data in (advertiser, campaign)]
-        columns.append(pa.Array.from_buffers(pa.int32(), size, [None, pa.py_buffer(minute)]))
-        columns += [pa.Array.from_buffers(pa.int64(), size, [None, pa.py_buffer(count)]) for count in counts]
-        return pa.table(columns, names=["advertiser", "campaign", "minute", *COUNT_NAMES])
+        advertisers, campaigns, minutes, counts = self._tally.export(start, end)
+        names = [
+            pa.DictionaryArray.from_arrays(
+                np.frombuffer(codes, np.int32), Text(data, bounds, 0, 1, values).to_arrow(), safe=False
+            )
+            for data, bounds, values, codes in (advertisers, campaigns)
+        ]
+        if not dictionaries:
+            names = [Text.from_arrow(column).to_arrow() for column in names]
+        numbers = np.frombuffer(minutes, np.int32), *np.frombuffer(counts, np.int64).reshape(len(COUNT_NAMES), -1)
+        return pa.table([*names, *numbers], names=["advertiser", "campaign", "minute", *COUNT_NAMES])
 
     def digest(self, start: int, end: int) -> int:
         """A checksum of the range's counts, below 2**63, whatever order they arose in. 0 if there are none."""

@@ -16,7 +16,7 @@ class Fold:
     """For one thread at a time. If a call raises, it may have been applied in part: discard the fold."""
 
     def __init__(self, settings: Settings) -> None:
-        self.dedup_minutes = self._margin = settings.dedup_minutes
+        self.dedup_minutes = settings.dedup_minutes
         self._closed_until = 0
         self._ids = Ids(settings)
         self._counter = Counter()

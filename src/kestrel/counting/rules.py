@@ -9,7 +9,7 @@ from kestrel.counting import _native
 from kestrel.counting.columns import Columns
 from kestrel.counting.custom import BoundRule
 from kestrel.counting.epoch import Rules
-from kestrel.counting.text import Keys, Mask, hash_keys, utf8
+from kestrel.counting.text import Mask, Text, utf8
 from kestrel.errors import Invalid
 
 _BLOCK_LISTS: tuple[tuple[str, str, Callable[[list[bytes]], _native.Matcher]], ...] = (
@@ -52,10 +52,9 @@ class Definition:
             blocked |= rule.judge(events)
         return blocked
 
-    def clickers(self, clicks: Columns) -> tuple[Keys, Mask]:
-        """What the cap counts clicks by, within a minute, and which clicks it applies to."""
-        user = clicks.text("user")
-        return hash_keys(clicks.text("advertiser"), clicks.text("campaign"), user), user.present()
+    def clicker(self, clicks: Columns) -> Text:
+        """Whose cap each click uses up, within its campaign and minute. A click with nobody is exempt."""
+        return clicks.text("user")
 
 
 def _compile(rule: str, values: tuple[str, ...], matcher: Callable[[list[bytes]], _native.Matcher]) -> _native.Matcher:

@@ -15,6 +15,8 @@
 #error "Rows are little-endian, and are read in place."
 #endif
 
+#define ALWAYS_INLINE inline __attribute__((always_inline))
+
 #define MINUTE_MS 60000
 #define END_OF_TIME INT32_MAX
 
@@ -55,12 +57,20 @@ static inline void buffer_free(Buffer *buffer) {
 
 #define SCOPED_BUFFER __attribute__((cleanup(buffer_free))) Buffer
 
+/* Sets MemoryError, with or without the interpreter lock, and returns NULL. */
+static inline __attribute__((cold)) void *out_of_memory(void) {
+    PyGILState_STATE state = PyGILState_Ensure();
+    PyErr_NoMemory();
+    PyGILState_Release(state);
+    return NULL;
+}
+
 /* Room for `more` bytes past the end, or NULL with MemoryError set. The caller adds what it uses to `size`. */
 static inline uint8_t *buffer_reserve(Buffer *buffer, size_t more) {
     if (buffer->size + more >= buffer->capacity) {
         size_t capacity = buffer->size + buffer->size / 2 + more + 64;
         uint8_t *at = realloc(buffer->at, capacity);
-        if (!at) return (uint8_t *)PyErr_NoMemory();
+        if (!at) return out_of_memory();
         buffer->at = at;
         buffer->capacity = capacity;
     }
@@ -110,4 +120,9 @@ static inline PyThreadState *unlock_if_long(size_t records) { return records >= 
 
 static inline void relock(PyThreadState *thread) {
     if (thread) PyEval_RestoreThread(thread);
+}
+
+/* For objects that are `busy` while they work without the lock. */
+static inline bool check_idle(bool busy) {
+    return !busy || PyErr_Format(PyExc_RuntimeError, "another thread is using this object");
 }

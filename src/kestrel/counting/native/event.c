@@ -77,19 +77,19 @@ static Outcome read_members(Decoder *decoder, Json *json, Event *event) {
     decoder->extra.size = 0;
     if (json_take(json, '}')) return EVENT_ACCEPTED;
     do {
-        JsonValue name, value;
+        JsonValue name;
         uint8_t unescaped[SHORT_TEXT];
-        if (!json_member(json, &name, &value, decoder->nesting - 1)) return EVENT_MALFORMED;
-        if (json->flaw || json->at - start > decoder->event_bytes) continue;
+        if (!json_name(json, &name)) return EVENT_MALFORMED;
         int field = field_named(name.escaped ? short_text(&name, unescaped) : name.text);
-        if (field == EXTRA) {
+        JsonValue *value = &event->values[field];
+        if (!json_value(json, value, decoder->nesting - 1)) return EVENT_MALFORMED;
+        if (field != EXTRA) {
+            event->repeated |= event->seen & 1u << field;
+            event->seen |= 1u << field;
+            event->present |= (unsigned)(value->kind != JSON_NULL && value->text.size) << field;
+        } else if (json->at - start <= decoder->event_bytes) {
             if (!keep_unknown(&decoder->extra, name.text.at - 1, json->at)) return EVENT_FAILED;
-            continue;
         }
-        event->values[field] = value;
-        event->repeated |= event->seen & 1u << field;
-        event->seen |= 1u << field;
-        event->present |= (unsigned)(value.kind != JSON_NULL && value.text.size) << field;
     } while (json_take(json, ','));
     return json_close(json, '}') ? EVENT_ACCEPTED : EVENT_MALFORMED;
 }

@@ -7,7 +7,7 @@
 /* As in definition.py. */
 enum { DUPLICATE = 1, ECHOES_LATE = 4 };
 
-#define PREFETCH_AHEAD 12
+#define PREFETCH_AHEAD 16
 /* Past this many bytes for each live id, shards are rebuilt before they are full, this many bytes in each call. */
 #define SWEEP_ABOVE 27
 #define SWEEP_BYTES (1 << 20)
@@ -59,8 +59,10 @@ static inline uint8_t probe(IdSet *self, Shard *shard, Key key, int32_t minute, 
         }
         if (!vacant) continue;
         if ((*added = !known)) {
-            shard->tags[group + first_byte(vacant)] = tag;
-            shard->entries[group + first_byte(vacant)] = (Entry){key.low, shard_hash(key), (uint32_t)minute * 2 + late};
+            size_t slot = group + first_byte(vacant);
+            __builtin_prefetch(&shard->entries[slot], 1); /* Stores miss the cache one by one; prefetches overlap. */
+            shard->tags[slot] = tag;
+            shard->entries[slot] = (Entry){key.low, shard_hash(key), (uint32_t)minute * 2 + late};
             shard->used++;
             shard->oldest = Py_MIN(shard->oldest, minute);
             shard->newest = Py_MAX(shard->newest, minute);
@@ -69,22 +71,18 @@ static inline uint8_t probe(IdSet *self, Shard *shard, Key key, int32_t minute, 
     }
 }
 
-static inline void prefetch(const IdSet *self, Key key) {
+static ALWAYS_INLINE void prefetch(const IdSet *self, Key key) {
     const Shard *shard = &self->shards[shard_number(key)];
     size_t home = shard_home(shard, shard_hash(key));
     if (!shard->groups) return;
     __builtin_prefetch(shard->tags + home, 1);
-    __builtin_prefetch(shard->entries + home + GROUP - 1, 1);
-}
-
-static bool claim(IdSet *self) {
-    return !self->busy || PyErr_Format(PyExc_RuntimeError, "another thread is using these ids");
+    __builtin_prefetch(shard->tags + home + 4 * GROUP, 1);
 }
 
 static PyObject *ids_mark(IdSet *self, PyObject *args) {
     enum { ADDED = 0x80 };
     PyObject *key_array, *minute_array, *late_mask, *output;
-    if (!PyArg_ParseTuple(args, "OOOO", &key_array, &minute_array, &late_mask, &output) || !claim(self)) return NULL;
+    if (!PyArg_ParseTuple(args, "OOOO", &key_array, &minute_array, &late_mask, &output) || !check_idle(self->busy)) return NULL;
     SCOPED_VIEWS(views);
     Slice key_bytes = view_bytes(&views, key_array);
     size_t records = key_bytes.size / sizeof(Key), done = 0;
@@ -124,7 +122,7 @@ static PyObject *ids_mark(IdSet *self, PyObject *args) {
 
 static PyObject *ids_forget(IdSet *self, PyObject *args) {
     long long until;
-    if (!PyArg_ParseTuple(args, "L", &until) || !claim(self)) return NULL;
+    if (!PyArg_ParseTuple(args, "L", &until) || !check_idle(self->busy)) return NULL;
     self->floor = (int32_t)Py_MAX(self->floor, Py_MIN(until, END_OF_TIME));
     FOR_MINUTES(index, &self->minutes, 0, self->floor) self->live -= *(size_t *)minutes_at(&self->minutes, index).state;
     minutes_forget(&self->minutes, self->floor, NULL);

@@ -47,18 +47,7 @@ static size_t utf8_length(const uint8_t *at, const uint8_t *end) {
     return point >= SMALLEST[length] && point <= 0x10ffff && point >> 11 != 0xd800 >> 11 ? length : 0;
 }
 
-static inline const uint8_t *skip_plain_ascii(const uint8_t *at, const uint8_t *end) {
-    for (; end - at >= 8; at += 8) {
-        uint64_t word = load_word(at);
-        uint64_t special = bytes_equal(word, '"') | bytes_equal(word, '\\') | bytes_below(word, ' ');
-        if ((special |= word & EACH_BYTE(0x80))) return at + first_byte(special);
-    }
-    while (at < end && *at >= ' ' && *at < 0x80 && *at != '"' && *at != '\\') at++;
-    return at;
-}
-
-/* Steps over one character that is not plain ASCII. */
-static __attribute__((noinline)) bool skip_special(Json *json, JsonValue *value) {
+bool json_skip_special(Json *json, JsonValue *value) {
     if (json->at == json->end) return json_fail(json, "a string is not closed");
     if (*json->at == '\\') {
         value->escaped = true;
@@ -73,20 +62,6 @@ static __attribute__((noinline)) bool skip_special(Json *json, JsonValue *value)
         if (!length) note_flaw(json, "a string is not valid UTF-8; encode the body as UTF-8");
         json->at += length ? length : 1;
     }
-    return true;
-}
-
-static inline bool read_string(Json *json, JsonValue *value) {
-    const uint8_t *start = json->at + 1, *at = start;
-    value->kind = JSON_STRING;
-    value->escaped = false;
-    while ((at = skip_plain_ascii(at, json->end)) == json->end || *at != '"') {
-        json->at = at;
-        if (!skip_special(json, value)) return false;
-        at = json->at;
-    }
-    value->text = (Slice){start, (size_t)(at - start)};
-    json->at = at + 1;
     return true;
 }
 
@@ -134,7 +109,7 @@ static bool skip_too_deep(Json *json) {
         int c = json_peek(json);
         if (c < 0) return json_fail(json, "an array or object is not closed");
         if (c != '"') json->at++;
-        else if (!read_string(json, &string)) return false;
+        else if (!json_string(json, &string)) return false;
         open += (c == '[' || c == '{') - (c == ']' || c == '}');
     } while (open);
     return true;
@@ -146,15 +121,13 @@ static bool skip_nested(Json *json, int depth) {
     if (json_take(json, closer)) return true;
     do {
         JsonValue name, value;
-        if (!(closer == '}' ? json_member(json, &name, &value, depth - 1) : json_value(json, &value, depth - 1)))
-            return false;
+        if ((closer == '}' && !json_name(json, &name)) || !json_value(json, &value, depth - 1)) return false;
     } while (json_take(json, ','));
     return json_close(json, closer);
 }
 
-bool json_value(Json *json, JsonValue *value, int depth) {
+bool json_unquoted(Json *json, JsonValue *value, int depth) {
     int c = json_peek(json);
-    if (c == '"') return read_string(json, value);
     const uint8_t *start = json->at;
     value->escaped = false;
     if (c == '-' || is_digit((uint8_t)c)) {
@@ -173,13 +146,6 @@ bool json_value(Json *json, JsonValue *value, int depth) {
     return true;
 }
 
-bool json_member(Json *json, JsonValue *name, JsonValue *value, int depth) {
-    if (json_peek(json) != '"') return json_fail(json, "expected a field name in double quotes");
-    if (!read_string(json, name)) return false;
-    if (!json_take(json, ':')) return json_fail(json, "expected ':' after a field name");
-    return json_peek(json) == '"' ? read_string(json, value) : json_value(json, value, depth);
-}
-
 bool json_close(Json *json, uint8_t bracket) {
     return json_take(json, bracket) || json_fail(json, bracket == '}' ? "expected ',' or '}'" : "expected ',' or ']'");
 }
@@ -192,9 +158,8 @@ static uint8_t *write_utf8(uint32_t point, uint8_t *out) {
     return out;
 }
 
-uint8_t *json_unescape(const JsonValue *value, uint8_t *out) {
-    const uint8_t *at = value->text.at, *end = at + value->text.size;
-    if (!value->escaped) return (uint8_t *)memcpy(out, at, value->text.size) + value->text.size;
+uint8_t *json_unescape_text(Slice text, uint8_t *out) {
+    const uint8_t *at = text.at, *end = at + text.size;
     while (at < end) {
         if (*at == '\\') out = write_utf8((uint32_t)read_escape(&at, end), out);
         else *out++ = *at++;

@@ -3,6 +3,10 @@
 
 #include "base.h"
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 typedef struct {
     const uint8_t *at, *end;
     /* The text is not JSON, and the scanner has stopped. */
@@ -24,8 +28,9 @@ static inline bool json_is_space(uint8_t c) { return c <= ' ' && (c == ' ' || c 
 
 /* Skips white space. Returns the next byte, or -1 at the end. */
 static inline int json_peek(Json *json) {
-    while (json->at < json->end && json_is_space(*json->at)) json->at++;
-    return json->at < json->end ? *json->at : -1;
+    for (; json->at < json->end; json->at++)
+        if (!json_is_space(*json->at)) return *json->at;
+    return -1;
 }
 
 static inline bool json_take(Json *json, uint8_t c) {
@@ -39,13 +44,66 @@ static inline bool json_fail(Json *json, const char *error) {
     json->error = error;
     return false;
 }
-bool json_value(Json *json, JsonValue *value, int depth);
-/* Reads `"name": value`. */
-bool json_member(Json *json, JsonValue *name, JsonValue *value, int depth);
+/* Reads a value that is not a string. */
+bool json_unquoted(Json *json, JsonValue *value, int depth);
 /* Reads the `}` or `]` that must follow when there is no further comma. */
 bool json_close(Json *json, uint8_t bracket);
 
-/* Writes the text of a value that had no flaw, which takes at most `text.size` bytes. Returns the end. */
-uint8_t *json_unescape(const JsonValue *value, uint8_t *out);
+/* Steps over one character of a string that is not plain ASCII. */
+bool json_skip_special(Json *json, JsonValue *value);
+
+/* The first quote, backslash, control character or byte outside ASCII. */
+static inline const uint8_t *json_skip_plain(const uint8_t *at, const uint8_t *end) {
+#ifdef __SSE2__
+    for (; end - at >= 16; at += 16) {
+        int8_t __attribute__((vector_size(16))) bytes;
+        memcpy(&bytes, at, sizeof bytes);
+        int special = _mm_movemask_epi8((__m128i)((bytes == '"') | (bytes == '\\') | (bytes < ' ')));
+        if (special) return at + __builtin_ctz((unsigned)special);
+    }
+#else
+    for (; end - at >= 8; at += 8) {
+        uint64_t word = load_word(at);
+        uint64_t special = bytes_equal(word, '"') | bytes_equal(word, '\\') | bytes_below(word, ' ');
+        if ((special |= word & EACH_BYTE(0x80))) return at + first_byte(special);
+    }
+#endif
+    while (at < end && *at >= ' ' && *at < 0x80 && *at != '"' && *at != '\\') at++;
+    return at;
+}
+
+/* The scanner must be at the opening quote. */
+static ALWAYS_INLINE bool json_string(Json *json, JsonValue *value) {
+    const uint8_t *start = json->at + 1, *at = start;
+    value->kind = JSON_STRING;
+    value->escaped = false;
+    while ((at = json_skip_plain(at, json->end)) == json->end || *at != '"') {
+        json->at = at;
+        if (!json_skip_special(json, value)) return false;
+        at = json->at;
+    }
+    value->text = (Slice){start, (size_t)(at - start)};
+    json->at = at + 1;
+    return true;
+}
+
+/* Reads `"name":`. */
+static ALWAYS_INLINE bool json_name(Json *json, JsonValue *name) {
+    if (json_peek(json) != '"') return json_fail(json, "expected a field name in double quotes");
+    return json_string(json, name) && (json_take(json, ':') || json_fail(json, "expected ':' after a field name"));
+}
+
+static ALWAYS_INLINE bool json_value(Json *json, JsonValue *value, int depth) {
+    return json_peek(json) == '"' ? json_string(json, value) : json_unquoted(json, value, depth);
+}
+
+uint8_t *json_unescape_text(Slice text, uint8_t *out);
+
+/* Writes the text of a value, which takes at most `text.size` bytes. Returns the end. */
+static inline uint8_t *json_unescape(const JsonValue *value, uint8_t *out) {
+    if (value->escaped) return json_unescape_text(value->text, out);
+    return (uint8_t *)memcpy(out, value->text.at, value->text.size) + value->text.size;
+}
+
 /* Writes a quoted string, which takes at most `6 * text.size + 2` bytes. Returns the end. */
 uint8_t *json_quote(Slice text, uint8_t *out);

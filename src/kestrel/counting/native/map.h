@@ -33,6 +33,18 @@ static inline void *map_find(const Map *map, Key key, size_t entry_size) {
     return NULL;
 }
 
+/* To overlap cache misses, call the first of these for a block of keys, then the second, and then find them. */
+static ALWAYS_INLINE void map_prefetch_slot(const Map *map, Key key) {
+    if (map->count) __builtin_prefetch(&map->slots[map_home(map, map_hash(key))]);
+}
+
+static ALWAYS_INLINE void map_prefetch_entry(const Map *map, Key key, size_t entry_size) {
+    uint32_t number = map->count ? map->slots[map_home(map, map_hash(key))].number : 0;
+    if (!number) return;
+    __builtin_prefetch(map_entry(map, number, entry_size), 1);
+    __builtin_prefetch((uint8_t *)map_entry(map, number + 1, entry_size) - 1, 1);
+}
+
 /* Adds a zeroed entry for a new key, which may move the others. NULL with MemoryError set on failure. */
 void *map_add(Map *map, Key key, size_t entry_size);
 void map_free(Map *map);

@@ -20,6 +20,7 @@
 extern PyTypeObject RouterType, MatcherType, IdSetType, RanksType, TallyType;
 
 PyObject *partition_of(PyObject *module, PyObject *args);
+PyObject *count_lines(PyObject *module, PyObject *body);
 PyObject *scan_rows(PyObject *module, PyObject *rows);
 PyObject *select_rows(PyObject *module, PyObject *args);
 PyObject *text_present(PyObject *module, PyObject *args);

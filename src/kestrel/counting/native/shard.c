@@ -7,24 +7,31 @@
 #define LOAD_LIMIT 0.9
 
 /* Large tables are mapped, so that their memory goes straight back to the system. */
-#define MAPPED_BYTES (256 << 10)
+#define MAPPED_BYTES (128 << 10)
+/* Probes land anywhere, so with small pages nearly each one would miss the TLB. */
+#define HUGE_PAGE (2 << 20)
 
 static void *allocate(size_t bytes) {
     if (bytes < MAPPED_BYTES) return calloc(1, bytes);
-    void *memory = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (memory == MAP_FAILED) return NULL;
+    size_t page = (size_t)getpagesize();
+    bytes = (bytes + page - 1) / page * page;
+    uint8_t *mapped = mmap(NULL, bytes + HUGE_PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (mapped == MAP_FAILED) return NULL;
+    size_t skipped = -(uintptr_t)mapped % HUGE_PAGE;
+    if (skipped) munmap(mapped, skipped);
+    munmap(mapped + skipped + bytes, HUGE_PAGE - skipped);
 #ifdef MADV_HUGEPAGE
-    madvise(memory, bytes, MADV_HUGEPAGE);
+    madvise(mapped + skipped, bytes, MADV_HUGEPAGE);
 #endif
 #ifdef MADV_POPULATE_WRITE
-    madvise(memory, bytes, MADV_POPULATE_WRITE);
+    madvise(mapped + skipped, bytes, MADV_POPULATE_WRITE);
 #endif
-    return memory;
+    return mapped + skipped;
 }
 
 void shard_free(Shard *shard) {
-    if (shard_bytes(shard) < MAPPED_BYTES) free(shard->entries);
-    else munmap(shard->entries, shard_bytes(shard));
+    if (shard_bytes(shard) < MAPPED_BYTES) free(shard->tags);
+    else munmap(shard->tags, shard_bytes(shard));
     *shard = (Shard){0};
 }
 
@@ -37,14 +44,14 @@ bool shard_rebuild(Shard *shard, int32_t floor, size_t number) {
     size_t live = old.used;
     if (old.oldest < floor)
         for (size_t slot = live = 0; slot < shard_slots(&old); slot++) live += is_live(&old, slot, floor);
-    /* Shards fill at the same rate. Sizing them a little apart keeps them from all growing in the same batch. */
-    double load = LOAD_AFTER + (live < 1024 ? 0.1 * (double)number / SHARDS - 0.1 : 0);
+    /* Shards fill at the same rate. Starting them at different sizes keeps them from all growing in one batch. */
+    double load = LOAD_AFTER - (live < 4096 ? 0.03 * (double)number / SHARDS : 0);
     size_t groups = (size_t)((double)live / load) / GROUP + 1;
     if (groups > UINT32_MAX / GROUP) return false;
 
     Shard new = {.groups = (uint32_t)groups, .used = (uint32_t)live, .limit = (uint32_t)(groups * GROUP * LOAD_LIMIT)};
-    if (!(new.entries = allocate(shard_bytes(&new)))) return false;
-    new.tags = (uint8_t *)(new.entries + shard_slots(&new));
+    if (!(new.tags = allocate(shard_bytes(&new)))) return false;
+    new.entries = (Entry *)(new.tags + shard_slots(&new));
     new.oldest = live ? Py_MAX(old.oldest, floor) : END_OF_TIME;
     new.newest = old.newest;
     for (size_t slot = 0; slot < shard_slots(&old); slot++) {

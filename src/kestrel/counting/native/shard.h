@@ -1,13 +1,13 @@
 /* One of the small hash tables that make up an IdSet. Rebuilding one is a short pause, whatever the set's size.
  *
  * An id has an entry for each minute in which it was seen, and all of them lie on its one probe path.
- * Of its 128-bit key, 8 bits choose the shard, 8 are the slot's tag, and the entry holds 96 more.
+ * Of its 128-bit key, 6 bits choose the shard, 8 are the slot's tag, and the entry holds 96 more.
  */
 #pragma once
 
 #include "base.h"
 
-#define SHARDS 256
+#define SHARDS 64
 #define GROUP 8
 
 typedef struct {

@@ -3,6 +3,8 @@
 #include "module.h"
 #include "views.h"
 
+#define BLOCK 64
+
 static void clear_sheet(void *state) {
     Sheet *sheet = state;
     map_free(&sheet->cells);
@@ -27,8 +29,9 @@ static Window *add_window(Sheet *sheet, Key key, Slice advertiser) {
     return window;
 }
 
-static Cell *add_cell(Sheet *sheet, Key key, Key advertiser_key, Slice advertiser, Slice campaign) {
+static Cell *add_cell(Sheet *sheet, Key key, Slice advertiser, Slice campaign) {
     Name name;
+    Key advertiser_key = key_of(advertiser);
     Window *window = map_find(&sheet->windows, advertiser_key, sizeof *window);
     if (!window && !(window = add_window(sheet, advertiser_key, advertiser))) return NULL;
     Cell *cell = keep_name(sheet, campaign, &name) ? map_add(&sheet->cells, key, sizeof *cell) : NULL;
@@ -41,32 +44,59 @@ static Cell *add_cell(Sheet *sheet, Key key, Key advertiser_key, Slice advertise
     return cell;
 }
 
-static PyObject *tally_add(Tally *self, PyObject *args) {
-    PyObject *advertiser_text, *campaign_text, *minute_array, *click_mask, *invalid_mask, *mask;
-    if (!PyArg_ParseTuple(args, "OOOOOO", &advertiser_text, &campaign_text, &minute_array, &click_mask, &invalid_mask, &mask))
-        return NULL;
-    SCOPED_VIEWS(views);
-    Text advertisers = view_text(&views, advertiser_text), campaigns = view_text(&views, campaign_text);
-    size_t records = advertisers.records;
-    const int64_t *minute = view_array(&views, minute_array, records * sizeof(int64_t));
-    const uint8_t *click = view_array(&views, click_mask, records), *invalid = view_array(&views, invalid_mask, records);
-    const uint8_t *where = view_array(&views, mask, records);
-    if (views.failed) return NULL;
-    if (campaigns.records != records) return PyErr_Format(PyExc_TypeError, "the columns differ in length");
+typedef struct {
+    Text advertisers, campaigns;
+    Hasher advertiser_keys, campaign_keys;
+    const int64_t *minute;
+    const uint8_t *click, *invalid, *where;
+} Batch;
 
-    SCOPED_HASHER advertiser_keys = hasher_new(&advertisers), campaign_keys = hasher_new(&campaigns);
-    for (size_t i = 0; i < records; i++) {
-        if (!where[i]) continue;
-        Sheet *sheet = minutes_state(&self->minutes, minute[i], sizeof(Sheet));
-        if (!sheet) return NULL;
-        Key advertiser = hasher_key(&advertiser_keys, i), key = key_join(advertiser, hasher_key(&campaign_keys, i));
-        Cell *cell = map_find(&sheet->cells, key, sizeof *cell);
-        if (!cell && !(cell = add_cell(sheet, key, advertiser, text_at(&advertisers, i), text_at(&campaigns, i))))
-            return NULL;
-        if (++cell->counts[(click[i] != 0) + 2 * (invalid[i] != 0)] == 0)
-            return PyErr_Format(PyExc_OverflowError, "a campaign has 2**32 events in one minute");
-        sheet->changed.at[cell->window - 1] = sheet->any_changed = true;
+/* Counts the records from `start` to `end`, at most BLOCK of them. */
+static bool count_block(Tally *self, const Batch *batch, size_t start, size_t end) {
+    struct {
+        size_t record;
+        Sheet *sheet;
+        Key key;
+    } block[BLOCK], *last = block;
+    for (size_t i = start; i < end; i++) {
+        if (!batch->where[i]) continue;
+        if (!(last->sheet = minutes_state(&self->minutes, batch->minute[i], sizeof(Sheet)))) return false;
+        last->record = i;
+        last->key = key_join(hasher_key(&batch->advertiser_keys, i), hasher_key(&batch->campaign_keys, i));
+        map_prefetch_slot(&last->sheet->cells, last->key);
+        last++;
     }
+    for (typeof(last) item = block; item < last; item++) map_prefetch_entry(&item->sheet->cells, item->key, sizeof(Cell));
+    for (typeof(last) item = block; item < last; item++) {
+        size_t i = item->record;
+        Cell *cell = map_find(&item->sheet->cells, item->key, sizeof *cell);
+        if (!cell) cell = add_cell(item->sheet, item->key, text_at(&batch->advertisers, i), text_at(&batch->campaigns, i));
+        if (!cell) return false;
+        if (++cell->counts[(batch->click[i] != 0) + 2 * (batch->invalid[i] != 0)] == 0)
+            return PyErr_Format(PyExc_OverflowError, "a campaign has 2**32 events in one minute");
+        item->sheet->changed.at[cell->window - 1] = item->sheet->any_changed = true;
+    }
+    return true;
+}
+
+static PyObject *tally_add(Tally *self, PyObject *args) {
+    PyObject *advertisers, *campaigns, *minute, *click, *invalid, *where;
+    if (!PyArg_ParseTuple(args, "OOOOOO", &advertisers, &campaigns, &minute, &click, &invalid, &where)) return NULL;
+    SCOPED_VIEWS(views);
+    Batch batch = {.advertisers = view_text(&views, advertisers), .campaigns = view_text(&views, campaigns)};
+    size_t records = batch.advertisers.records;
+    batch.minute = view_array(&views, minute, records * sizeof(int64_t));
+    batch.click = view_array(&views, click, records);
+    batch.invalid = view_array(&views, invalid, records);
+    batch.where = view_array(&views, where, records);
+    if (views.failed) return NULL;
+    if (batch.campaigns.records != records) return PyErr_Format(PyExc_TypeError, "the columns differ in length");
+
+    SCOPED_HASHER advertiser_keys = hasher_new(&batch.advertisers), campaign_keys = hasher_new(&batch.campaigns);
+    batch.advertiser_keys = advertiser_keys;
+    batch.campaign_keys = campaign_keys;
+    for (size_t start = 0; start < records; start += BLOCK)
+        if (!count_block(self, &batch, start, Py_MIN(start + BLOCK, records))) return NULL;
     Py_RETURN_NONE;
 }
 

@@ -50,7 +50,7 @@ static inline Window *sheet_window(const Sheet *sheet, uint32_t number) {
 
 static inline Slice sheet_name(const Sheet *sheet, Name name) { return (Slice){sheet->names.at + name.start, name.size}; }
 
-/* Reading, in tally_read.c. */
+/* Reading, in tally_read.c and tally_export.c. */
 PyObject *tally_counts(Tally *self, PyObject *args);
 PyObject *tally_render(Tally *self, PyObject *args);
 PyObject *tally_changed(Tally *self, PyObject *unused);

@@ -1,4 +1,4 @@
-/* A tally's counts as Python objects, JSON, Arrow buffers and a checksum. */
+/* A tally's counts as Python objects, JSON and a checksum. */
 #include "json.h"
 #include "tally.h"
 
@@ -87,45 +87,6 @@ PyObject *tally_changed(Tally *self, PyObject *unused) {
         sheet->any_changed = false;
     }
     return Py_NewRef(result);
-}
-
-/* Appends value `row` to a text column. */
-static bool export_name(Buffer *data, PyObject *bounds, size_t row, Slice name) {
-    uint32_t *bound = bytes_of(bounds);
-    if (data->size + name.size > INT32_MAX) return PyErr_Format(PyExc_OverflowError, "too many counts for one table");
-    bound[row + 1] = (uint32_t)(data->size + name.size);
-    return buffer_append(data, name.at, name.size);
-}
-
-PyObject *tally_export(Tally *self, PyObject *args) {
-    long long start, end;
-    if (!PyArg_ParseTuple(args, "LL", &start, &end)) return NULL;
-    size_t rows = 0, row = 0;
-    FOR_MINUTES(index, &self->minutes, start, end) rows += ((Sheet *)minutes_at(&self->minutes, index).state)->cells.count;
-
-    SCOPED_BUFFER advertisers = {0}, campaigns = {0};
-    size_t bounds_size = (rows + 1) * sizeof(uint32_t), counts_size = rows * sizeof(int64_t);
-    SCOPED_OBJECT *advertiser_bounds = new_bytes(bounds_size), *campaign_bounds = new_bytes(bounds_size);
-    SCOPED_OBJECT *minutes = new_bytes(rows * sizeof(int32_t));
-    SCOPED_OBJECT *counts = Py_BuildValue("NNNN", new_bytes(counts_size), new_bytes(counts_size), new_bytes(counts_size),
-                                          new_bytes(counts_size));
-    if (!advertiser_bounds || !campaign_bounds || !minutes || !counts) return NULL;
-    *(uint32_t *)bytes_of(advertiser_bounds) = *(uint32_t *)bytes_of(campaign_bounds) = 0;
-    FOR_MINUTES(index, &self->minutes, start, end) {
-        Minute item = minutes_at(&self->minutes, index);
-        const Sheet *sheet = item.state;
-        for (uint32_t number = 1; number <= sheet->cells.count; number++, row++) {
-            const Cell *cell = sheet_cell(sheet, number);
-            Slice advertiser = sheet_name(sheet, sheet_window(sheet, cell->window)->advertiser);
-            if (!export_name(&advertisers, advertiser_bounds, row, advertiser)) return NULL;
-            if (!export_name(&campaigns, campaign_bounds, row, sheet_name(sheet, cell->campaign))) return NULL;
-            ((int32_t *)bytes_of(minutes))[row] = (int32_t)item.minute;
-            for (int kind = 0; kind < COUNTS; kind++)
-                ((int64_t *)bytes_of(PyTuple_GET_ITEM(counts, kind)))[row] = cell->counts[kind];
-        }
-    }
-    return Py_BuildValue("n(ON)(ON)OO", rows, advertiser_bounds, buffer_to_bytes(&advertisers), campaign_bounds,
-                         buffer_to_bytes(&campaigns), minutes, counts);
 }
 
 PyObject *tally_digest(Tally *self, PyObject *args) {

@@ -51,7 +51,7 @@ static size_t write_member(Slice object, Slice wanted, uint8_t *out) {
     if (!json_take(&json, '{')) return 0;
     do {
         JsonValue name, value;
-        if (!json_member(&json, &name, &value, MEMBER_NESTING) || json.flaw) return 0;
+        if (!json_name(&json, &name) || !json_value(&json, &value, MEMBER_NESTING) || json.flaw) return 0;
         Slice text = name.escaped ? (Slice){scratch, (size_t)(json_unescape(&name, scratch) - scratch)} : name.text;
         if (slices_equal(text, wanted)) end = value.kind == JSON_NULL ? out : json_unescape(&value, out);
     } while (json_take(&json, ','));

@@ -51,24 +51,37 @@ static const char *parse_rfc3339(Slice text, int64_t *time) {
     return *time < 0 ? TOO_EARLY : *time >= TIME_LIMIT ? TOO_LATE : NULL;
 }
 
+static const uint8_t *skip_digits(const uint8_t *at) {
+    while (is_digit(*at)) at++;
+    return at;
+}
+
+/* A fraction of a millisecond is dropped. */
 static const char *parse_number(Slice text, int64_t *time) {
     if (has_shape(text.at, "-0")) return TOO_EARLY;
     if (!is_digit(text.at[0])) return UNREADABLE;
-    size_t digits = 0;
-    int64_t whole = 0;
-    for (; digits < 18 && is_digit(text.at[digits]); digits++) whole = whole * 10 + (text.at[digits] - '0');
-    double value = (double)whole;
-    if (digits < text.size) {
-        char *end;
-        value = PyOS_string_to_double((const char *)text.at, &end, NULL);
-        if (end != (const char *)text.at + text.size) return UNREADABLE;
+    const uint8_t *point = skip_digits(text.at), *last = has_shape(point, ".0") ? skip_digits(point + 1) : point;
+    const uint8_t *end = last;
+    int places = (int)(point - text.at);
+    if (*last == 'e' || *last == 'E') {
+        int exponent = 0;
+        end += last[1] == '+' || last[1] == '-' ? 2 : 1;
+        if (!is_digit(*end)) return UNREADABLE;
+        for (; is_digit(*end); end++) exponent = Py_MIN(exponent * 10 + (*end - '0'), 1000);
+        places += last[1] == '-' ? -exponent : exponent;
     }
-    if (value >= 1e9 && value < 1e11) return "looks like seconds; send milliseconds";
-    if (value >= 1e15 && value < 1e17) return "looks like microseconds; send milliseconds";
-    if (value >= 1e18 && value < 1e20) return "looks like nanoseconds; send milliseconds";
-    if (value >= TIME_LIMIT) return TOO_LATE;
+    if (end != text.at + text.size) return UNREADABLE;
+    uint64_t value = 0;
+    for (const uint8_t *at = text.at; places > 0; places--) {
+        if (value >= 1000000000000000000) return TOO_LATE;
+        at += at == point && at < last;
+        value = value * 10 + (at < last ? *at++ - '0' : 0);
+    }
+    if (value >= 1000000000000000000) return "looks like nanoseconds; send milliseconds";
+    if (value >= 1000000000000000 && value < 100000000000000000) return "looks like microseconds; send milliseconds";
+    if (value >= 1000000000 && value < 100000000000) return "looks like seconds; send milliseconds";
     *time = (int64_t)value;
-    return NULL;
+    return value < TIME_LIMIT ? NULL : TOO_LATE;
 }
 
 const char *parse_time(Slice text, int64_t *time) {

@@ -1,0 +1,139 @@
+"""Times decoding and counting alone, on the standard load's events: `python benchmarks/fast_path.py --help`."""
+
+import argparse
+import resource
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from kestrel.bench.events import EventSource, Shape
+from kestrel.bench.rules import LIVE
+from kestrel.counting.columns import Columns
+from kestrel.counting.decode import Router
+from kestrel.counting.definition import Counter, check, needed_columns
+from kestrel.counting.epoch import Epoch, Rules
+from kestrel.counting.fold import Fold
+from kestrel.settings import Settings
+
+START_MS = 1_800_000_000_000
+SHAPES = {
+    "standard": Shape(),
+    "whale": Shape(whale=0.8),
+    "long-ids": Shape(ids="long"),
+    "numeric-ids": Shape(ids="numeric"),
+    "million-campaigns": Shape(campaigns=1_000_000),
+    "unknown-fields": Shape(extra_bytes=2000),
+}
+
+
+class Clock:
+    def __init__(self) -> None:
+        self.calls: dict[str, list[float]] = defaultdict(list)
+
+    @contextmanager
+    def timing(self, stage: str) -> Iterator[None]:
+        start = time.thread_time()
+        yield
+        self.calls[stage].append(time.thread_time() - start)
+
+    def report(self, title: str, events: int) -> None:
+        for stage, calls in self.calls.items():
+            p999, longest = np.percentile(calls, [99.9, 100]) * 1e3
+            print(
+                f"  {stage:8} {sum(calls) / events * 1e9:6.1f} ns an event; p99.9 {p999:.1f} ms, max {longest:.1f} ms"
+            )
+        print(f"{title}: {events / sum(map(sum, self.calls.values())):,.0f} events per CPU-second")
+
+
+def make_epoch(long_lists: bool) -> Epoch:
+    rules = LIVE.document()
+    if long_lists:
+        numbers = np.random.default_rng(0).integers(1 << 24, 1 << 32, 100_000).tolist()
+        rules["block_publishers"] = [f"site-{n}" for n in numbers]
+        rules["block_user_agents"] = [f"{('Mozilla', 'Chrome', 'bot')[n % 3]}/{n}" for n in numbers]
+        rules["block_ips"] = [
+            ".".join(map(str, n.to_bytes(4))) if n % 2 else f"2001:db8:{n >> 16:x}:{n & 0xFFFF:x}::/64" for n in numbers
+        ]
+    epoch = Epoch(1, msgspec.convert(rules, Rules))
+    check(epoch)
+    return epoch
+
+
+def requests(options: argparse.Namespace, source: EventSource, lateness_ms: int) -> Iterator[tuple[int, list[bytes]]]:
+    """The time and the bodies of each drain. Many are made at once, so that making them rarely empties the caches."""
+    random, size, ready = np.random.default_rng(options.seed), options.drain, []
+    for number in range(options.events // size):
+        now = START_MS + number * size * 1000 // options.rate
+        delays = np.where(random.random(size) < 0.01, random.integers(0, lateness_ms * 1.01, size), 0)
+        lines = source.render(source.draw(now - delays))
+        bodies = [bytes(lines.body(at, min(at + options.request, size))) for at in range(0, size, options.request)]
+        ready.append((now, bodies + [body for body in bodies if random.random() < 0.01]))
+        if len(ready) * size >= 200_000:
+            yield from ready
+            ready = []
+    yield from ready
+
+
+def live(options: argparse.Namespace, source: EventSource, epoch: Epoch) -> None:
+    settings = Settings(partitions=options.partitions)
+    router, folds = Router(settings.partitions), [Fold(settings) for _ in range(settings.partitions)]
+    clock, schedule, closed_until = Clock(), [(0, epoch)], 0
+    for now, bodies in requests(options, source, settings.lateness_ms):
+        with clock.timing("decode"):
+            for body in bodies:
+                router.add(body, array=False)
+            chunks = router.drain()
+        if closed_until < settings.closed_until(now):
+            closed_until = settings.closed_until(now)
+            with clock.timing("forget"):
+                for fold in folds:
+                    fold.forget(closed_until)
+        with clock.timing("fold"):
+            for chunk in chunks:
+                folds[chunk.partition].add(Columns.from_rows(chunk.rows), closed_until, schedule)
+    ids, peak = sum(fold.remembered for fold in folds), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
+    each = sum(fold.memory_bytes for fold in folds) / ids
+    print(f"  {ids:,} ids remembered, {each:.1f} bytes each with the counts; peak resident memory {peak} MiB")
+    clock.report("fast path", options.events // options.drain * options.drain)
+
+
+def replay(options: argparse.Namespace, source: EventSource, epoch: Epoch) -> None:
+    clock, counter, size = Clock(), Counter(), 250_000
+    rounds = max(1, options.events // size)
+    for number in range(rounds):
+        router = Router(1)
+        times = START_MS + np.arange(number * size, (number + 1) * size) * 1000 // options.rate
+        router.add(source.render(source.draw(times)).body(), array=False)
+        table = Columns.from_rows(router.drain()[0].rows).to_arrow(needed_columns(epoch))
+        plain = ("time", "user", "ip")
+        batch = pa.table({n: table[n] if n in plain else table[n].dictionary_encode() for n in table.column_names})
+        with clock.timing("count"):
+            counter.add(Columns.from_arrow(batch), [(0, epoch)])
+    with clock.timing("table"):
+        counter.table()
+    clock.report("counting Arrow columns", rounds * size)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--events", type=int, default=10_000_000, help="events in all")
+    parser.add_argument("--rate", type=int, default=400_000, help="events in each second of event time")
+    parser.add_argument("--request", type=int, default=33, help="events in a request")
+    parser.add_argument("--drain", type=int, default=2640, help="events that a gateway gathers before it sends")
+    parser.add_argument("--partitions", type=int, default=6, help="folds that the events are spread over")
+    parser.add_argument("--shape", choices=SHAPES, default="standard", help="kind of traffic")
+    parser.add_argument("--long-lists", action="store_true", help="100,000 values in each block list")
+    parser.add_argument("--replay", action="store_true", help="count dictionary columns, as a replay does")
+    parser.add_argument("--seed", type=int, default=1, help="for the traffic")
+    options = parser.parse_args()
+    source = EventSource(SHAPES[options.shape], seed=options.seed)
+    (replay if options.replay else live)(options, source, make_epoch(options.long_lists))
+
+
+if __name__ == "__main__":
+    main()
