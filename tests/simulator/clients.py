@@ -56,11 +56,14 @@ class Sender:
                 for _ in range(self.world.random.randint(1, 4)):
                     events.append(self.event())
                     self.sent.append(events[-1])
-                router = Router(self.world.settings.partitions)
-                router.add("\n".join(map(json.dumps, events)).encode(), False)
-                for chunk in router.drain():
-                    tasks.create_task(self._deliver(chunk, [events[index] for index in chunk.ordinals]))
+                tasks.create_task(self.send(events))
                 await asyncio.sleep(self.world.random.expovariate(2))
+
+    async def send(self, events):
+        """Returns once all of them are saved."""
+        router = Router(self.world.settings.partitions)
+        router.add("\n".join(map(json.dumps, events)).encode(), False)
+        await asyncio.gather(*(self._deliver(chunk, [events[i] for i in chunk.ordinals]) for chunk in router.drain()))
 
     async def _deliver(self, chunk, events):
         world, number = self.world, chunk.partition
@@ -112,9 +115,9 @@ class Reader:
         try:
             answer = await call(world, "client", node, request, 1.5)
         except KestrelError:
-            return False
+            return None
         oracle.answered(self, advertiser, answer, asked)
-        return True
+        return answer
 
 
 async def operate(world):

@@ -19,7 +19,7 @@ FAULTS_S = 85.0
 HEALED_S = 150.0
 
 
-def simulate(seed):
+def simulate(seed, story=None):
     """Returns the finished world. Raises an error that names the seed if a promise is broken."""
     with (
         tempfile.TemporaryDirectory() as folder,
@@ -27,7 +27,7 @@ def simulate(seed):
         asyncio.Runner(loop_factory=VirtualLoop) as runner,
     ):
         try:
-            return runner.run(_supervise(seed, Path(folder)))
+            return runner.run(_supervise(seed, Path(folder), story or _story))
         except Exception as error:
             error.add_note(f"repeat it with: python -m tests.simulator --seed {seed}")
             raise
@@ -57,11 +57,11 @@ def _surroundings():
         logging.disable(logging.NOTSET)
 
 
-async def _supervise(seed, folder):
+async def _supervise(seed, folder, tell):
     loop = asyncio.get_running_loop()
     world = World(seed, loop, folder)
     loop.set_exception_handler(lambda _, report: "handle" in report and world.fail(report["exception"]))
-    story = asyncio.create_task(_story(world))
+    story = asyncio.create_task(tell(world))
     try:
         done, _ = await asyncio.wait([story, world.failure], return_when=asyncio.FIRST_COMPLETED)
         (world.failure if world.failure in done else story).result()

@@ -1,0 +1,34 @@
+from kestrel.node.budget import MIB, Budget
+
+TICK = 0.02
+
+
+def run(budget, disk_rate, seconds, start=0.0, overloaded=False):
+    """A greedy reader on a disk that live work shares. Returns the bytes a second read, and live work's delays."""
+    queue, read, delays = 0.0, 0.0, []
+    for step in range(int(seconds / TICK)):
+        queue = max(0.0, queue - disk_rate * TICK)
+        delays.append(0.005 + queue / disk_rate)
+        budget.observe(start + step * TICK, delays[-1], overloaded)
+        for _ in range(100):
+            if budget.available:
+                budget.spend(MIB // 4)
+                queue, read = queue + MIB // 4, read + MIB // 4
+    return read / seconds, sorted(delays)
+
+
+def test_it_takes_most_of_an_idle_disk_and_keeps_live_work_quick():
+    for disk_rate in 20 * MIB, 400 * MIB:
+        rate, delays = run(Budget(), disk_rate, 120)
+        assert rate > 0.6 * disk_rate
+        assert delays[len(delays) * 99 // 100] < 0.3
+
+
+def test_it_pauses_under_overload_and_comes_back():
+    budget = Budget()
+    assert run(budget, 100 * MIB, 10, overloaded=True)[0] == 0
+    assert run(budget, 100 * MIB, 30, start=10)[0] > 40 * MIB
+
+
+def test_a_fixed_rate_is_kept():
+    assert 9.5 * MIB < run(Budget(10 * MIB), 100 * MIB, 20)[0] < 10.5 * MIB
