@@ -109,6 +109,7 @@ class Cluster:
         self._flags = [*flags, "--nodes", str(nodes), *([] if supervised else ["--no-restart"])]
         self._ports = Ports(10 * nodes + 60)
         self.port = self._ports.first
+        self._grown = False
         self._own: list[subprocess.Popen[bytes]] = []
 
     def __enter__(self) -> "Cluster":
@@ -229,10 +230,16 @@ class Cluster:
         own = ["--name", name, "--machine", name, "--dir", folder, "--port", str(port), *flags]
         self.nodes.append({"name": name, "pid": 0, "dir": folder, "command": self.nodes[0]["command"] + own})
         self.gateways.append(f"http://127.0.0.1:{port}")
+        self._grown = True
         self.restart(index)
         return index
 
     # As a client
+
+    @property
+    def with_gateway(self) -> list[int]:
+        commands = enumerate(node["command"] for node in self.nodes)
+        return [i for i, words in commands if "--roles" not in words or "gateway" in words[words.index("--roles") + 1]]
 
     def token(self, kind: str, advertiser: str | None = None) -> str:
         return Tokens((self.dir / "secret").read_text()).mint(Kind(kind), advertiser)
@@ -270,8 +277,13 @@ class Cluster:
         return self.post("/v1/events", body, headers={"Content-Type": "application/x-ndjson"}, **options)
 
     def cli(self, *arguments: str, timeout: float = 120, **options: Any) -> subprocess.CompletedProcess[str]:
-        """Runs `kestrel ARGUMENTS --dir DIR`."""
-        command = [*KESTREL, *arguments, "--dir", str(self.dir)]
+        """Runs `kestrel ARGUMENTS --dir DIR`, or gives it the addresses if nodes were added that DIR doesn't list."""
+        command = [*KESTREL, *arguments]
+        if self._grown:
+            urls = ",".join(self.gateways[index] for index in self.with_gateway)
+            options["env"] = {**options.get("env", os.environ), "KESTREL_URL": urls, "KESTREL_TOKEN": self.admin_token}
+        else:
+            command += ["--dir", str(self.dir)]
         return subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
 
     def status(self, node: int | str | None = None) -> dict[str, Any]:
@@ -287,10 +299,7 @@ class Cluster:
 
         def healthy() -> bool:
             for index in filter(self.running, range(len(self.nodes))):
-                with (
-                    contextlib.suppress(ConnectionRefusedError) if self._no_gateway(index) else contextlib.nullcontext()
-                ):
-                    assert self.get("/healthz", node=index).status == 200, f"n{index} is not ready"
+                assert self.get("/healthz", node=index).status == 200, f"n{index} is not ready"
             status = self.status()
             assert status["partitions"], status["problems"]
             for partition in status["partitions"]:
@@ -300,12 +309,8 @@ class Cluster:
 
         wait_until(healthy, "the cluster to be healthy", timeout)
 
-    def _no_gateway(self, index: int) -> bool:
-        command = self.nodes[index]["command"]
-        return "--roles" in command and "gateway" not in command[command.index("--roles") + 1]
-
     def _awake(self) -> int:
-        for index in range(len(self.nodes)):
+        for index in self.with_gateway:
             with contextlib.suppress(psutil.NoSuchProcess):
                 if psutil.Process(self.pid(index)).status() not in (psutil.STATUS_ZOMBIE, psutil.STATUS_STOPPED):
                     return index

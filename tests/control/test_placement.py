@@ -174,3 +174,11 @@ def test_one_more_history_node_takes_only_its_share():
 def test_history_never_shares_a_machine():
     assert len(HomeFinder(rooms(4)).homes(0, 0)) == 2
     assert HomeFinder([]).homes(0, 0) == []
+
+
+def test_an_order_to_trust_the_disks_brings_in_other_nodes():
+    hosts = changed(changed(cluster(5), "m1-0", condition=Condition.DOWN), "m2-0", condition=Condition.DOWN)
+    standing = carried_out(Plan(0, ("m0-0", "m1-0", "m2-0"), trust_disks_in_term=1))._replace(led=False)
+    while plans := next_plans(hosts, [standing]):
+        standing = standing._replace(plan=plans[0])
+    assert set(standing.plan.nodes) == {"m0-0", "m3-0", "m4-0"}

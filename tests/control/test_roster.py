@@ -69,3 +69,10 @@ def test_a_takeover_and_the_restart_after_it_are_one_failure():
     live(roster, 10, 40, [])
     live(roster, 40, 41, [0], run="second")
     assert roster.records["n0"].failures == 1
+
+
+def test_a_full_disk_ends_leadership_but_not_the_seat():
+    roster = roster_of(1)
+    roster.hear(CheckIn("n0", "first", NodeReport(disk_free_bytes=1000, disk_total_bytes=2**40)), 1.0, 0)
+    (host,) = roster.hosts(0)
+    assert host.condition == Condition.LEAVING and not host.retired

@@ -76,7 +76,8 @@ class Traffic:
             if self._abandon.is_set():
                 return None
             try:
-                reply = self._cluster.send(events, node=attempt % len(self._cluster.gateways), timeout=10)
+                gateways = self._cluster.with_gateway
+                reply = self._cluster.send(events, node=gateways[attempt % len(gateways)], timeout=10)
             except _FAILURES:
                 time.sleep(0.005)
                 continue
@@ -92,7 +93,7 @@ class Traffic:
             advertiser, now = rng.choice(ADVERTISERS), time.time_ns() // 60_000_000_000 * 60_000
             query = {"advertiser": advertiser, "from": now - 180_000, "to": now + 60_000}
             try:
-                reply = self._cluster.get("/v1/counts", query, node=rng.randrange(len(self._cluster.gateways)))
+                reply = self._cluster.get("/v1/counts", query, node=rng.choice(self._cluster.with_gateway))
             except _FAILURES:
                 continue
             assert reply.status in (200, 503), reply.body

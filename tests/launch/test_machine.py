@@ -1,4 +1,5 @@
 import contextlib
+import json
 import os
 import subprocess
 from pathlib import Path
@@ -47,7 +48,8 @@ def test_three_machines_with_etcd_and_tls(tmp_path):
         machines = []
         for index, name in enumerate("abc"):
             (tmp_path / f"{name}.toml").write_text(
-                f'etcd = ["{etcd.location}"]\nsecret_file = "secret"\ndir = "{name}"\nport = {ports.first + 20 * index}\n'
+                f'etcd = ["{etcd.location}"]\nsecret_file = "secret"\ndir = "{name}"\n'
+                f"port = {ports.first + 20 * index}\n"
                 'nodes = [{roles = ["store", "history"]}, {roles = ["gateway"]}]\nexpected_nodes = 6\n'
                 '[tls]\ncert = "machine.pem"\nkey = "machine.key"\nca = "ca.pem"\n[counting]\npartitions = 2'
             )
@@ -64,7 +66,7 @@ def test_three_machines_with_etcd_and_tls(tmp_path):
         env = {**os.environ, "KESTREL_URL": f"https://127.0.0.1:{ports.first + 10}", "KESTREL_CA_FILE": tls["ca"]}
         env["KESTREL_TOKEN"] = kestrel("cluster", "admin-token", tmp_path / "secret").strip()
         wait_until(lambda: kestrel("cluster", "wait", "--timeout", "1m"), "the cluster to form", 120)
-        (tmp_path / "events.ndjson").write_text(str(event("e1")).replace("'", '"'))
+        (tmp_path / "events.ndjson").write_text(json.dumps(event("e1")))
         kestrel("send", tmp_path / "events.ndjson")
         supervisor = psutil.Process(machines[1].pid)
         victim = supervisor.children()[0]

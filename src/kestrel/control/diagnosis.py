@@ -87,13 +87,14 @@ def _partition(view: ClusterView, roster: Roster, route: Route, leader: Partitio
     planned = view.plans[route.partition].nodes if route.partition in view.plans else ()
     absent = sum(replica.state not in (*_IN_STEP, "unknown") for replica in replicas)
     report = leader or PartitionReport(partition=route.partition)
+    stale = report.lag_ms > limits.STALE_AFTER_MS
     state: PartitionState = "healthy"
     if leader is None:
         unheard = any(replica.state == "unknown" and replica.node == route.leader for replica in replicas)
         state = "unknown" if unheard else "unavailable"
-    elif absent > 1:
+    elif sum(replica.state == "down" for replica in replicas) > 1 or (absent > 1 and stale):
         state, leader = "unavailable", None
-    elif absent or report.missing_copies or report.lag_ms > limits.STALE_AFTER_MS:
+    elif absent or report.missing_copies or stale:
         state = "degraded"
     elif set(planned) != set(route.nodes) or planned[0] != route.leader:
         state = "moving"

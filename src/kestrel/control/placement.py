@@ -33,6 +33,7 @@ class Condition(IntEnum):
     UNKNOWN = 2
     """A new coordinator has not heard from it yet."""
     LEAVING = 3
+    """It runs, but must not lead: it is stopping or draining, or its disk is full."""
     DOWN = 4
 
 
@@ -59,6 +60,11 @@ class Standing(NamedTuple):
     @property
     def load(self) -> float:
         return self.events_per_s + IDLE_LOAD
+
+    @property
+    def forced(self) -> bool:
+        """An operator has given up on the missing replicas. The takeover needs other nodes for its second copy."""
+        return self.plan.trust_disks_in_term == self.route.term
 
     @property
     def reseating(self) -> bool:
@@ -198,7 +204,7 @@ def next_plans(hosts: Sequence[Host], standings: Sequence[Standing], balance: bo
     repairs = REPAIRS_AT_ONCE - sum(standing.reseating for standing in standings)
     for standing in sorted(standings, key=lambda standing: _urgency(layout, standing)):
         nodes = standing.plan.nodes
-        if standing.reseating or (standing.led and repairs > 0):
+        if standing.forced or standing.reseating or (standing.led and repairs > 0):
             nodes = _repaired(layout, standing)
             repairs -= nodes != standing.plan.nodes and not standing.reseating
         if (nodes := _ranked(layout, nodes, standing.route)) != standing.plan.nodes:
@@ -228,8 +234,9 @@ def _repaired(layout: Layout, standing: Standing) -> Nodes:
         host = layout.host(name)
         others = tuple(other for other in nodes if other != name)
         never_arrived = name not in seated and host.condition >= Condition.LEAVING
+        given_up = standing.forced and host.condition == Condition.DOWN
         crowded = any(layout.host(other).machine == host.machine for other in others)
-        if (host.retired or never_arrived or crowded) and (
+        if (host.retired or never_arrived or given_up or crowded) and (
             successor := layout.best_beside(others, standing.plan.partition)
         ):
             return (*others, successor)

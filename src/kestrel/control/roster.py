@@ -48,8 +48,11 @@ class Record:
 
     @property
     def short_of_disk(self) -> bool:
+        return self.has_less_disk_than(4 * limits.FREE_DISK_BYTES)
+
+    def has_less_disk_than(self, size: int) -> bool:
         report = self.report
-        return report.disk_total_bytes > 0 and report.disk_free_bytes < 4 * limits.FREE_DISK_BYTES
+        return report.disk_total_bytes > 0 and report.disk_free_bytes < size
 
 
 def interval_for(nodes: int) -> float:
@@ -138,7 +141,8 @@ class Roster:
 def _condition(record: Record, now: float) -> Condition:
     if record.liveness in (Liveness.DOWN, Liveness.GONE):
         return Condition.DOWN
-    if record.member.draining or (record.check_in and record.check_in.leaving):
+    stopping = record.check_in is not None and record.check_in.leaving
+    if stopping or record.member.draining or record.has_less_disk_than(limits.FREE_DISK_BYTES):
         return Condition.LEAVING
     suspect = now < record.suspect_until
     if record.check_in is None:

@@ -92,11 +92,18 @@ def _remove(client: Client, args: argparse.Namespace) -> None:
 
 
 def _wait(client: Client, args: argparse.Namespace) -> None:
+    began = time.monotonic()
+
     def obstacle(status: Status) -> str:
         unwell = [partition for partition in status.partitions if partition.state != "healthy"]
         if unwell:
             return f"{len(unwell)} partitions are not settled; partition {unwell[0].partition} is {unwell[0].state}"
-        return "the cluster is forming" if status.state == "forming" else ""
+        if status.state == "forming":
+            return "the cluster is forming"
+        # A node that was restarted a moment ago still looks well by its last report.
+        waited_ms = 1000 * (time.monotonic() - began)
+        ages = [node.silent_ms or 0 for node in status.nodes if node.leads or node.follows]
+        return "for fresh reports from the replicas" if max(ages) >= waited_ms / 2 else ""
 
     _poll(client, obstacle, parse_duration(args.timeout, "--timeout"))
     say("Every partition has all its copies.")

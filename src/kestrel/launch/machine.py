@@ -37,7 +37,7 @@ Count = Annotated[int, Meta(ge=1, le=1000)]
 
 class Group(Struct, forbid_unknown_fields=True):
     count: Count = 1
-    roles: list[Role] = list(Role)
+    roles: tuple[Role, ...] = tuple(Role)
 
 
 class Counting(Struct, forbid_unknown_fields=True):
