@@ -10,6 +10,7 @@ from kestrel.errors import Invalid, Unavailable
 from kestrel.net import connection
 from kestrel.storage import copies, duties, files, garbage, keeper
 from kestrel.storage.shelf import DamagedFile, MissingFiles, Shelf
+from kestrel.storage.transfer import Urgency
 from kestrel.timeline.records import Rewrite
 from tests.storage.rig import TODAY, Rig
 from tests.storage.waiting import flip, until
@@ -80,6 +81,8 @@ async def test_a_silent_third_node_is_not_waited_for_and_gets_its_copy_later(rig
         ref = await rig.publish(rig.write())
         assert ref.holders == ("a", "b")
         await until(lambda: rig.missing_copies == 1)
+        for _ in range(100):
+            await rig.nodes["a"].files.spread([ref], "abc")
         await rig.start("c")
         for writer in held:
             writer.close()
@@ -199,7 +202,7 @@ async def test_a_spare_copy_that_turns_out_to_be_the_last_restores_the_others(ri
 async def test_a_reader_does_not_wait_behind_a_paused_move(rig):
     ref = await rig.publish(rig.write())
     rig.paused = True
-    move = asyncio.create_task(rig.nodes["a"].files.transfers.store_on("d", [ref], essential=False))
+    move = asyncio.create_task(rig.nodes["a"].files.transfers.store_on("d", [ref], Urgency.MOVE))
     await until(lambda: rig.nodes["d"].files.shelf.names(0))
     await asyncio.gather(*(rig.nodes["d"].files.fetch([ref]) for _ in range(3)))
     assert rig.copies(ref) == "abcd"

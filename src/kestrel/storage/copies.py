@@ -17,7 +17,7 @@ from kestrel.timeline.files import FileRef
 
 T = TypeVar("T")
 
-CHUNK_BYTES = 2 * MIB
+CHUNK_BYTES = MIB
 DAMAGED = ".damaged"
 _PARTIAL = ".part"
 _HOT_MINUTES = 60

@@ -17,7 +17,7 @@ from kestrel.errors import KestrelError
 from kestrel.limits import MIB
 from kestrel.storage.copies import Copies
 from kestrel.storage.shelf import partition_of_file
-from kestrel.storage.transfer import Suspect, Transfers
+from kestrel.storage.transfer import Suspect, Transfers, Urgency
 from kestrel.timeline.files import FileRef
 
 if TYPE_CHECKING:
@@ -89,10 +89,10 @@ class Duties:
             duty.missing.add(name)
             self._work.set()
 
-    async def check(self, ref: FileRef, essential: bool = True) -> bool:
+    async def check(self, ref: FileRef, urgency: Urgency = Urgency.NOW) -> bool:
         """Whether the local copy is intact. If not, it is set aside, and replaced if this node must hold it."""
         stamp = await self._copies.run(self._copies.stamp, ref.name)
-        if await self._copies.intact(ref, partial(self._transfers.pace, essential)):
+        if await self._copies.intact(ref, partial(self._transfers.pace, urgency)):
             return True
         await self.set_aside(ref.name, stamp)
         return False
@@ -130,7 +130,7 @@ class Duties:
             working = 0.0
             for ref in [ref for duty in self.of.values() for ref in duty.refs.values()]:
                 if self.ref(ref.name):
-                    await _logged(self.check(ref, essential=False))
+                    await _logged(self.check(ref, Urgency.MOVE))
                     self.scrubbed_bytes += ref.size
                     seconds = (ref.size + MIB / 16) / SCRUB_BYTES_PER_S
                     await asyncio.sleep(seconds)
@@ -139,8 +139,8 @@ class Duties:
 
     async def _restore(self, duty: Duty, name: str) -> None:
         if ref := duty.refs.get(name):
-            if not await self._copies.intact(ref, partial(self._transfers.pace, True)):
-                await self._transfers.download(ref, essential=True)
+            if not await self._copies.intact(ref, partial(self._transfers.pace, Urgency.REPAIR)):
+                await self._transfers.download(ref, Urgency.REPAIR)
                 self.repaired += 1
             duty.missing.discard(name)
 

@@ -6,18 +6,19 @@ import asyncio
 import logging
 import random
 import time
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from kestrel.errors import KestrelError, NotLeader, Overloaded, Unavailable
+from kestrel.errors import KestrelError, NotLeader, Unavailable
 from kestrel.storage.copies import DAMAGED, Copies
 from kestrel.storage.duties import Duties
 from kestrel.storage.garbage import AskNeed, Collector, Verdicts
 from kestrel.storage.logscrub import scrub_logs
 from kestrel.storage.shelf import DamagedFile, Shelf
-from kestrel.storage.transfer import Transfers
+from kestrel.storage.transfer import Transfers, Urgency
 from kestrel.timeline.files import FileRef
 
 if TYPE_CHECKING:
@@ -30,7 +31,8 @@ ROUND_S = 10.0
 """How often the shelf is listed, to notice missing files and to collect garbage."""
 STRAGGLER_S = 0.25
 """How long `spread` waits for a third copy, if that node was on time before. Otherwise the keeper lists it later."""
-_MOST_STRAGGLERS = 256
+_UNANSWERED_STORES = 64
+"""For each node. One that is this far behind is passed over."""
 
 
 class Files:
@@ -43,23 +45,22 @@ class Files:
         self.duties = Duties(node, self._copies, self.transfers)
         self.collector = Collector(node, self._copies, self.transfers)
         self._storing: set[asyncio.Task[set[str]]] = set()
+        self._unanswered: Counter[str] = Counter()
         self._late: set[str] = set()
         self._tidying: dict[int, asyncio.Task[None]] = {}
         node.network.handle(AskNeed, self._answer_need)
 
-    async def fetch(self, refs: Iterable[FileRef], essential: bool = True) -> None:
+    async def fetch(self, refs: Iterable[FileRef]) -> None:
         """Makes the files local. Raises `Unavailable` if no holder can supply one."""
         wanted = list(refs)
         absent = await self._copies.run(lambda: [ref for ref in wanted if not self.shelf.has(ref)])
         # The keeper may have moved a file since the caller's copy of the timeline.
-        downloads = (self.transfers.download(self.duties.ref(ref.name) or ref, essential) for ref in absent)
+        downloads = (self.transfers.download(self.duties.ref(ref.name) or ref, Urgency.NOW) for ref in absent)
         for outcome in await asyncio.gather(*downloads, return_exceptions=True):
             if outcome is not None:
                 raise outcome
 
-    async def spread(
-        self, refs: Sequence[FileRef], nodes: Iterable[str], essential: bool = True
-    ) -> tuple[FileRef, ...]:
+    async def spread(self, refs: Sequence[FileRef], nodes: Iterable[str]) -> tuple[FileRef, ...]:
         """Copies sealed local files to `nodes`, and returns them with their holders.
 
         Raises `Unavailable` unless two machines have them all, and `MissingFiles` or `DamagedFile` if the originals
@@ -67,11 +68,9 @@ class Files:
         """
         if not refs:
             return ()
-        if len(self._storing) > _MOST_STRAGGLERS:
-            raise Overloaded(f"node {self._node.name} is sending too many files")
         await self._copies.run(self.shelf.need, refs)
         targets = list(dict.fromkeys(nodes))
-        calls = {name: self._store_on(name, refs, essential) for name in targets if name != self._node.name}
+        calls = {name: self._store_on(name, refs) for name in targets if name != self._node.name}
 
         def holders() -> tuple[str, ...]:
             # A copy that passed the checksum elsewhere has verified the original too.
@@ -128,11 +127,15 @@ class Files:
         except KestrelError as error:
             log.debug("tidying partition %d must wait: %s", partition, error)
 
-    def _store_on(self, name: str, refs: Sequence[FileRef], essential: bool) -> asyncio.Task[set[str]]:
+    def _store_on(self, name: str, refs: Sequence[FileRef]) -> asyncio.Task[set[str]]:
         started = time.monotonic()
 
         async def store() -> set[str]:
-            stored = await self.transfers.store_on(name, refs, essential)
+            if self._unanswered[name] >= _UNANSWERED_STORES:
+                return set()
+            self._unanswered[name] += 1
+            stored = await self.transfers.store_on(name, refs, Urgency.NOW)
+            self._unanswered[name] -= 1
             if stored and time.monotonic() - started < 4 * STRAGGLER_S:
                 self._late.discard(name)
             return stored

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 
 from kestrel.storage.copies import Copies
-from kestrel.storage.transfer import Transfers
+from kestrel.storage.transfer import Transfers, Urgency
 from kestrel.timeline.files import FileRef
 
 if TYPE_CHECKING:
@@ -95,5 +95,6 @@ class Collector:
         for ref in refs:
             for holder in ref.holders:
                 shares[holder].append(ref)
-        stored = await asyncio.gather(*(self._transfers.store_on(name, share, True) for name, share in shares.items()))
+        stores = (self._transfers.store_on(name, share, Urgency.REPAIR) for name, share in shares.items())
+        stored = await asyncio.gather(*stores)
         return [name for name, copies in Counter(name for names in stored for name in names).items() if copies >= 2]

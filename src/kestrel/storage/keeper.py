@@ -18,6 +18,7 @@ from kestrel.storage.catalog import Catalog, Holder
 from kestrel.storage.copies import DAMAGED
 from kestrel.storage.duties import Assigned
 from kestrel.storage.garbage import Verdicts
+from kestrel.storage.transfer import Urgency
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Placed, Record
 
@@ -66,7 +67,7 @@ class Keeper:
         self._down: set[str] = set()
         self._review_at = self._health_at = 0.0
         self._lacking: dict[str, int] = {}
-        self._misplaced: dict[bool, dict[str, None]] = {True: {}, False: {}}
+        self._misplaced: dict[Urgency, dict[str, None]] = {Urgency.REPAIR: {}, Urgency.MOVE: {}}
         """Queues of the files whose holders are not their targets: those that lack copies, and the others."""
         self._moving: set[str] = set()
         self._not_before: dict[str, float] = {}
@@ -76,8 +77,8 @@ class Keeper:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             # Repairs have a task of their own, so that they never wait behind a paused move.
-            tasks.create_task(_repeat(lambda: self._copy_batch(essential=True)))
-            tasks.create_task(_repeat(lambda: self._copy_batch(essential=False)))
+            tasks.create_task(_repeat(lambda: self._copy_batch(Urgency.REPAIR)))
+            tasks.create_task(_repeat(lambda: self._copy_batch(Urgency.MOVE)))
             tasks.create_task(_repeat(self._look_around))
             tasks.create_task(_repeat(self._review))
             while True:
@@ -169,11 +170,11 @@ class Keeper:
             if lacking := placement.lacking(ref, self._gone, self._node.view.machine_of):
                 self._lacking[name] = lacking
             if placement.next_step(ref, self._targets(ref), ()):
-                self._misplaced[bool(lacking)][name] = None
+                self._misplaced[Urgency.REPAIR if lacking else Urgency.MOVE][name] = None
 
-    def _next_batch(self, essential: bool) -> dict[FileRef, tuple[str, ...]]:
+    def _next_batch(self, urgency: Urgency) -> dict[FileRef, tuple[str, ...]]:
         """Files that can make progress now, each with the nodes that must copy or verify it."""
-        now, size, queue = time.monotonic(), 0, self._misplaced[essential]
+        now, size, queue = time.monotonic(), 0, self._misplaced[urgency]
         self._not_before = {name: until for name, until in self._not_before.items() if until > now}
         unready = self._down | self._not_before.keys()
         batch: dict[FileRef, tuple[str, ...]] = {}
@@ -187,8 +188,8 @@ class Keeper:
                     break
         return batch
 
-    async def _copy_batch(self, essential: bool) -> bool:
-        batch = self._next_batch(essential)
+    async def _copy_batch(self, urgency: Urgency) -> bool:
+        batch = self._next_batch(urgency)
         shares: dict[str, list[FileRef]] = defaultdict(list)
         for ref, nodes in batch.items():
             for name in nodes:
@@ -197,7 +198,7 @@ class Keeper:
         self._moving |= names
         try:
             store_on = self._node.files.transfers.store_on
-            replies = await asyncio.gather(*(store_on(name, share, essential) for name, share in shares.items()))
+            replies = await asyncio.gather(*(store_on(name, share, urgency) for name, share in shares.items()))
             verified = dict(zip(shares, replies, strict=True))
             self._not_before |= {name: time.monotonic() + RETRY_S for name in shares if not verified[name]}
             placed = {}

@@ -9,6 +9,7 @@ import random
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from enum import IntEnum
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -24,18 +25,32 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-CHUNK_TIMEOUT_S = 10.0
-_SHUN_S = 30.0
-_SLOWEST_BYTES_PER_S = MIB
-_AT_ONCE = {True: 8, False: 2}
-"""Transfers that are essential, and those that may pause."""
+CHUNK_TIMEOUT_S = 5.0
+LAST_RESORT_TIMEOUT_S = 60.0
+"""For a source that has lately timed out. It is asked last, and may be slow rather than dead."""
+REPAIR_BYTES_PER_S = 4 * MIB
+"""Each repair waits for the background budget no longer than it would take at this rate."""
+_SHUN_S = 60.0
+_SLOWEST_BYTES_PER_S = MIB // 2
 _MOST_WAITING = 65_536
+
+
+class Urgency(IntEnum):
+    MOVE = 0
+    """Pauses while the background budget is used up."""
+    REPAIR = 1
+    """Slows down, to a guaranteed share."""
+    NOW = 2
+    """A closing or a reader is waiting."""
+
+
+_AT_ONCE = {Urgency.MOVE: 2, Urgency.REPAIR: 4, Urgency.NOW: 8}
 
 
 class ReadChunk(Struct, frozen=True):
     ref: FileRef
     offset: int
-    essential: bool
+    urgency: Urgency
 
 
 class Store(Struct, frozen=True):
@@ -43,7 +58,7 @@ class Store(Struct, frozen=True):
 
     refs: list[FileRef]
     source: str
-    essential: bool
+    urgency: Urgency
 
 
 class Suspect(Struct, frozen=True):
@@ -54,7 +69,7 @@ class Suspect(Struct, frozen=True):
 
 @dataclass(slots=True)
 class _Download:
-    essential: bool
+    urgency: Urgency
     task: asyncio.Task[KestrelError | None]
 
 
@@ -64,25 +79,25 @@ class Transfers:
         self._node = node
         self._copies = copies
         self._downloads: dict[str, _Download] = {}
-        self._turns = {essential: asyncio.Semaphore(count) for essential, count in _AT_ONCE.items()}
+        self._turns = {urgency: asyncio.Semaphore(count) for urgency, count in _AT_ONCE.items()}
         self._silent: dict[str, float] = {}
         node.network.handle(ReadChunk, self._serve)
         node.network.handle(Store, self._store)
 
-    async def store_on(self, holder: str, refs: Sequence[FileRef], essential: bool) -> set[str]:
+    async def store_on(self, holder: str, refs: Sequence[FileRef], urgency: Urgency) -> set[str]:
         """The names of the files that `holder` has verified and made durable."""
-        timeout = 3 * CHUNK_TIMEOUT_S + sum(ref.size for ref in refs) / _SLOWEST_BYTES_PER_S
-        request = Store(list(refs), self._node.name, essential)
+        timeout = LAST_RESORT_TIMEOUT_S / 2 + sum(ref.size for ref in refs) / _SLOWEST_BYTES_PER_S
+        request = Store(list(refs), self._node.name, urgency)
         try:
             return await self._node.network.call(holder, request, set[str], timeout)
         except KestrelError as error:
             log.debug("storing files on %s failed: %s", holder, error)
             return set()
 
-    async def download(self, ref: FileRef, essential: bool, source: str = "") -> None:
+    async def download(self, ref: FileRef, urgency: Urgency, source: str = "") -> None:
         """Replaces any local copy. Callers that want the same file share one transfer."""
         download = self._downloads.get(ref.name)
-        if download and essential and not download.essential:
+        if download and urgency > download.urgency:
             # A move may be paused for as long as the node is busy.
             download.task.cancel()
             await asyncio.wait([download.task])
@@ -90,8 +105,8 @@ class Transfers:
         if download is None:
             if len(self._downloads) >= _MOST_WAITING:
                 raise Overloaded(f"node {self._node.name} is fetching too many files")
-            task = asyncio.create_task(self._try_sources(ref, essential, source))
-            download = self._downloads[ref.name] = _Download(essential, task)
+            task = asyncio.create_task(self._try_sources(ref, urgency, source))
+            download = self._downloads[ref.name] = _Download(urgency, task)
             task.add_done_callback(lambda _: self._downloads.pop(ref.name))
         await asyncio.wait([download.task])
         if download.task.cancelled():
@@ -99,23 +114,27 @@ class Transfers:
         if error := download.task.result():
             raise error
 
-    async def pace(self, essential: bool, size: int) -> None:
-        await self._node.pacer.spend(size, essential)
+    async def pace(self, urgency: Urgency, size: int) -> None:
+        if urgency is Urgency.REPAIR:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(size / REPAIR_BYTES_PER_S):
+                    return await self._node.pacer.spend(size, False)
+        await self._node.pacer.spend(size, urgency is not Urgency.MOVE)
 
     def cancel(self) -> None:
         for download in self._downloads.values():
             download.task.cancel()
 
     async def _store(self, request: Store) -> set[str]:
-        if not request.essential and self._node.wal.full:
+        if request.urgency is not Urgency.NOW and self._node.wal.full:
             raise Overloaded(f"the disk of node {self._node.name} is nearly full")
         stored = set()
 
         async def store(ref: FileRef) -> None:
             with contextlib.suppress(KestrelError):
                 here = await self._copies.run(self._copies.claim, ref.name)
-                if not (here and await self._copies.intact(ref, partial(self.pace, request.essential))):
-                    await self.download(ref, request.essential, request.source)
+                if not (here and await self._copies.intact(ref, partial(self.pace, request.urgency))):
+                    await self.download(ref, request.urgency, request.source)
                 stored.add(ref.name)
 
         await asyncio.gather(*map(store, request.refs))
@@ -125,18 +144,17 @@ class Transfers:
         chunk = await self._copies.read(request.ref, request.offset)
         try:
             async with asyncio.timeout(CHUNK_TIMEOUT_S / 2):
-                await self.pace(request.essential, len(chunk))
+                await self.pace(request.urgency, len(chunk))
         except TimeoutError:
-            if not request.essential:
-                raise Overloaded(f"node {self._node.name} has paused background work") from None
+            raise Overloaded(f"node {self._node.name} has paused background work") from None
         return chunk
 
-    async def _try_sources(self, ref: FileRef, essential: bool, sender: str) -> KestrelError | None:
+    async def _try_sources(self, ref: FileRef, urgency: Urgency, sender: str) -> KestrelError | None:
         failures = []
-        async with self._turns[essential]:
+        async with self._turns[urgency]:
             for source in self._in_order(sender, ref.holders):
                 try:
-                    await self._copies.write(ref, partial(self._pull, source, ref, essential))
+                    await self._copies.write(ref, partial(self._pull, source, ref, urgency))
                     return None
                 except Damaged:
                     failures.append(f"{source}: its copy is damaged")
@@ -153,9 +171,10 @@ class Transfers:
         sources = {sender, *holders} - {"", self._node.name}
         return sorted(sources, key=lambda name: (name in self._silent, random.random()))
 
-    async def _pull(self, source: str, ref: FileRef, essential: bool, offset: int) -> memoryview:
-        await self.pace(essential, min(CHUNK_BYTES, ref.size - offset))
-        request = ReadChunk(ref, offset, essential)
-        chunk = await self._node.network.call(source, request, memoryview, CHUNK_TIMEOUT_S, bulk=True)
+    async def _pull(self, source: str, ref: FileRef, urgency: Urgency, offset: int) -> memoryview:
+        await self.pace(urgency, min(CHUNK_BYTES, ref.size - offset))
+        request = ReadChunk(ref, offset, urgency)
+        timeout = LAST_RESORT_TIMEOUT_S if source in self._silent else CHUNK_TIMEOUT_S
+        chunk = await self._node.network.call(source, request, memoryview, timeout, bulk=True)
         self.bytes_received += len(chunk)
         return chunk
