@@ -106,7 +106,9 @@ def _load(args: argparse.Namespace) -> plan.Load:
     # Past the standard load the same servers send larger requests, as at a real peak.
     below, above = min(args.scale, 1), max(args.scale - 1, 0)
     rate = args.rate or round(plan.STANDARD_RATE * args.scale)
-    senders = args.senders or math.ceil(plan.STANDARD_SENDERS * below)
+    # Small requests need more connections, or the wait for a free one would be all that is measured.
+    needed = min(plan.STANDARD_SENDERS, rate / args.batch / plan.REQUESTS_PER_SENDER) if args.batch else 0
+    senders = args.senders or math.ceil(max(plan.STANDARD_SENDERS * below, needed))
     streams = math.ceil(plan.STANDARD_STREAMS * below + plan.STREAMS_PER_EXTRA_SCALE * above)
     campaigns = args.campaigns or 10 * args.advertisers
     lateness, ahead = args.lateness, args.ahead
