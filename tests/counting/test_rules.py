@@ -1,6 +1,7 @@
 import ipaddress
 from random import Random
 
+import numpy as np
 import pytest
 
 from kestrel import limits
@@ -82,3 +83,11 @@ def test_only_the_needed_columns_are_read_and_a_missing_one_is_an_error():
     Counter().add(Columns.from_arrow(table), [(0, rules)])
     with pytest.raises(KeyError):
         Counter().add(Columns.from_arrow(table.drop_columns("ip")), [(0, rules)])
+
+
+def test_addresses_given_as_numbers():
+    columns = columns_of([event()] * 3)
+    columns.ipv4 = lambda: np.array([0x0A000001, 0x0A000100, 0x0A0000FF], np.uint32)
+    definition = definition_of(epoch(block_ips=["10.0.0.0/24"]))
+    assert definition.blocked(columns).tolist() == [True, False, True]
+    assert definition.blocked(columns.take(np.array([False, True, True]))).tolist() == [False, True]

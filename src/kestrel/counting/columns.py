@@ -28,7 +28,7 @@ _CLICK = _native.names([b"click"])
 
 
 class Columns:
-    __slots__ = ("_span", "click", "minute", "text", "time")
+    __slots__ = ("_span", "click", "ipv4", "minute", "text", "time")
 
     def __init__(
         self,
@@ -37,12 +37,15 @@ class Columns:
         click: Mask,
         text: Callable[[str], Text],
         span: tuple[int, int] | None = None,
+        ipv4: Callable[[], NDArray[np.uint32] | None] = lambda: None,
     ) -> None:
         self.time = time
         self.minute = minute
         self.click = click
         self.text = text
         """Gives one of `TEXT_FIELDS`. Raises `KeyError` if that column was not read."""
+        self.ipv4 = ipv4
+        """Gives `ip` as numbers, if the source holds every record's so. That spares printing and parsing them."""
         self._span = span
 
     @classmethod
@@ -88,8 +91,14 @@ class Columns:
         if len(mask) != len(self.time):
             raise ValueError(f"a mask of {len(mask)} does not fit {len(self.time)} records")
         kept = mask.nonzero()[0]
-        codes, text = kept.astype(np.int32), self.text
-        return Columns(self.time[kept], self.minute[kept], self.click[kept], lambda name: text(name).take(codes))
+        codes = kept.astype(np.int32)
+        return Columns(
+            self.time[kept],
+            self.minute[kept],
+            self.click[kept],
+            lambda name: self.text(name).take(codes),
+            ipv4=lambda: None if (addresses := self.ipv4()) is None else addresses[kept],
+        )
 
     def to_arrow(self, names: Iterable[str] = tuple(SCHEMA.names)) -> pa.Table:
         """Plain columns of `SCHEMA`, with null for an absent field."""

@@ -47,7 +47,10 @@ class Definition:
         """The events that fail a rule other than the click cap."""
         blocked = np.zeros(len(events), np.bool_)
         for field, matcher in self._lists:
-            matcher.flag(events.text(field), blocked)
+            if field == "ip" and (addresses := events.ipv4()) is not None:
+                matcher.flag_ipv4(addresses, blocked)
+            else:
+                matcher.flag(events.text(field), blocked)
         for rule in self._custom:
             blocked |= rule.judge(events)
         return blocked

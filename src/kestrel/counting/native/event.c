@@ -18,6 +18,8 @@ static const char *const KINDS[] = {
 #define REQUIRED (1 << ID | 1 << TYPE | 1 << ADVERTISER | 1 << CAMPAIGN | 1 << TIME)
 #define SHORT_TEXT 256
 #define QUOTED_BYTES 48
+/* Most values are shorter than this, and copying a fixed size takes no call and no branch. */
+#define BLOCK 16
 
 typedef struct {
     JsonValue values[FIELDS];
@@ -94,25 +96,32 @@ static Outcome read_members(Decoder *decoder, Json *json, Event *event) {
     return json_close(json, '}') ? EVENT_ACCEPTED : EVENT_MALFORMED;
 }
 
-static Outcome write_row(Decoder *decoder, const Event *event, uint8_t *row, Buffer *rows) {
+static Outcome write_row(Decoder *decoder, const Event *event, const uint8_t *readable, uint8_t *row, Buffer *rows) {
     uint8_t scratch[SHORT_TEXT];
-    Slice type = short_text(&event->values[TYPE], scratch);
+    const JsonValue *values = event->values;
+    Slice type = values[TYPE].escaped ? short_text(&values[TYPE], scratch) : values[TYPE].text;
     bool click = slices_equal(type, SLICE("click"));
     if (!click && !slices_equal(type, SLICE("impression")))
         return reject_value(decoder, event, TYPE, "is unknown; send \"impression\" or \"click\"");
     int64_t time;
-    const char *problem = parse_time(short_text(&event->values[TIME], scratch), &time);
-    if (problem) return reject_value(decoder, event, TIME, problem);
+    if (!parse_usual_time(values[TIME].text, &time)) {
+        const char *problem = parse_time(short_text(&values[TIME], scratch), &time);
+        if (problem) return reject_value(decoder, event, TIME, problem);
+    }
     row_begin(row, click, time);
 
     uint8_t *end = row + ROW_HEADER;
+#pragma GCC unroll 8 /* Each field then has its own branches, which predict well. */
     for (int field = 0; field < EXTRA; field++) {
-        const JsonValue *value = &event->values[field];
+        const JsonValue *value = &values[field];
         const uint8_t *start = end;
         if (event->present & 1u << field) {
             if (value->kind != JSON_STRING && value->kind != JSON_INTEGER)
                 return reject(decoder, "%s is %s; send text or an integer", NAMES[field], KINDS[value->kind]);
-            end = json_unescape(value, end);
+            if (!value->escaped && value->text.size <= BLOCK && readable - value->text.at >= BLOCK)
+                end = (uint8_t *)memcpy(end, value->text.at, BLOCK) + value->text.size;
+            else
+                end = json_unescape(value, end);
         }
         if (field < NAME_FIELDS && end - start > decoder->name_bytes)
             return reject(decoder, "%s is %td bytes long; shorten it to %d bytes or fewer", NAMES[field], end - start,
@@ -153,6 +162,6 @@ Outcome decode_event(Decoder *decoder, Json *json, Buffer *rows) {
         return reject(decoder, "%s is missing or empty; every event needs id, type, advertiser, campaign and time",
                       NAMES[__builtin_ctz(REQUIRED & ~event.present)]);
     /* Texts only shrink on their way into a row. */
-    uint8_t *row = buffer_reserve(rows, ROW_HEADER + (size_t)size);
-    return row ? write_row(decoder, &event, row, rows) : EVENT_FAILED;
+    uint8_t *row = buffer_reserve(rows, ROW_HEADER + (size_t)size + BLOCK);
+    return row ? write_row(decoder, &event, json->end, row, rows) : EVENT_FAILED;
 }

@@ -99,7 +99,8 @@ static bool contains(const Buffer *list, Address address) {
     return count && range->first <= address && address <= range->last;
 }
 
-static bool contains_v4(const Networks *networks, uint32_t address) {
+static bool contains_v4(const void *state, uint32_t address) {
+    const Networks *networks = state;
     return filter_has(&networks->touched, address >> 16) && contains(&networks->v4, address);
 }
 
@@ -118,6 +119,6 @@ static void clear(void *state) {
 }
 
 PyObject *match_networks(PyObject *module, PyObject *values) {
-    static const MatcherKind kind = {sizeof(Networks), compile, matches, clear};
+    static const MatcherKind kind = {sizeof(Networks), compile, matches, clear, contains_v4};
     return matcher_new(&kind, values);
 }

@@ -47,10 +47,24 @@ static PyObject *matcher_flag(Matcher *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *matcher_flag_ipv4(Matcher *self, PyObject *args) {
+    PyObject *source, *output;
+    if (!PyArg_ParseTuple(args, "OO", &source, &output)) return NULL;
+    if (!self->kind->matches_ipv4) return PyErr_Format(PyExc_TypeError, "this is not a list of networks");
+    SCOPED_VIEWS(views);
+    Slice addresses = view_bytes(&views, source);
+    size_t records = addresses.size / sizeof(uint32_t);
+    uint8_t *flags = view_output(&views, output, records);
+    if (views.failed) return NULL;
+    for (size_t i = 0; i < records; i++) flags[i] |= self->kind->matches_ipv4(self->state, ((const uint32_t *)addresses.at)[i]);
+    Py_RETURN_NONE;
+}
+
 static void matcher_dealloc(Matcher *self) {
     if (self->kind) self->kind->clear(self->state);
     free(self->state);
     Py_TYPE(self)->tp_free(self);
 }
 
-DEFINE_TYPE(Matcher, NULL, matcher_dealloc, METHOD("flag", matcher_flag, METH_VARARGS));
+DEFINE_TYPE(Matcher, NULL, matcher_dealloc, METHOD("flag", matcher_flag, METH_VARARGS),
+            METHOD("flag_ipv4", matcher_flag_ipv4, METH_VARARGS));

@@ -10,6 +10,8 @@ typedef struct {
     /* `text` is never empty. */
     bool (*matches)(void *state, Slice text);
     void (*clear)(void *state);
+    /* For lists of networks only. */
+    bool (*matches_ipv4)(const void *state, uint32_t address);
 } MatcherKind;
 
 /* `values` is a list of bytes. */

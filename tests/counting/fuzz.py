@@ -1,0 +1,201 @@
+"""Fuzzes the native code against Python's own JSON reader and the naive recount.
+
+`python -m tests.counting.fuzz --seconds 60` builds a copy under AddressSanitizer and UBSan, and fuzzes that.
+A failure prints its seed; add that to `test_fuzz.py`.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from random import Random
+
+import numpy as np
+
+from kestrel.counting.columns import TEXT_FIELDS, Columns, select_rows
+from kestrel.counting.decode import Router, count_lines
+from kestrel.counting.definition import supports
+from kestrel.counting.fold import Fold
+from kestrel.counting.text import Text, hash_keys
+from kestrel.errors import Damaged, Invalid
+from kestrel.settings import Settings
+from tests.counting import naive
+from tests.counting.traffic import NETWORKS, NOW, counts_of, epoch, random_event, random_rules, rows_of
+
+ROOT = Path(__file__).parents[2]
+SANITIZE = "-fsanitize=address,undefined -fno-sanitize-recover=all"
+KNOWN = {"type", "time", *TEXT_FIELDS} - {"extra"}
+TOKENS = [bytes([byte]) for byte in b'{}[]",:\\/.-+eE019 \t\r\n\0\x7f\x80\xc3\xed\xf4\xff']
+TOKENS += [b"\\u", b"\\ud83e", b"\\udd85", b"\\u0000", b"null", b"true", b'"id":', b"1e9", b"9" * 30, b"[" * 70]
+TIMES = ["2027-01-15T08:00:00.250+01:00", "2028-02-29t23:59:60z", "1800000000000", 1.8e12 + 0.5]
+UNKNOWN = [None, 1.5e-9, -0, "é\n🦅", [], {"x": [1, {"y": "}"}]}, "x" * 300]
+
+
+def mutate(random: Random, data: bytes) -> bytes:
+    for _ in range(random.choice([0, 1, 1, 1, 2, 8])):
+        at, other = random.randint(0, len(data)), random.randint(0, len(data))
+        new = random.choice([b"", random.choice(TOKENS), random.randbytes(1), data[other : other + 20]])
+        data = data[:at] + new + data[at + random.choice([0, 0, 1, 1, 5, 1000]) :]
+    return data
+
+
+def exactly(data: bytes) -> memoryview:
+    """In a block of its own size, so that the sanitizer sees a read just past the end."""
+    return memoryview(np.frombuffer(data, np.uint8).copy())
+
+
+def random_line(random: Random) -> bytes:
+    event = random_event(random, NOW, 20)
+    event["time"] = random.choice([event["time"]] * 8 + TIMES)
+    event |= {random.choice("xyé"): random.choice(UNKNOWN) for _ in range(random.randrange(3))}
+    shuffled = dict(random.sample(list(event.items()), len(event)))
+    separators = random.choice([(",", ":"), (" , ", " :\t")])
+    return mutate(random, json.dumps(shuffled, ensure_ascii=random.random() < 0.5, separators=separators).encode())
+
+
+def parse(text: bytes):
+    """Strictly, with integers as their digits. Raises `ValueError`."""
+
+    def no_constant(name):
+        raise ValueError(name)
+
+    return json.loads(text.decode(), parse_int=Digits, parse_constant=no_constant)
+
+
+class Digits(str):
+    pass
+
+
+def is_plainly_valid(line: bytes) -> bool:
+    """Sufficient, not necessary."""
+    try:
+        event = parse(line)
+        json.dumps(json.loads(line, object_pairs_hook=list), ensure_ascii=False).encode()
+    except ValueError:
+        return False
+    names = [name for name, _ in json.loads(line, object_pairs_hook=list)] if isinstance(event, dict) else []
+    return (
+        0 < len(names) == len(set(names))
+        and line.count(b"[") < 50
+        and all(isinstance(event.get(name), str | None) for name in KNOWN)
+        and all(1 <= len((event.get(name) or "").encode()) <= 128 for name in TEXT_FIELDS[:3])
+        and event.get("type") in ("impression", "click")
+        and isinstance(event.get("time"), Digits)
+        and 10**11 <= int(event["time"]) < 10**14
+    )
+
+
+def fuzz_decoding(random: Random) -> None:
+    body = b"\n".join(random_line(random) for _ in range(random.choice([1, 30])))
+    router = Router(1)
+    try:
+        events, rejected = router.add(exactly(body), array=False)
+    except Invalid:
+        return
+    lines = [line for line in body.removeprefix(b"\xef\xbb\xbf").split(b"\n") if line.strip(b" \t\r")]
+    assert events == len(lines) == count_lines(exactly(body))
+    assert not any(is_plainly_valid(lines[index]) for index, _ in rejected)
+    accepted = [line for index, line in enumerate(lines) if index not in dict(rejected)]
+    rows = b"".join(chunk.rows for chunk in router.drain())
+    columns = Columns.from_rows(exactly(rows))
+    table = columns.to_arrow()
+    table.validate(full=True)
+    log = table.to_pylist()
+    for line, got, x in zip(accepted, log, columns.text("extra").member("x").to_arrow().to_pylist(), strict=True):
+        sent = parse(line)
+        assert all(got[name] == (sent.get(name) or None) for name in KNOWN - {"time"})
+        assert not isinstance(sent["time"], Digits) or got["time"] == int(sent["time"])
+        assert parse((got["extra"] or "{}").encode()) == {name: sent[name] for name in sent.keys() - KNOWN}
+        assert not isinstance(sent.get("x"), str | None) or x == (sent.get("x") or None)
+
+    rules, fold = random_rules(random), Fold(Settings())
+    fold.add(columns, 0, [(0, epoch(**rules))])
+    assert counts_of(fold.table()) == naive.recount(log, 5, lambda _: rules)
+    for advertiser, minute in fold.changed():
+        assert (
+            json.loads(fold.render(advertiser, minute)).keys()
+            == fold.counts(advertiser, minute, minute + 1)[minute].keys()
+        )
+
+    array = b"[" + b",".join(accepted) + b"]"
+    assert router.add(exactly(array), array=True) == (len(accepted), [])
+    assert b"".join(chunk.rows for chunk in router.drain()) == rows
+    try:
+        router.add(exactly(mutate(random, array)), array=True)
+    except Invalid:
+        assert not router.drain()
+
+
+def fuzz_rows(random: Random) -> None:
+    """Checksums keep damaged rows away, but even such rows must not be read out of bounds."""
+    rows = exactly(mutate(random, rows_of([random_event(random, NOW, 5) | {"x": UNKNOWN} for _ in range(4)])))
+    try:
+        columns = Columns.from_rows(rows)
+    except Damaged:
+        return
+    assert select_rows(rows, np.ones(len(columns), np.bool_)) == rows
+    columns.to_arrow()
+    columns.text("extra").member("x")
+    fold = Fold(Settings())
+    fold.add(columns, random.choice([0, NOW // 60_000]), [(0, epoch(**random_rules(random)))])
+    for window in fold.changed():
+        fold.render(*window)
+    fold.forget(random.randint(-(2**40), 2**40))
+
+
+def fuzz_columns_and_rules(random: Random) -> None:
+    bounds, codes = (np.array([random.randint(-2, 12) for _ in range(6)], np.int32) for _ in range(2))
+    text = Text(exactly(random.randbytes(10)), bounds, *(random.randrange(4) for _ in range(3)), codes)
+    if text.first + (text.values - 1) * text.stride + 2 <= len(bounds):
+        assert len(text.to_arrow()) == len(hash_keys(text)) == len(text.member("x").present()) == len(codes)
+    supports(epoch(block_ips=[mutate(random, random.choice(NETWORKS).encode()).decode("latin-1")]))
+
+
+def run(seed: int) -> None:
+    for target in (fuzz_decoding, fuzz_rows, fuzz_columns_and_rules):
+        target(Random(seed))
+
+
+def run_for(seconds: float, first_seed: int) -> None:
+    seed, deadline = first_seed, time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        print(f"\rseed {seed}", end=" ", flush=True)  # Beforehand, since a sanitizer ends the process at once.
+        run(seed)
+        seed += 1
+    print(f"\n{seed - first_seed} seeds passed")
+
+
+def run_sanitized(seconds: float, first_seed: int) -> int:
+    """Also runs the tests of this folder, which reach the sizes at which tables grow."""
+    with tempfile.TemporaryDirectory() as build:
+        shutil.copytree(ROOT / "src", f"{build}/src", ignore=shutil.ignore_patterns("*.so", "*.egg-info"))
+        for name in ("setup.py", "pyproject.toml", "README.md"):
+            shutil.copy(ROOT / name, build)
+        compiling = {**os.environ, "CC": "gcc", "CFLAGS": f"{SANITIZE} -O1 -g -fno-wrapv", "LDFLAGS": SANITIZE}
+        subprocess.run([sys.executable, "setup.py", "-q", "build_ext", "-i"], cwd=build, env=compiling, check=True)
+        runtime = [subprocess.getoutput(f"gcc -print-file-name={name}") for name in ("libasan.so", "libstdc++.so.6")]
+        environment = os.environ | {
+            "PYTHONPATH": f"{build}/src",
+            "PYTHONMALLOC": "malloc",
+            "LD_PRELOAD": " ".join(runtime),
+            "ASAN_OPTIONS": "detect_leaks=0",
+        }
+        tests = ["pytest", "-qs", "tests/counting", "--ignore", "tests/counting/test_cluster.py"]
+        fuzzing = ["tests.counting.fuzz", "--as-built", f"--seconds={seconds}", f"--seed={first_seed}"]
+        return int(
+            any(subprocess.call([sys.executable, "-m", *job], cwd=ROOT, env=environment) for job in (tests, fuzzing))
+        )
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--seed", type=int, default=int(time.time()) * 10_000, help="the first seed")
+    parser.add_argument("--as-built", action="store_true", help="fuzz the installed build, without sanitizers")
+    options = parser.parse_args()
+    sys.exit((run_for if options.as_built else run_sanitized)(options.seconds, options.seed))
