@@ -94,14 +94,10 @@ def groups_of(path: Path) -> list[Group]:
 def read_column(path: Path, number: int, name: str) -> pa.Array:
     """One column of one row group."""
     with _reporting_damage(path), pa.OSFile(str(path)) as source:
-        file = pq.ParquetFile(
-            source,
-            metadata=_footer(path),
-            read_dictionary=[name] if name in DICTIONARIES else None,
-            page_checksum_verification=True,
-            pre_buffer=False,
-        )
-        column = file.reader.read_row_group(number, [SCHEMA.get_field_index(name)], use_threads=False)[name]
+        reader, place = pq.ParquetReader(), SCHEMA.get_field_index(name)
+        coded = [place] if name in DICTIONARIES else None
+        reader.open(source, metadata=_footer(path), read_dictionary=coded, page_checksum_verification=True)
+        column = reader.read_row_group(number, [place], use_threads=False)[name]
         if len(column) != groups_of(path)[number].rows or column.type != SCHEMA.field(name).type:
             raise ValueError("the row group is not as listed")
         return whole(column)

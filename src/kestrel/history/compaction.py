@@ -39,8 +39,8 @@ class _Tiers(Struct, frozen=True):
     most_rows: int
     most_bytes: int
 
-    def is_full(self, file: FileRef) -> bool:
-        return 2 * file.rows > self.most_rows or 2 * file.size > self.most_bytes
+    def is_full(self, rows: int, size: int) -> bool:
+        return 2 * rows > self.most_rows or 2 * size > self.most_bytes
 
     def tier_of(self, file: FileRef) -> int:
         return -(-(file.rows // self.least_rows).bit_length() // (self.fan.bit_length() - 1))
@@ -94,7 +94,7 @@ def _is_staged(timeline: Timeline, block: FileRef) -> bool:
 
 def _choose(day: list[FileRef], tiers: _Tiers, quiet: int) -> list[FileRef]:
     """Files to merge, or none. The day is quiet if it has had no new file since position `quiet`."""
-    files = [file for file in day if not tiers.is_full(file)]
+    files = [file for file in day if not tiers.is_full(file.rows, file.size)]
     if len(files) < 2:
         return []
     by_tier = defaultdict(list)
@@ -102,9 +102,11 @@ def _choose(day: list[FileRef], tiers: _Tiers, quiet: int) -> list[FileRef]:
         by_tier[tiers.tier_of(file)].append(file)
     for _, alike in sorted(by_tier.items()):
         chosen = tiers.fitting(alike)
-        if len(chosen) >= tiers.fan or len(chosen) < len(alike):
+        # A result that is too large to be merged again waits until it can be as large as allowed.
+        final = tiers.is_full(sum(file.rows for file in chosen), sum(file.size for file in chosen))
+        if len(chosen) < len(alike) or (len(chosen) >= tiers.fan and not final):
             return chosen
-    if any(file.version > quiet and not file.level for file in day):
+    if any(file.version > quiet for file in day):
         return []
     files = tiers.fitting(sorted(files, key=lambda file: file.rows))
     # A few stragglers are not worth copying a large file again.

@@ -42,7 +42,8 @@ def plan_tasks(
         while start < gap_end:
             before = np.interp(start, minutes, totals)
             day_end = (reach(before + FEW_RECORDS) // DAY_MINUTES + 1) * DAY_MINUTES
-            end = min(day_end, reach(before + TASK_RECORDS), max(start + 60, reach(before + LONG_TASK_RECORDS)))
+            hour_end = max(start, reach(before + 1)) + 60
+            end = min(day_end, reach(before + TASK_RECORDS), max(hour_end, reach(before + LONG_TASK_RECORDS)))
             end = gap_end if end >= minutes[-1] else min(gap_end, max(start + 1, end))
             tasks.append((start, end))
             start = end

@@ -1,0 +1,60 @@
+"""Runs the query in docs/archive.md, as it stands there."""
+
+import re
+import shutil
+from datetime import UTC
+from pathlib import Path
+
+import duckdb
+import pytest
+
+from kestrel.counting.epoch import Epoch, Rules
+from kestrel.history.compaction import compact, plan_compaction
+from kestrel.settings import Settings
+from tests.history.traffic import RULE_SETS, Traffic
+from tests.history.world import MIDNIGHT, SETTINGS, Table, World
+
+SET_UP, QUERY = re.findall(r"```sql\n(.*?)```", (Path(__file__).parents[2] / "docs/archive.md").read_text(), re.S)
+DOCUMENTED = Rules(("p7",), (), ("203.0.113.0/24",), ("bot",), 5)
+
+
+def audit(**variables: object) -> Table:
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.execute(SET_UP)
+        for name, value in variables.items():
+            cast = "::VARCHAR[]" if name.startswith("block_") else ""
+            database.execute(f"SET VARIABLE {name} = $1{cast}", [value])
+        rows = database.execute(QUERY).fetchall()
+    return {(row[0], row[1], int(row[2].replace(tzinfo=UTC).timestamp()) // 60): row[3:] for row in rows}
+
+
+def fill(world: World) -> None:
+    """Leaves merged files beside the ones that they replaced."""
+    traffic = Traffic(7)
+    for now in range(MIDNIGHT, MIDNIGHT + 24):
+        world.send(*(traffic.draw(now - traffic.random.choice([0, 0, 1, 5]), 0, now) for _ in range(40)))
+        world.wait(1)
+        world.settle()
+    while job := plan_compaction(world.timeline):
+        world.publish(compact(world.shelf, job))
+    assert any(file.level for file in world.files("archive"))
+
+
+def test_it_gives_the_served_counts_from_every_copy(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    settings = Settings(lateness_ms=SETTINGS.lateness_ms)
+    world = World(tmp_path / "kestrel-data/n0/files", settings, DOCUMENTED)
+    fill(world)
+    shutil.copytree(tmp_path / "kestrel-data/n0", tmp_path / "kestrel-data/n1")
+    monkeypatch.chdir(tmp_path)
+    world.check()
+    assert audit() == world.expected()
+
+
+@pytest.mark.usefixtures("tiny_sizes")
+def test_it_follows_any_rules_and_position(world: World) -> None:
+    fill(world)
+    files = [str(world.shelf.path(file.name)) for file in world.files("archive")]
+    for through, rules in enumerate(RULE_SETS, world.timeline.archived // 2):
+        lists = {name: getattr(rules, name) for name in rules.__struct_fields__ if name != "custom"}
+        got = audit(files=files, through=through, dedup_minutes=SETTINGS.dedup_minutes, **lists)
+        assert got == world.expected(through, Epoch(2, rules)), rules

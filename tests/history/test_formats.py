@@ -1,0 +1,141 @@
+"""What is stored comes back exactly, and what is damaged never comes back as an answer."""
+
+import contextlib
+import ipaddress
+import json
+import random
+import uuid
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from kestrel.counting.epoch import Epoch
+from kestrel.errors import Unavailable
+from kestrel.history import _pack, archive, block, index, thrift
+from kestrel.history.frames import FrameReader, FrameWriter
+from kestrel.history.query import read_log, recount
+from kestrel.history.schema import PACKED
+from kestrel.history.splice import splice
+from kestrel.settings import END_OF_TIME
+from kestrel.storage.shelf import DamagedFile
+from tests.history.traffic import Traffic
+from tests.history.world import MIDNIGHT, World, as_table, event
+
+OLD = MIDNIGHT - 100
+
+
+def forget_files() -> None:
+    for cached in (archive._footer, archive.groups_of, block._header, block._section, index.filters_of):
+        cached.cache_clear()
+
+
+def is_canonical(field: str, text: str | None) -> bool:
+    try:
+        return text is not None and str({"id": uuid.UUID, "ip": ipaddress.IPv4Address}[field](text)) == text
+    except ValueError:
+        return False
+
+
+@pytest.mark.parametrize("field", ["id", "ip"])
+def test_only_canonical_text_is_packed_and_all_text_comes_back(field: str) -> None:
+    rng, texts = random.Random(1), [None, ""]
+    for _ in range(30_000):
+        address = ".".join(str(rng.choice([0, 7, 42, 255, rng.randrange(256)])) for _ in range(4))
+        text = str(uuid.UUID(int=rng.getrandbits(128))) if field == "id" else address
+        for _ in range(rng.randrange(3)):
+            at = rng.randrange(len(text) + 1)
+            text = text[:at] + rng.choice(["", *"0129afAFg.-:/ \0é"]) + text[at + rng.randrange(2) :]
+        texts.append(text)
+    packing = PACKED[field]
+    stored = packing.pack(pa.array(["skipped", *texts])[1:])
+    assert stored[packing.binary].is_valid().to_pylist() == [is_canonical(field, text) for text in texts]
+    assert packing.unpack(lambda name: stored[name][1:]).to_pylist() == texts[1:]
+
+
+def test_the_packer_checks_its_buffers() -> None:
+    for offsets in ([0], [0, 99], [-1, 0], [5, 2]):
+        with pytest.raises(ValueError, match="do not fit"):
+            _pack.pack_uuids(np.array(offsets, np.int32), bytes(36), bytearray(16), bytearray(1))
+    with pytest.raises(ValueError, match="do not fit"):
+        _pack.unpack_ips(bytes(8), bytearray(12), bytearray(30))
+
+
+def test_large_events_make_small_pages_and_row_groups(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("kestrel.history.layout.GROUP_BYTES", 100_000)
+    monkeypatch.setattr("kestrel.history.raw.PAGE_BYTES", 100_000)
+    world.send(*(event(str(n), OLD, note="x" * 20_000) for n in range(30)))
+    world.settle()
+    (file,) = world.files("archive")
+    assert max(group.rows for group in archive.groups_of(world.shelf.path(file.name))) <= 5
+    page = read_log(world.shelf, [file], "a", 0, END_OF_TIME, 0, 1000)
+    assert page.more
+    assert 0 < len(page.lines.splitlines()) <= 6
+    assert json.loads(page.lines.splitlines()[0])["event"] == world.log[0][1]
+
+
+def test_a_filter_misses_nothing_and_seldom_errs(tmp_path) -> None:
+    held, others = np.random.default_rng(1).integers(0, 2**64, (2, 100_000, 2), np.uint64)
+    with FrameWriter(tmp_path / "index") as file:
+        written = index.write_filter(file, None, held, index.LEAN_BITS)
+    with FrameReader(tmp_path / "index") as file:
+        assert index.probe(file, written, held).all()
+        assert index.probe(file, written, held[-1:]).all()
+        assert index.probe(file, written, others).sum() < 60
+
+
+def test_spliced_files_are_plain_parquet(world: World) -> None:
+    traffic = Traffic(1)
+    for _ in range(9):
+        world.send(*(traffic.draw(OLD, OLD, OLD) for _ in range(50)))
+        world.settle()
+    files = world.files("archive")
+    joined, _ = splice(world.shelf, 0, files, 1)
+    twice, _ = splice(world.shelf, 0, [files[0], joined], 2)
+    tables = [pq.read_table(path, page_checksum_verification=True) for path in world.shelf.need([*files, twice])]
+    assert tables[-1] == pa.concat_tables([tables[0], *tables[:-1]])
+
+    data = world.shelf.path(twice.name).read_bytes()
+    footer = data[-8 - int.from_bytes(data[-8:-4], "little") : -8]
+    assert thrift.encode(thrift.decode(footer)) == footer
+
+
+@pytest.mark.parametrize("kind", ["archive", "index", "block"])
+def test_a_flipped_bit_is_reported_or_harmless(world: World, kind: str) -> None:
+    traffic = Traffic(2)
+    world.send(*(traffic.draw(OLD, OLD, OLD + 2) for _ in range(60)))
+    world.settle()
+    (file,), archives = world.files(kind), world.files("archive")
+    path, held = world.shelf.path(file.name), np.random.default_rng(1).integers(0, 2**64, (500, 2), np.uint64)
+
+    def answer() -> object:
+        forget_files()
+        if kind == "block":
+            return world.read("whale", [OLD, OLD + 1, OLD + 3])
+        if kind == "index":
+            with FrameReader(path) as opened:
+                return [(each, index.probe(opened, each, held).tolist()) for each in index.filters_of(path)]
+        counts = recount(world.shelf, world.timeline.settings, archives, None, 0, END_OF_TIME, Epoch(1), 2**53)
+        return as_table(counts), read_log(world.shelf, archives, "whale", 0, END_OF_TIME, 0, 1000)
+
+    right, intact, rng = answer(), path.read_bytes(), random.Random(3)
+    for _ in range(400):
+        damaged = bytearray(intact)
+        damaged[at := rng.randrange(len(intact))] ^= 1 << rng.randrange(8)
+        path.write_bytes(damaged)
+        with contextlib.suppress(DamagedFile):
+            assert answer() == right, f"byte {at} of {len(intact)}"
+    path.write_bytes(intact)
+    assert answer() == right
+
+
+@pytest.mark.parametrize("module", [archive, block])
+def test_a_newer_format_is_refused_by_name(world: World, monkeypatch: pytest.MonkeyPatch, module) -> None:
+    with monkeypatch.context() as newer:
+        newer.setattr(module, "FORMAT", 2)
+        world.send(event("x", OLD))
+        world.settle()
+    with pytest.raises(Unavailable, match="format 2"):
+        world.read("a", [OLD, OLD + 1])
+        read_log(world.shelf, world.files("archive"), "a", 0, END_OF_TIME, 0, 10)

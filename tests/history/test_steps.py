@@ -1,0 +1,154 @@
+"""Steps and late records: the cases that are easy to get wrong, one by one."""
+
+import pytest
+from msgspec.structs import replace
+
+from kestrel.counting.epoch import Rules
+from kestrel.counting.rules import Definition
+from kestrel.errors import Damaged
+from kestrel.history import scan, step
+from kestrel.history.step import forget_partition, run_step
+from kestrel.settings import DAY_MINUTES
+from kestrel.storage.shelf import MissingFiles
+from kestrel.storage.wal import Located
+from tests.history.world import MIDNIGHT, World, event
+
+OLD = MIDNIGHT - 100
+
+
+def impressions(world: World, minute: int) -> int:
+    return world.read("a", [minute, minute + 1])[0].campaigns.get("c", (0,))[0]
+
+
+@pytest.mark.parametrize("lose_state", [False, True])
+def test_an_on_time_copy_of_a_late_record_is_not_counted(world: World, lose_state: bool) -> None:
+    world.send(event("x", MIDNIGHT - 4))
+    world.settle()
+    if lose_state:
+        forget_partition(world.shelf, 0)
+    world.send(event("x", MIDNIGHT - 1))
+    world.wait(5)
+    world.settle()
+    assert (impressions(world, MIDNIGHT - 4), impressions(world, MIDNIGHT - 1)) == (1, 0)
+
+
+def test_a_late_copy_of_an_on_time_record_in_the_same_step_is_not_counted(world: World) -> None:
+    world.send(event("x", MIDNIGHT - 1), event("x", MIDNIGHT - 4))
+    world.wait(5)
+    world.settle()
+    assert (impressions(world, MIDNIGHT - 4), impressions(world, MIDNIGHT - 1)) == (0, 1)
+
+
+def test_a_duplicate_makes_further_duplicates_across_midnight(world: World) -> None:
+    edge = MIDNIGHT - DAY_MINUTES
+    for minute in (edge - 2, edge + 1, edge + 4, edge + 8):
+        world.send(event("x", minute))
+        world.settle()
+    assert [impressions(world, edge + offset) for offset in (-2, 1, 4, 8)] == [1, 0, 0, 1]
+
+
+def test_only_the_amended_advertiser_and_minute_are_marked(world: World) -> None:
+    world.send(event("x", OLD))
+    cutover = world.step()
+    assert cutover.amended == {"a": (OLD, OLD + 1)}
+    marks = [(bucket.version, bucket.through) for bucket in world.read("a", [OLD - 1, OLD, OLD + 1, OLD + 2])]
+    assert marks == [(0, 0), (world.timeline.position, cutover.through), (0, 0)]
+    assert world.read("a", [OLD, OLD + 1], campaign="another")[0].version == world.timeline.position
+    assert world.read("b", [OLD, OLD + 1])[0].version == 0
+
+
+def test_a_resend_amends_nothing(world: World) -> None:
+    world.send(event("x", OLD))
+    world.step()
+    world.send(event("x", OLD))
+    cutover = world.step()
+    assert not cutover.amended
+    assert {file.kind for file in cutover.files} == {"archive", "index"}
+
+
+def test_late_clicks_meet_the_cap_that_earlier_clicks_used(tmp_path) -> None:
+    world = World(tmp_path, rules=Rules(max_clicks_per_user=3))
+    world.send(*(event(id, MIDNIGHT, "click", user="u") for id in ("1", "1", "2")))
+    world.wait(10)
+    world.settle()
+    for id in ("3", "4"):
+        world.send(event(id, MIDNIGHT, "click", user="u"))
+        world.settle()
+    assert world.read("a", [MIDNIGHT, MIDNIGHT + 1])[0].campaigns == {"c": (0, 3, 0, 1)}
+
+
+def test_one_step_writes_a_block_for_each_epoch(world: World) -> None:
+    world.replay(Rules(block_publishers=("p",)), OLD)
+    world.send(event("x", OLD - 1, publisher="p"), event("y", OLD, publisher="p"))
+    assert sorted(file.epoch for file in world.step().files if file.kind == "block") == [1, 2]
+    assert [b.campaigns["c"] for b in world.read("a", [OLD - 1, OLD, OLD + 1])] == [(1, 0, 0, 0), (0, 0, 1, 0)]
+
+
+def test_a_new_straggler_needs_no_archive(world: World) -> None:
+    world.send(*(event(str(n), OLD) for n in range(5000)))
+    (archive,) = (file for file in world.step().files if file.kind == "archive")
+    world.shelf.path(archive.name).rename(away := world.shelf.root / "away")
+    world.send(event("new", OLD))
+    world.step()
+    world.send(event("17", OLD))
+    with pytest.raises(MissingFiles) as missing:
+        world.step()
+    assert [file.name for file in missing.value.refs] == [archive.name]
+    away.rename(world.shelf.path(archive.name))
+    world.step()
+    assert impressions(world, OLD) == 5001
+
+
+def test_an_unpublished_step_is_extended_without_rebuilding_the_fold(world: World, monkeypatch) -> None:
+    world.send(event("x", MIDNIGHT), event("y", MIDNIGHT))
+    run_step(world.shelf, world.next_step())
+    monkeypatch.delattr(step, "restore_fold")
+    world.send(event("x", MIDNIGHT), event("z", MIDNIGHT))
+    world.wait(5)
+    world.settle()
+    assert impressions(world, MIDNIGHT) == 3
+
+
+def test_a_long_step_stops_early_and_closes_nothing(world: World, monkeypatch) -> None:
+    monkeypatch.setattr(step, "STEP_BYTES", 1)
+    monkeypatch.setattr(step, "SLICE_BYTES", 1)
+    world.settle()
+    for id in "xyz":
+        world.send(event(id, MIDNIGHT))
+    world.wait(5)
+    asked = world.next_step()
+    cutover = world.step()
+    assert cutover.through < asked.through
+    assert cutover.exact_until == asked.closed_until
+    world.settle()
+    assert impressions(world, MIDNIGHT) == 3
+
+
+@pytest.mark.parametrize("lost", [1, -1])
+def test_a_gap_in_the_log_is_never_archived(world: World, lost: int) -> None:
+    for id in "xyz":
+        world.send(event(id, MIDNIGHT))
+    asked = world.next_step()
+    entries = list(asked.entries.unwritten)
+    del entries[lost]
+    with pytest.raises(Damaged, match="gap"):
+        run_step(world.shelf, replace(asked, entries=Located(unwritten=entries)))
+    world.wait(5)
+    world.settle()
+    assert impressions(world, MIDNIGHT) == 3
+
+
+def test_a_rule_change_reads_no_ids_but_a_new_definition_does(world: World, monkeypatch) -> None:
+    world.send(event("x", OLD, publisher="p", user="u"), event("x", OLD))
+    world.settle()
+    read, read_column = set(), scan.read_column
+    monkeypatch.setattr(scan, "read_column", lambda *where: read.add(where[-1]) or read_column(*where))
+    world.replay(Rules(block_publishers=("p",), max_clicks_per_user=1), OLD)
+    assert read == {"time", "advertiser", "campaign", "publisher", "duplicate"}
+
+    monkeypatch.setattr("kestrel.counting.versions._VERSIONS.find", lambda _: Definition)
+    read.clear()
+    world.replay(Rules(), OLD, definition=77)
+    assert "id_text" in read
+    assert "duplicate" not in read
+    assert impressions(world, OLD) == 1
