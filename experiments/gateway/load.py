@@ -73,7 +73,9 @@ async def main(args: argparse.Namespace) -> None:
     ports = [int(url.rpartition(":")[2]) for url in cluster["gateways"][: args.gateways]]
     nodes = [psutil.Process(node["pid"]) for node in cluster["nodes"]]
     loop, blank = asyncio.get_running_loop(), templates(cluster["admin_token"], args.events)
-    lines = [(await loop.create_connection(Line, "127.0.0.1", ports[n % len(ports)]))[1] for n in range(args.connections)]
+    lines = [
+        (await loop.create_connection(Line, "127.0.0.1", ports[n % len(ports)]))[1] for n in range(args.connections)
+    ]
     serial = random.getrandbits(44)
     for rate in args.rate:
         pieces = [request.replace(b"%d" % _TIME, b"%d" % now_ms()).split(_MARK) for request in blank]
@@ -92,7 +94,9 @@ async def main(args: argparse.Namespace) -> None:
         alive = [node for node in before if node.is_running()]
         cores = sum(sum(node.cpu_times()[:2]) - before[node] for node in alive) / args.seconds
         memory = max(node.memory_info().rss for node in alive) >> 20
-        print(f"offered {sent / args.seconds:,.0f}/s | {cores:.2f} cores, {memory} MB | {Line.tally.line(args.seconds)}")
+        print(
+            f"offered {sent / args.seconds:,.0f}/s | {cores:.2f} cores, {memory} MB | {Line.tally.line(args.seconds)}"
+        )
 
 
 if __name__ == "__main__":

@@ -28,6 +28,7 @@ ACKNOWLEDGE_SECONDS = histogram("ingest_acknowledge_seconds", "From a batch's fi
 LOOP_LAG_SECONDS = histogram("event_loop_lag_seconds", "How late a timer of the gateway's process fires.")
 
 PROBLEMS = counter("http_problems", "Requests answered with a problem, by status.", "status")
+PROBLEMS.labels(500)  # So that the first one shows as a rise.
 DROPPED_CONNECTIONS = counter("http_dropped_connections", "Connections that the gateway ended, by cause.", "cause")
 HANDLER_SECONDS = histogram("http_handler_seconds", "Time to the start of an answer, ingest apart.", "route")
 

@@ -86,7 +86,9 @@ class Admission:
         self._turns.append(min(elapsed_s, _STALL_S))
         turn = sum(self._turns) / len(self._turns)
         if turn <= _LONGEST_TURN_S:
-            self._budget = min(_LARGEST_BUDGET, self._budget * 1.1)
+            # Rested connections come back in waves, and a budget that grew between them would let a whole wave in.
+            growth = 1.1 if not self.rest_s else 1.03 if self._refusals else 1
+            self._budget = min(_LARGEST_BUDGET, self._budget * growth)
         elif elapsed_s > _LONGEST_TURN_S:
             self._budget = max(_SMALLEST_BUDGET, min(self._budget, self._spent) * _LONGEST_TURN_S / turn)
         if self._refusals * _ADMITTED_BYTES_PER_REFUSAL > self._spent:

@@ -1,7 +1,6 @@
 """Requests that were decoded together, and how their partitions' results become their answers."""
 
 import asyncio
-import re
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping
@@ -13,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kestrel import metrics, times
+from kestrel.counting.columns import TEXT_FIELDS
 from kestrel.counting.decode import Chunk
 from kestrel.gateway.api import Exchange
 from kestrel.gateway.http import JSON, Response
@@ -21,8 +21,9 @@ from kestrel.settings import Settings
 
 _UNCONFIRMED = len(Outcome)
 _RETRY = {"Retry-After": "1"}
-_FIELD = re.compile(r"\b(id|type|advertiser|campaign|time|user|ip|user_agent|publisher|server|JSON|UTF-8|bytes)\b")
-_KINDS = {"JSON": "syntax", "UTF-8": "syntax", "bytes": "size"}
+_OUTCOMES = {name: metrics.EVENTS.labels(name) for name in ("saved", "pending", "refused", "unconfirmed", "rejected")}
+_REASON_LABELS = {field: field for field in (*TEXT_FIELDS, "type", "time")} | {"the": "size"}
+"""By a reason's first word. The rest may quote the event, so it can't be a label."""
 
 
 Ticket = tuple[Exchange, int, list[tuple[int, str]]]
@@ -114,8 +115,8 @@ class Batch:
             metrics.REFUSALS.labels(cause).inc(int(refused))
         np.frombuffer(self._codes, np.uint8)[chunk.ordinals] = codes
         owners = self._owner[chunk.ordinals]
-        self._unusual.update(np.unique(owners[codes != Outcome.SAVED]).tolist())
-        for request in np.unique(owners[codes == Outcome.PENDING]).tolist():
+        self._unusual.update(owners[codes != Outcome.SAVED].tolist())
+        for request in set(owners[codes == Outcome.PENDING].tolist()):
             positions = self._positions.setdefault(request, {})
             positions[chunk.partition] = max(result.position, positions.get(chunk.partition, 0))
 
@@ -135,7 +136,7 @@ class Batch:
                 saved += events
                 exchange.respond(_all_saved(events))
         if saved:
-            metrics.EVENTS.labels("saved").inc(saved)
+            _OUTCOMES["saved"].inc(saved)
         if len(ready) and not self._unsettled:
             metrics.ACKNOWLEDGE_SECONDS.observe(time.monotonic() - self._started)
 
@@ -145,7 +146,7 @@ class Batch:
         codes = self._codes[end - events : end]
 
         def having(code: int) -> list[int]:
-            return (np.frombuffer(codes, np.uint8) == code).nonzero()[0].tolist() if code in codes else []
+            return [index for index, own in enumerate(codes) if own == code] if code in codes else []
 
         rejected = [Rejection(index, reason) for index, reason in invalid]
         if invalid:
@@ -165,7 +166,7 @@ class Batch:
             rejected,
             self._issue_receipt(positions) if positions else None,
         )
-        count_outcomes(answer)
+        _count_outcomes(answer)
         return answer
 
     def _out_of_range(self, code: Outcome) -> str:
@@ -177,17 +178,12 @@ class Batch:
         return f"time is older than retention, more than {retention} before {clock}; it can no longer be counted"
 
 
-_OUTCOMES = {name: metrics.EVENTS.labels(name) for name in ("saved", "pending", "refused", "unconfirmed", "rejected")}
-
-
-def count_outcomes(answer: Answer) -> None:
+def _count_outcomes(answer: Answer) -> None:
     for name, counter in _OUTCOMES.items():
         if outcome := getattr(answer, name):
             counter.inc(outcome if name == "saved" else len(outcome))
 
 
 def _count_rejections(rejected: list[tuple[int, str]]) -> None:
-    """A reason may quote the event, so its label is only the first field that it names."""
-    for start, count in Counter(reason[:40] for _, reason in rejected).items():
-        word = match[1] if (match := _FIELD.search(start)) else "other"
-        metrics.REJECTIONS.labels(_KINDS.get(word, word)).inc(count)
+    for word, count in Counter(reason.partition(" ")[0] for _, reason in rejected).items():
+        metrics.REJECTIONS.labels(_REASON_LABELS.get(word, "syntax")).inc(count)

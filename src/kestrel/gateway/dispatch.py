@@ -23,7 +23,7 @@ _SUBMIT_BYTES = 4 * limits.MIB
 _FLYING_BYTES = 4 * limits.MIB
 """For each partition. What is held back can still be refused cleanly, and won't swamp a new leader."""
 _SMALLEST_WINDOW = limits.MIB
-_SLOW_S = 0.5
+_SLOW_S = 1.0
 _OVERDUE_S = 0.1
 _REFUSED = Result("refused")
 
@@ -38,13 +38,16 @@ class _Lane:
     flying_bytes: int = 0
     failed_leader: str = ""
     retry_at: float = 0.0
-    shrunk_at: float = 0.0
+    judged_from: float = 0.0
+    """Parcels from before the last takeover or the last shrinking say nothing about the window."""
     answered_send: float = 0.0
     """When the latest message to be answered was sent."""
     alone_until: float = 0.0
     """A reply waits for its slowest partition, so one that may be stuck travels in messages of its own."""
 
-    def put_back(self, parcel: Parcel) -> None:
+    def put_back(self, parcel: Parcel, now: float) -> None:
+        if now < parcel.deadline:
+            self.judged_from = now
         bisect.insort(self.waiting, parcel, key=lambda waiting: waiting.deadline)
 
 
@@ -105,6 +108,7 @@ class Dispatcher:
             leader = self._leaders.leader_of(partition)
             if not leader or (leader == lane.failed_leader and now < lane.retry_at):
                 self._leaders.doubt(partition)
+                lane.judged_from = now
                 continue
             load = loads.setdefault((leader, partition if now < lane.alone_until else -1), [])
             while lane.waiting and lane.flying_bytes < _FLYING_BYTES:
@@ -127,7 +131,7 @@ class Dispatcher:
                     flight.recalled.add(parcel)
                     parcel.maybe_written = True
                     self._land(parcel)
-                    self._lanes[parcel.chunk.partition].put_back(parcel)
+                    self._lanes[parcel.chunk.partition].put_back(parcel, now)
             if len(flight.recalled) == len(flight.parcels):
                 self._flights.pop(flight).cancel()
         self.pump()
@@ -171,13 +175,14 @@ class Dispatcher:
         if result.status in ("not_leader", "unconfirmed"):
             parcel.maybe_written |= result.status == "unconfirmed"
             lane.failed_leader, lane.retry_at = flight.leader, now + RETRY_S
-            lane.put_back(parcel)
+            lane.put_back(parcel, now)
             return
         lane.answered_send = max(lane.answered_send, flight.sent_at)
-        if now < flight.sent_at + _SLOW_S:
-            lane.window = min(self._largest_window, lane.window + len(parcel.chunk.rows) / 2)
-        elif flight.sent_at > lane.shrunk_at:
-            lane.window, lane.shrunk_at = max(_SMALLEST_WINDOW, min(lane.window, 2 * _FLYING_BYTES) / 2), now
+        offered_at = parcel.deadline - limits.INGEST_DEADLINE_S
+        if now < offered_at + _SLOW_S:
+            lane.window = min(self._largest_window, lane.window + len(parcel.chunk.rows) / 4)
+        elif offered_at > lane.judged_from:
+            lane.window, lane.judged_from = max(_SMALLEST_WINDOW, min(lane.window, lane.unsettled_bytes) / 2), now
         self._settle(parcel, result, result.reason.partition(":")[0][:16] or "leader")
 
     def _land(self, parcel: Parcel) -> None:

@@ -2,16 +2,12 @@
 
 from collections.abc import Callable, Iterator
 
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from kestrel.control.reports import NodeReport, PartitionReport
 
 _NODE: dict[str, tuple[str, Callable[[NodeReport], float]]] = {
     "node_ready": ("1 once the node has rejoined and caught up.", lambda n: n.ready),
-    "node_cpu_ratio": ("The share of one core that the node's main process used lately.", lambda n: n.cpu),
-    "node_memory_bytes": ("The node's resident memory.", lambda n: n.memory_bytes),
-    "node_disk_free_bytes": ("Free space on the disk of the node's folder.", lambda n: n.disk_free_bytes),
-    "node_disk_size_bytes": ("The size of that disk.", lambda n: n.disk_total_bytes),
     "node_alarms": ("Alarms of the node, which /v1/status spells out.", lambda n: len(n.alarms)),
 }
 _REPLICA: dict[str, tuple[str, Callable[[PartitionReport], float]]] = {
@@ -36,13 +32,14 @@ _LEADER: dict[str, tuple[str, Callable[[PartitionReport], float]]] = {
 }
 
 
-def gauge(name: str, meaning: str, value: float) -> GaugeMetricFamily:
-    return GaugeMetricFamily(f"kestrel_{name}", meaning, float(value))
+def reading(name: str, meaning: str, value: float) -> Metric:
+    family = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+    return family(f"kestrel_{name}", meaning, float(value))
 
 
-def from_report(report: NodeReport) -> Iterator[GaugeMetricFamily]:
+def from_report(report: NodeReport) -> Iterator[Metric]:
     for name, (meaning, read_node) in _NODE.items():
-        yield gauge(name, meaning, read_node(report))
+        yield reading(name, meaning, read_node(report))
     for table, replicas in (_REPLICA, report.partitions), (_LEADER, [p for p in report.partitions if p.leading]):
         for name, (meaning, read) in table.items():
             family = GaugeMetricFamily(f"kestrel_{name}", meaning, labels=["partition"])

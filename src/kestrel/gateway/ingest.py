@@ -6,7 +6,7 @@ import time
 from functools import lru_cache
 
 from kestrel import limits, metrics
-from kestrel.counting.decode import Router
+from kestrel.counting.decode import Router, count_lines
 from kestrel.errors import Overloaded
 from kestrel.gateway.admission import Admission
 from kestrel.gateway.api import Exchange, Sender
@@ -143,7 +143,3 @@ def _shed(body: bytes, countable: bool) -> Response:
 @lru_cache(maxsize=1024)
 def _all_refused(events: int) -> Response:
     return Answer(0, refused=list(range(events))).response()
-
-
-def count_lines(body: bytes) -> int:
-    return sum(1 for line in body.split(b"\n") if line.strip())

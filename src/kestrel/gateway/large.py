@@ -78,7 +78,7 @@ class LargeBodies:
             for piece in inflate(body, limits.BODY_BYTES_UNZIPPED):
                 content += piece
         router = Router(self._settings.partitions)
-        return *router.add(content if zipped else body, array), router.drain()
+        return *router.add(content if zipped else body, array), router.drain(_PARCEL_BYTES)
 
     async def _deliver(self, parcels: list[Parcel]) -> None:
         """Sends one partition's parcels in order. After one fails, the rest are refused without waiting."""

@@ -4,21 +4,25 @@ from __future__ import annotations
 
 import asyncio
 import os
+import shutil
 from collections.abc import Iterator
+from itertools import starmap
 from typing import TYPE_CHECKING
 
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric, generate_latest
 
 from kestrel import metrics
 from kestrel.errors import Conflict, Unavailable
-from kestrel.gateway import gauges, issuing, openapi
+from kestrel.gateway import issuing, openapi
 from kestrel.gateway.api import Access, Api
 from kestrel.gateway.dispatch import Dispatcher
+from kestrel.gateway.gauges import from_report, reading
 from kestrel.gateway.http import Request, Response, json_response
 from kestrel.gateway.ingest import Ingest
 from kestrel.gateway.receipts import Receipts
 from kestrel.gateway.server import Server, tls_context
 from kestrel.gateway.tokens import Tokens
+from kestrel.storage.gauges import readings
 
 if TYPE_CHECKING:
     from kestrel.node.node import Node
@@ -65,13 +69,17 @@ class Front:
     def collect(self) -> Iterator[Metric]:
         node, server = self._node, self.server
         yield from metrics.REGISTRY.collect()
-        yield from gauges.from_report(node.report())
-        yield gauges.gauge("partitions", "The partitions that the cluster has.", node.view.settings.partitions)
-        yield gauges.gauge("http_connections", "Open connections.", len(server.connections))
-        yield gauges.gauge("http_streams", "Open streams of counts.", server.streams)
-        yield gauges.gauge("http_running_requests", "Requests being worked on, ingest apart.", len(server.tasks))
-        yield gauges.gauge("http_incoming_bytes", "Request bodies being received.", server.incoming_bytes)
-        yield gauges.gauge("ingest_queued_bytes", "Events that wait for a leader.", self._dispatcher.queued_bytes)
+        yield from from_report(node.report())
+        yield from starmap(reading, readings(node))
+        disk = shutil.disk_usage(node.config.dir)
+        yield reading("node_disk_free_bytes", "Free space on the disk of the node's folder.", disk.free)
+        yield reading("node_disk_size_bytes", "The size of that disk.", disk.total)
+        yield reading("partitions", "The partitions that the cluster has.", node.view.settings.partitions)
+        yield reading("http_connections", "Open connections.", len(server.connections))
+        yield reading("http_streams", "Open streams of counts.", server.streams)
+        yield reading("http_running_requests", "Requests being worked on, ingest apart.", len(server.tasks))
+        yield reading("http_incoming_bytes", "Request bodies being received.", server.incoming_bytes)
+        yield reading("ingest_queued_bytes", "Events that wait for a leader.", self._dispatcher.queued_bytes)
 
     async def _health(self, request: Request) -> Response:
         if not self._node.ready:

@@ -1,6 +1,6 @@
 """Responses as bytes."""
 
-from collections.abc import Mapping
+from collections.abc import Hashable, Mapping
 from email.utils import formatdate
 from http import HTTPStatus
 
@@ -10,10 +10,10 @@ _DEFAULT_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosn
 
 
 class Wire:
-    """Keeps the common heads ready-made, each for as long as its Date is right."""
+    """Keeps heads ready-made, each for as long as its Date is right."""
 
     def __init__(self) -> None:
-        self._heads: dict[tuple[int, str, bool], bytes] = {}
+        self._heads: dict[Hashable, bytes] = {}
         self._date = formatdate(usegmt=True)
 
     def next_second(self) -> None:
@@ -21,11 +21,10 @@ class Wire:
         self._date = formatdate(usegmt=True)
 
     def whole(self, response: Response, keep_alive: bool, head_only: bool) -> bytes:
-        key = (response.status, response.content_type, keep_alive)
-        if response.headers:
-            head = self._head(*key, response.headers)
-        elif not (head := self._heads.get(key, b"")):
-            head = self._heads[key] = self._head(*key, {})
+        headers = response.headers
+        key = (response.status, response.content_type, keep_alive, tuple(headers.items()) if headers else ())
+        if (head := self._heads.get(key)) is None:
+            head = self._heads[key] = self._head(response.status, response.content_type, keep_alive, headers or {})
         if response.status in (204, 304):
             return head + b"\r\n"
         return b"%bContent-Length: %d\r\n\r\n%b" % (head, len(response.body), b"" if head_only else response.body)
