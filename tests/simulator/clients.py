@@ -102,7 +102,19 @@ class Reader:
             await asyncio.sleep(self.world.random.expovariate(1.5))
             await self.read(self.world.random.choice(ADVERTISERS), confirmed=self.world.random.random() < 0.75)
 
-    async def read(self, advertiser, confirmed):
+    async def chase_old_leaders(self):
+        """After each takeover, read from the new leader and then from the old one, which may not know yet."""
+        world = self.world
+        while True:
+            before = dict(world.routes)
+            await asyncio.sleep(0.1)
+            for advertiser in ADVERTISERS:
+                number = partition_of(advertiser, world.settings.partitions)
+                if before[number].leader not in ("", world.routes[number].leader):
+                    await self.read(advertiser, True, world.routes[number].leader)
+                    await self.read(advertiser, True, before[number].leader)
+
+    async def read(self, advertiser, confirmed, node=None):
         world, oracle = self.world, self.world.oracle
         number = partition_of(advertiser, world.settings.partitions)
         edges = list(range(world.start_ms // 60_000 - HISTORY_MINUTES, world.true_ms() // 60_000 + 2))
@@ -111,7 +123,7 @@ class Reader:
         asked = SimpleNamespace(
             confirmed=confirmed, time=world.true_ms(), told=oracle.told[number], saved=len(oracle.saved[number])
         )
-        node = believed_leader(world, number) if confirmed else world.random.choice(world.names)
+        node = node or (believed_leader(world, number) if confirmed else world.random.choice(world.names))
         try:
             answer = await call(world, "client", node, request, 1.5)
         except KestrelError:

@@ -3,6 +3,7 @@
 import asyncio
 
 from kestrel.log.entry import Snapshot
+from tests.simulator.oracle import Broken
 
 
 class Image:
@@ -78,6 +79,9 @@ class Log:
 
     def checkpoint(self, snapshot):
         self.change("checkpoint", snapshot)
+
+    def cut_damaged(self):
+        raise Broken("P1: a job found a gap in a log that no fault has damaged")
 
     def snapshot(self):
         return self.memory.snapshot

@@ -13,7 +13,7 @@ class Faults:
     async def run(self, until):
         world, random = self.world, self.random
         kinds = [self.crash, self.power_cut, self.lose_disk, self.pause, self.isolate, self.cut, self.lossy]
-        kinds += [self.slow_disk, self.meta_outage, self.skew, self.replan]
+        kinds += [self.slow_disk, self.meta_outage, self.skew, self.replan, self.strand_a_commit]
         chosen = random.sample(kinds, random.randint(2, len(kinds)))
         gap = random.choice([1.0, 2.5, 6.0])
         async with asyncio.TaskGroup() as tasks:
@@ -52,6 +52,15 @@ class Faults:
             older = self.random.choice([{}, self._backups[name]])
             self.world.disks[name].images = {partition: image.copy() for partition, image in older.items()}
             await self.crash(name)
+
+    async def strand_a_commit(self, _):
+        """One follower falls behind; then the other loses its disk as the leader is cut off."""
+        route = self.random.choice(list(self.world.routes.values()))
+        followers = [node for node in route.nodes if node != route.leader]
+        behind, emptied = self.random.sample(followers, 2)
+        lagging = asyncio.create_task(self._sever({(route.leader, behind)}))
+        await asyncio.sleep(self.random.uniform(0, 1))
+        await asyncio.gather(lagging, self.lose_disk(emptied), self._sever({(route.leader, emptied)}))
 
     async def pause(self, name):
         process = self.world.processes[name]

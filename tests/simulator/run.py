@@ -79,6 +79,7 @@ async def _supervise(seed, folder, tell):
 async def _story(world):
     async with asyncio.TaskGroup() as tasks:
         readers = [tasks.create_task(Reader(world).run()) for _ in range(2)]
+        readers.append(tasks.create_task(Reader(world).chase_old_leaders()))
         sender = tasks.create_task(Sender(world).run(FAULTS_S))
         operator = tasks.create_task(operate(world))
         await Faults(world).run(FAULTS_S)

@@ -1,5 +1,6 @@
 import pytest
 
+from tests.simulator.bugs import acknowledging_after_one_copy
 from tests.simulator.oracle import Broken
 from tests.simulator.run import simulate
 
@@ -17,8 +18,6 @@ def test_a_seed_repeats_exactly():
     assert first.oracle.records == second.oracle.records
 
 
-def test_a_failure_names_its_seed(monkeypatch):
-    monkeypatch.setattr("tests.simulator.run.HEALED_S", -1.0)
-    monkeypatch.setattr("tests.simulator.run.FAULTS_S", 1.0)
-    with pytest.raises(Broken, match="--seed 5"):
+def test_a_failure_names_its_seed():
+    with acknowledging_after_one_copy(), pytest.raises(Broken, match="--seed 5"):
         simulate(5)

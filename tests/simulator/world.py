@@ -84,7 +84,8 @@ class World:
     def announce(self):
         if not self.meta_down:
             for name in self.names:
-                self.deliver(name, name, lambda process: process.view.refresh())
+                lag = self.random.choice([0, self.random.uniform(0, 3)])
+                self.later(lag, self.deliver, name, name, lambda process: process.view.refresh())
 
     def recovered(self, name):
         """Whether the node holds again all that its seats, and its earlier runs' seats, stand for."""
