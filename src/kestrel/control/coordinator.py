@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import random
 import time
 from collections.abc import Mapping
 from itertools import islice
@@ -34,6 +35,7 @@ REST_S = 20.0
 """The least time between two moves of one partition for the sake of balance."""
 _STRAGGLERS_S = 60.0
 _BALANCE_EVERY_S = 1.0
+_WEIGHED_AT_ONCE = 12
 _LOAD_MEMORY_S = 15.0
 _BURDEN_OF_A_NODE = 10.0
 _STALL_S = 0.5
@@ -183,9 +185,10 @@ class Coordinator:
         hosts = [
             host._replace(burden=burden) if host.name == self._config.name else host for host in self.roster.hosts(now)
         ]
-        plans = self._decide(hosts, now)
         # The revisions must be those that the decision saw: an operator's order may change a plan meanwhile.
-        expect = {key: self._view.revision_of(key) for key in (f"{PLANS}{plan.partition}" for plan in plans)}
+        keys = (f"{PLANS}{partition}" for partition in range(self._view.settings.partitions))
+        expect = {key: self._view.revision_of(key) for key in keys}
+        plans = await self._decide(hosts, now)
         values = self._peer_changes(plans) | self._office_change(hosts)
         for plan in plans:
             values[f"{PLANS}{plan.partition}"] = codec.encode(plan)
@@ -196,15 +199,20 @@ class Coordinator:
                 values[f"{ROUTES}{plan.partition}"] = codec.encode(Route(plan.partition, tuple(map(Seat, plan.nodes))))
         await self._write(values, expect)
 
-    def _decide(self, hosts: list[Host], now: float) -> list[Plan]:
+    async def _decide(self, hosts: list[Host], now: float) -> list[Plan]:
         view = self._view
         standings = [self._standing(plan, now) for plan in view.plans.values() if plan.partition in view.routes]
         unplaced = [partition for partition in range(view.settings.partitions) if partition not in view.plans]
         if unplaced:
-            return placement.first_plans(hosts, standings, unplaced) if standings or self._gathered(now) else []
-        balance = now - self._balanced_at >= _BALANCE_EVERY_S * max(1, len(standings) / 32) and self.roster.hears_most
+            if not (standings or self._gathered(now)):
+                return []
+            return await asyncio.to_thread(placement.first_plans, hosts, standings, unplaced)
+        balance = now - self._balanced_at >= _BALANCE_EVERY_S and self.roster.hears_most
         if balance:
             self._balanced_at = now
+            # Weighing moves holds up the loop, which may lead partitions too, so only a few get their turn each time.
+            turn = set(random.sample(range(len(standings)), min(len(standings), _WEIGHED_AT_ONCE)))
+            standings = [s if index in turn else s._replace(rested=False) for index, s in enumerate(standings)]
         return placement.next_plans(hosts, standings, balance)
 
     def _gathered(self, now: float) -> bool:
