@@ -131,9 +131,9 @@ class Control:
         if HURRY.is_set():
             return
         self._leaving = True
-        self._news.set()
         with contextlib.suppress(TimeoutError, Unavailable):
             async with asyncio.timeout(LEAVE_S):
+                await self._check_in()
                 while any(route.leader == self._name for route in self._view.routes.values()):
                     await asyncio.sleep(_SOON_S)
                 if self.coordinator:

@@ -135,6 +135,8 @@ def _replica(roster: Roster, route: Route, name: str) -> ReplicaStatus:
 def _node_state(record: Record) -> NodeState:
     if record.liveness != Liveness.UP:
         return _SILENT[record.liveness]
+    if record.check_in and record.check_in.leaving:
+        return "down"
     if record.member.draining:
         return "draining"
     return "up" if record.report.ready else "starting"

@@ -9,7 +9,7 @@ examples:
 
 import argparse
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sized
 from pathlib import Path
 
 import msgspec
@@ -25,6 +25,8 @@ from kestrel.launch.options import read_secret
 from kestrel.times import parse_duration
 
 _POLL_S = 0.5
+_STEADY_S = 6.0
+"""Status lags: it takes a few seconds to notice a silent node, or that a node that is gone held a file."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -92,21 +94,23 @@ def _remove(client: Client, args: argparse.Namespace) -> None:
 
 
 def _wait(client: Client, args: argparse.Namespace) -> None:
-    began = time.monotonic()
-
     def obstacle(status: Status) -> str:
-        unwell = [partition for partition in status.partitions if partition.state != "healthy"]
-        if unwell:
-            return f"{len(unwell)} partitions are not settled; partition {unwell[0].partition} is {unwell[0].state}"
         if status.state == "forming":
             return "the cluster is forming"
-        # A node that was restarted a moment ago still looks well by its last report.
-        waited_ms = 1000 * (time.monotonic() - began)
-        ages = [node.silent_ms or 0 for node in status.nodes if node.leads or node.follows]
-        return "for fresh reports from the replicas" if max(ages) >= waited_ms / 2 else ""
+        if status.answered_by != status.coordinator:
+            return "the coordinator can't be reached"
+        if unwell := [partition for partition in status.partitions if partition.state != "healthy"]:
+            return f"partition {unwell[0].partition} is {unwell[0].state}{_and_more(unwell)}"
+        if absent := [node for node in status.nodes if node.state in ("down", "starting", "unknown")]:
+            return f"node {absent[0].name} is {absent[0].state}{_and_more(absent)}"
+        return ""
 
-    _poll(client, obstacle, parse_duration(args.timeout, "--timeout"))
+    _poll(client, obstacle, parse_duration(args.timeout, "--timeout"), _STEADY_S)
     say("Every partition has all its copies.")
+
+
+def _and_more(items: Sized) -> str:
+    return f", and {len(items) - 1} more are not ready" if len(items) > 1 else ""
 
 
 def _trust_disks(client: Client, args: argparse.Namespace) -> None:
@@ -136,13 +140,20 @@ def _chosen(client: Client, args: argparse.Namespace) -> list[str]:
     return [node.name for node in nodes if node.name in args.nodes or node.machine in args.machine]
 
 
-def _poll(client: Client, obstacle: Callable[[Status], str], timeout_ms: int) -> None:
-    deadline = time.monotonic() + timeout_ms / 1000
+def _poll(client: Client, obstacle: Callable[[Status], str], timeout_ms: int, steady_s: float = 0.0) -> None:
+    """Returns once there has been no obstacle for `steady_s`."""
+    began = blocked_at = time.monotonic()
     said = ""
-    while waiting_for := obstacle(_status(client)):
-        if time.monotonic() > deadline:
-            raise Unavailable(f"gave up waiting: {waiting_for}")
-        if waiting_for != said:
-            said = waiting_for
-            say(f"Waiting: {waiting_for}")
+    while True:
+        waiting_for = obstacle(_status(client))
+        now = time.monotonic()
+        if waiting_for:
+            blocked_at = now
+            if now > began + timeout_ms / 1000:
+                raise Unavailable(f"gave up waiting: {waiting_for}")
+            if waiting_for != said:
+                said = waiting_for
+                say(f"Waiting: {waiting_for}")
+        elif now >= blocked_at + steady_s:
+            return
         time.sleep(_POLL_S)
