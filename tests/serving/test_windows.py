@@ -9,7 +9,9 @@ from typing import Any
 import pytest
 
 from kestrel.errors import Expired, NotLeader
+from kestrel.history.query import read_counts
 from kestrel.serving.counts import write_windows
+from kestrel.serving.recent import RecentSums
 from kestrel.serving.render import Label, Window, csv_rows, finish_csv
 from kestrel.serving.windows import Query, capture
 from kestrel.storage.shelf import MissingFiles
@@ -62,6 +64,19 @@ def test_a_roll_up_is_the_sum_of_its_minutes(tmp_path: Path, seed: int) -> None:
             assert rollup["epochs"] == sorted({minute["epoch"] for minute in minutes})
             assert rollup["epoch"] == rollup["epochs"][-1]
             assert (rollup["kind"], rollup["closed"]) == (minutes[-1]["kind"], minutes[-1]["closed"])
+
+
+@pytest.mark.parametrize("budget", [2000, 10**6])
+def test_remembered_sums_are_never_out_of_date(tmp_path: Path, budget: int) -> None:
+    world, recent = World(tmp_path, 4), RecentSums(budget)
+    for _ in range(200):
+        world.act()
+        advertiser, campaign = world.random.choice(ADVERTISERS[:2]), world.random.choice((None, "c1"))
+        query = Query(advertiser, campaign, list(range(*world.span, 7)), True)
+        captured = capture(world.timeline, world.fold, query)
+        schedule, edges = world.timeline.schedule, captured.exact_edges
+        expected = read_counts(world.shelf, captured.blocks, schedule, advertiser, campaign, edges)
+        assert recent.read(world.shelf, captured) == expected
 
 
 def test_a_capture_is_one_snapshot_however_late_its_blocks_are_read(tmp_path: Path) -> None:

@@ -17,6 +17,7 @@ from kestrel.gateway.tokens import check_name
 from kestrel.history.query import read_counts
 from kestrel.serving import calendar, render, source
 from kestrel.serving.files import read_files, with_new_snapshots
+from kestrel.serving.recent import RecentSums
 from kestrel.serving.render import Watermark, Window
 from kestrel.serving.windows import Capture, Query, assemble, capture
 from kestrel.storage.shelf import Shelf
@@ -28,6 +29,8 @@ if TYPE_CHECKING:
 _LIGHT_WINDOWS = 120
 _LIGHT_BYTES = 64 * 1024
 """An answer up to this size that needs no block costs the loop less than a trip to a worker would."""
+
+_recent = RecentSums()
 
 
 class ReadCounts(source.Read, frozen=True):
@@ -52,6 +55,8 @@ def campaign_of(request: Request) -> str | None:
 
 def read_windows(shelf: Shelf, captured: Capture) -> list[Window]:
     query, schedule = captured.query, captured.timeline.schedule
+    if query.rollup:
+        return assemble(captured, _recent.read(shelf, captured))
     buckets = read_counts(shelf, captured.blocks, schedule, query.advertiser, query.campaign, captured.exact_edges)
     return assemble(captured, buckets)
 
