@@ -47,7 +47,7 @@ class Load(Struct, frozen=True):
 
     def processes_needed(self, shards: int) -> int:
         """Enough that each is under half busy, since a busy generator adds its own delay to every latency."""
-        return math.ceil((self.rate / 400_000 + self.requests / 6000 + self.streams / 2000) / shards)
+        return math.ceil((self.rate / 400_000 + self.requests / 6000 + self.streams / 1000) / shards)
 
 
 class Access(Struct, frozen=True):
