@@ -155,3 +155,14 @@ assert threading.active_count() == 1
 assert not {"aiohttp", "numpy", "pyarrow", "rich"} & sys.modules.keys()
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+async def test_a_stream_leaves_a_gateway_that_stays_stale(monkeypatch):
+    monkeypatch.setattr("kestrel.client.reader.STALE_GATEWAY_S", 0.05)
+    async with FakeGateway() as one, FakeGateway() as other, AsyncClient([one.url, other.url], "t") as client:
+        stale, fresh = (b'data: {"cursor": 1, "stale": %b, "windows": []}\n\n' % flag for flag in (b"true", b"false"))
+        one.streams = other.streams = [[stale] * 100_000, [fresh]]
+        async with asyncio.timeout(60), aclosing(client.reader("a1").stream()) as stream:
+            while (await anext(stream))["stale"]:
+                pass
+    assert len(one.stream_cursors) == len(other.stream_cursors) == 1

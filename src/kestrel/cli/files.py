@@ -158,9 +158,7 @@ async def _load(args: argparse.Namespace, sources: Sequence[Source], rejects: Re
 
 def _explain_stop(loader: Loader, sources: Sequence[Source]) -> None:
     if not loader.sending:
-        note(
-            f"Everything was sent and is durable. The last {plural(loader.pending, 'event')} will be counted by itself."
-        )
+        note("Everything was sent and is durable. The cluster counts what is pending whether or not anyone waits.")
     elif loader.saved or loader.pending:
         index, line = loader.resume_at
         first = "" if index == 0 else f"leave out the files before {shlex.quote(sources[index].name)} and "

@@ -87,5 +87,7 @@ def main(argv: Sequence[str] | None = None) -> int:
         return 128 + signal.SIGPIPE
     except KestrelError as error:
         return _fail(str(error), 1)
+    except UnicodeEncodeError as error:
+        return _fail(f"{error.object[:80]!r} is not text in this terminal's encoding; use a UTF-8 locale", 1)
     except OSError as error:
         return _fail(f"{error.filename}: {error.strerror}" if error.filename else str(error), 1)

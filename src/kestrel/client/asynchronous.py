@@ -1,6 +1,5 @@
 """The asyncio client, which holds all the logic. The blocking one drives it from a thread."""
 
-import asyncio
 import os
 from collections.abc import AsyncGenerator, Iterable, Sequence
 from contextlib import aclosing
@@ -16,7 +15,6 @@ from kestrel.client.reader import AsyncReader
 from kestrel.client.receipts import Receipts, is_saved
 from kestrel.client.sender import AsyncSender, SenderOptions
 from kestrel.client.transport import ANSWER_S, Query, Request, Transport
-from kestrel.errors import Unavailable
 
 TIMEOUT_S = 30.0
 EVENTS_IN_REQUEST = 10_000
@@ -80,10 +78,7 @@ class AsyncClient:
         """Waits until the delivery's pending events are counted."""
         receipts = Receipts(self.transport, timeout)
         receipts.add(delivery.receipts)
-        try:
-            await asyncio.wait_for(receipts.settle(), timeout)
-        except TimeoutError:
-            raise Unavailable(f"{receipts.pending:,} events are durable but not counted yet; ask again later") from None
+        await receipts.settle()
 
     async def counts(self, advertiser: str, start: Time, end: Time, **options: Unpack[CountsOptions]) -> Counts:
         """An answer at least as new as any that anyone has had."""

@@ -1,5 +1,6 @@
 """Reads one advertiser's counts, and never goes back in time."""
 
+import time
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from typing import Any, Unpack
@@ -9,12 +10,14 @@ import msgspec
 from kestrel.client.answers import Counts, CountsOptions, Time, time_text
 from kestrel.client.backoff import Backoff
 from kestrel.client.errors import error_for
-from kestrel.client.transport import Request, Transport
+from kestrel.client.transport import ANSWER_S, Request, Transport
 from kestrel.errors import Overloaded, Unavailable, Unconfirmed
 from kestrel.limits import STALE_AFTER_MS
 
 SILENCE_S = STALE_AFTER_MS / 1000
 """A stream carries a message each second, so one that is silent for this long is dead."""
+STALE_GATEWAY_S = 5.0
+"""A gateway that has only stale answers for this long may be cut off, and another may do better."""
 
 
 class AsyncReader:
@@ -46,15 +49,21 @@ class AsyncReader:
             "from": None if start is None else time_text(start),
         }
         last: Counts | None = None
-        backoff = Backoff(self._timeout)
+        backoff, silence = Backoff(self._timeout), SILENCE_S
         while True:
-            request = Request("GET", "/v1/counts/stream", {**query, "after": self.cursor}, silence=SILENCE_S)
+            request = Request("GET", "/v1/counts/stream", {**query, "after": self.cursor}, silence=silence)
+            # A long range may take a while to start, so an attempt that brings nothing earns the next more time.
+            silence, fresh_at = min(2 * silence, ANSWER_S), time.monotonic()
             try:
                 async with aclosing(self._messages(request)) as messages:
                     async for message in messages:
-                        last, backoff = message, Backoff()
+                        last, backoff, silence = message, Backoff(), SILENCE_S
                         yield self._seen(message)
-                raise Unconfirmed("the gateway ended the stream")
+                        if not message["stale"]:
+                            fresh_at = time.monotonic()
+                        elif time.monotonic() - fresh_at > STALE_GATEWAY_S and len(self._transport.gateways) > 1:
+                            break
+                raise Unconfirmed("the gateway's stream ended, or stayed stale")
             except (Unavailable, Overloaded) as error:
                 if last is not None:
                     yield {**last, "stale": True, "windows": []}

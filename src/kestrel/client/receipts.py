@@ -1,10 +1,12 @@
 """Follows pending events until they are saved."""
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Iterable
 
 from kestrel.client.transport import Request, Transport, segment
+from kestrel.errors import Unavailable
 
 POLL_S = 0.5
 ASKED_AT_ONCE = 16
@@ -55,7 +57,15 @@ class Receipts:
             asked = ASKED_AT_ONCE
 
     async def settle(self) -> None:
-        await self.collect()
-        while self._open:
-            await asyncio.sleep(POLL_S)
+        """Waits for them all, for as long as some come due within each timeout."""
+        deadline = time.monotonic() + self._timeout
+        while True:
+            before = self.saved
             await self.collect()
+            if not self._open:
+                return
+            if self.saved > before:
+                deadline = time.monotonic() + self._timeout
+            elif time.monotonic() >= deadline:
+                raise Unavailable(f"{self.pending:,} events are durable but not counted yet; see `kestrel status`")
+            await asyncio.sleep(POLL_S)
