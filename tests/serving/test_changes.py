@@ -9,9 +9,15 @@ from msgspec.structs import replace
 
 from kestrel.serving.changes import Changes, Notes, Want, present_end
 from kestrel.serving.polls import Backlog, read_backlogs
-from kestrel.serving.windows import Query, visible_blocks
+from kestrel.serving.windows import Query, outline, visible_blocks
 from kestrel.times import parse_minute
 from tests.serving.world import ADVERTISERS, START, World
+
+EMPTY: dict[str, Any] = {"campaigns": {}}
+
+
+def events_in(window: dict[str, Any]) -> dict[str, int]:
+    return {name: sum(counts.values()) for name, counts in window["campaigns"].items()}
 
 
 class Leader:
@@ -23,12 +29,17 @@ class Leader:
         self.notes = Notes(self.world.fold, self.world.timeline.position)
         self.world.observers = [self.notes.observe]
 
-    def poll(self, want: Want) -> tuple[Want, list[dict[str, Any]]]:
+    def poll(self, want: Want, settle: bool = True) -> tuple[Want, list[dict[str, Any]]]:
         timeline = self.world.timeline
         self.notes.catch_up(timeline)
-        backlog = Backlog(want, *Changes(timeline, self.world.fold, self.notes).of(want))
+        changes = Changes(timeline, self.world.fold, self.notes)
+        settle = settle or not want.since or bool(changes.lacking(want))
+        backlog = Backlog(want, changes.exact(want) if settle else [], changes.provisional(want))
         (windows,) = read_backlogs(self.world.shelf, timeline, visible_blocks(timeline, *self.world.span), [backlog])
-        return replace(want, since=timeline.position, listed=present_end(timeline.time)), json.loads(b"[%b]" % windows)
+        settled = timeline.position if settle else want.settled
+        return replace(want, since=timeline.position, time=timeline.time, settled=settled), json.loads(
+            b"[%b]" % windows
+        )
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -38,6 +49,7 @@ def test_every_change_reaches_quick_and_slow_readers_across_takeovers(tmp_path: 
     wants = [Want(name, campaign, START + at) for name in ADVERTISERS for campaign, at in ((None, -20), ("c1", 3))]
     chances = [1, 0.5, 0.05, 1, 0.2, 0.02]
     shown: list[dict[int, dict[str, Any]]] = [{} for _ in wants]
+    epochs = {}
     for _ in range(150):
         world.act()
         if world.random.random() < 0.05:
@@ -45,7 +57,9 @@ def test_every_change_reaches_quick_and_slow_readers_across_takeovers(tmp_path: 
         for index, (want, windows) in enumerate(zip(wants, shown, strict=True)):
             if world.random.random() > chances[index]:
                 continue
-            wants[index], sent = leader.poll(want)
+            wants[index], sent = leader.poll(want, settle=world.random.random() < 0.3)
+            if wants[index].settled == world.timeline.position:
+                epochs[index] = outline(world.timeline, *world.span)
             assert [window["start"] for window in sent] == sorted({window["start"] for window in sent})
             for window in sent:
                 minute = parse_minute(window["start"])
@@ -57,10 +71,15 @@ def test_every_change_reaches_quick_and_slow_readers_across_takeovers(tmp_path: 
                 Query(want.advertiser, want.campaign, list(range(start, max(start, world.span[1]) + 1)))
             )
             for minute, window in enumerate(answer, start):
-                if minute < wants[index].listed or window["campaigns"]:
+                if wants[index].settled < wants[index].since:
+                    assert events_in(windows.get(minute, EMPTY)) == events_in(window)
+                elif minute < present_end(world.now) or window["campaigns"]:
                     # An open window's version follows the log, whether or not anything changed.
                     ignored = {} if window["closed"] else {"version": 0}
                     assert windows[minute] | ignored == window | ignored
+            for minute, window in windows.items():
+                if minute >= start and window["kind"] == "exact":
+                    assert window["epoch"] == epochs[index].epoch_of(minute).number, "half a replay is shown"
 
 
 def test_nothing_is_sent_twice_by_one_leader_and_no_exact_window_by_the_next(tmp_path: Path) -> None:

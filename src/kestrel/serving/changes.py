@@ -4,7 +4,6 @@ Versions are log positions, so the timeline alone can answer that, on any replic
 changes. They only narrow the search, and a new leader does without them.
 """
 
-from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable
 from functools import cache
@@ -14,7 +13,7 @@ from msgspec import Struct
 from kestrel import limits
 from kestrel.counting.fold import Fold
 from kestrel.serving.render import EMPTY
-from kestrel.serving.windows import label_minute, only
+from kestrel.serving.windows import label_minute, render_live, visible_blocks
 from kestrel.settings import MINUTE_MS
 from kestrel.timeline.records import Cutover, Record
 from kestrel.timeline.timeline import Timeline
@@ -34,9 +33,11 @@ class Want(Struct, frozen=True, array_like=True, gc=False):
     campaign: str | None
     start: int
     since: int = 0
-    """It has every change up to this position."""
-    listed: int = 0
-    """It has been sent all its windows before this minute, empty ones too."""
+    """It has been sent every event up to this position."""
+    time: int = 0
+    """The log time at that position."""
+    settled: int = 0
+    """It has every cutover and switch up to this position. They add no events, so they may trail `since`."""
 
 
 def present_end(log_time: int) -> int:
@@ -100,6 +101,16 @@ class Notes:
         return [amended for position, amended in self._amendments if position > since]
 
 
+class _Since(Struct, frozen=True):
+    """What has happened to everyone since one position."""
+
+    amended: list[dict[str, Range]]
+    doubtful: list[Range]
+    """Exact minutes that may hold events which a stream at that position lacks, whoever its advertiser is."""
+    closed: range
+    unlisted: range
+
+
 class Changes:
     """Answers for many streams from one snapshot. Use it before the timeline moves on."""
 
@@ -107,55 +118,65 @@ class Changes:
         self._timeline, self._fold, self._notes = timeline, fold, notes
         self._present_end = present_end(timeline.time)
         self._oldest = max(timeline.floor, self._present_end - limits.WINDOWS_IN_ANSWER)
-        self._last_hour = last_hour(timeline.time, timeline.floor)
         self._open = range(timeline.closed_until, timeline.settings.first_unreached(timeline.time))
-        self._shared: dict[int, tuple[list[Range], list[dict[str, Range]], range]] = {}
+        self._since = cache(self._find_since)
         self._opening = cache(lambda minute: label_minute(timeline, minute).opening())
 
-    def of(self, want: Want) -> tuple[list[Range], bytes]:
-        """The exact ranges that may hold a window newer than `want.since`, and the changed provisional windows."""
-        if (shared := self._shared.get(want.since)) is None:
-            shared = self._shared[want.since] = self._for_everyone(want.since)
-        rewritten, amendments, closed = shared
-        start = self._last_hour if want.start == LAST_HOUR else max(want.start, self._oldest)
-        exact: list[Range] = []
-        if rewritten or amendments:
-            own = [amended[want.advertiser] for amended in amendments if want.advertiser in amended]
-            exact = _union([*rewritten, *own], start, self._timeline.exact_until)
-        return exact, self._provisional(want, start, closed)
+    def lacking(self, want: Want) -> list[Range]:
+        """Exact minutes in which the stream may lack events. It must get them before its `as_of` moves on."""
+        since = self._since(want.since, want.time)
+        if not (since.amended or since.doubtful):
+            return []
+        own = [amended[want.advertiser] for amended in since.amended if want.advertiser in amended]
+        return _union([*since.doubtful, *own], self._start(want), self._timeline.exact_until)
 
-    def _for_everyone(self, since: int) -> tuple[list[Range], list[dict[str, Range]], range]:
-        timeline = self._timeline
-        rewritten = [(span.start, span.end) for span in timeline.spans if span.version > since]
-        amendments = self._notes.amended(since) if self._notes else None
-        if amendments is None:
-            blocks = timeline.select("block", self._oldest, timeline.exact_until)
-            rewritten += [(block.start, block.end) for block in blocks if block.version > since]
-        known = bisect_left(timeline.closings, since, key=lambda closing: closing.through)
-        closed = range(timeline.closings[known - 1].until if known else timeline.exact_until, timeline.closed_until)
-        return _union(rewritten, self._oldest, timeline.exact_until), amendments or [], closed
+    def exact(self, want: Want) -> list[Range]:
+        """The exact minutes that may have a version above `want.settled`."""
+        rewritten = [(span.start, span.end) for span in self._timeline.spans if span.version > want.settled]
+        return _union([*rewritten, *self.lacking(want)], self._start(want), self._timeline.exact_until)
 
-    def _provisional(self, want: Want, start: int, closed: range) -> bytes:
-        advertiser, campaign, present, first_open = want.advertiser, want.campaign, self._present_end, self._open.start
+    def provisional(self, want: Want) -> bytes:
+        """The provisional windows that have changed, as JSON without brackets."""
+        advertiser, start, since = want.advertiser, self._start(want), self._since(want.since, want.time)
         minutes = self._notes.folded(advertiser, want.since) if self._notes else None
         if minutes is None:
-            minutes = list(range(max(start, first_open), self._open.stop))
-        if closed or want.listed < present:
-            minutes += [
-                *range(max(start, closed.start), closed.stop),
-                *range(max(start, want.listed, first_open), present),
-            ]
+            minutes = [*_from(start, self._open)]
+        if since.closed or since.unlisted:
+            minutes += [*_from(start, since.closed), *_from(start, since.unlisted)]
         if len(minutes) > 1:
             minutes = sorted(set(minutes))
-        lowest, render, windows = max(start, closed.start), self._fold.render, []
+        lowest, windows, size = max(start, since.closed.start), [], 0
         for minute in minutes:
             if minute >= lowest:
-                campaigns = (
-                    render(advertiser, minute) if campaign is None else only(render(advertiser, minute), campaign)
-                )
-                if minute < present or campaigns != EMPTY:
+                campaigns = render_live(self._fold, advertiser, minute, want.campaign, size)
+                if minute < self._present_end or campaigns != EMPTY:
                     windows.append(b"%b%b}" % (self._opening(minute), campaigns))
+                    size += len(campaigns)
         return b",".join(windows)
+
+    def _start(self, want: Want) -> int:
+        if want.start == LAST_HOUR:
+            return last_hour(self._timeline.time, self._timeline.floor)
+        return max(want.start, self._oldest)
+
+    def _find_since(self, position: int, time: int) -> _Since:
+        timeline = self._timeline
+        was_closed = timeline.settings.closed_until(time)
+        doubtful = [(was_closed, timeline.exact_until)]
+        amended = self._notes.amended(position) if self._notes else None
+        if amended is None:
+            blocks = visible_blocks(timeline, self._oldest, timeline.exact_until)
+            doubtful += [(block.start, block.end) for block in blocks if block.version > position]
+        return _Since(
+            amended or [],
+            _union(doubtful, self._oldest, timeline.exact_until),
+            closed=_from(was_closed, range(timeline.exact_until, timeline.closed_until)),
+            unlisted=_from(present_end(time), range(self._open.start, self._present_end)),
+        )
+
+
+def _from(start: int, minutes: range) -> range:
+    return range(max(start, minutes.start), minutes.stop)
 
 
 def _union(ranges: Iterable[Range], start: int, end: int) -> list[Range]:

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
+from kestrel import limits
 from kestrel.errors import Invalid
 from kestrel.serving import source
 from kestrel.serving.changes import Changes, Notes, Range, Want
@@ -25,7 +26,9 @@ if TYPE_CHECKING:
 
 # A reply takes no further stream past these, which bounds its memory and the time that the loop spends on it.
 EXACT_WINDOWS = 2000
-REPLY_BYTES = 2 * 1024 * 1024
+REPLY_BYTES = 2 * limits.MIB
+
+STREAM_MESSAGE_BYTES = 128 * limits.MIB
 
 
 class Poll(Struct, frozen=True):
@@ -52,12 +55,14 @@ Outcome = bytes | Refusal | None
 class Update(Struct, frozen=True):
     watermark: Watermark
     outcomes: list[Outcome]
+    rewritten: int = 0
+    """For a `Poll`: the position of the last cutover or switch. A stream that lacks it needs a `CatchUp` soon."""
 
 
 class Backlog(Struct, frozen=True):
     want: Want
     exact: list[Range]
-    provisional: bytes
+    provisional: bytes | Refusal
 
 
 def install(node: Node) -> None:
@@ -73,17 +78,16 @@ class Polls:
 
     async def poll(self, poll: Poll) -> Update:
         partition = self._node.leading(poll.partition)
-        changes, position = self._changes(partition), partition.timeline.position
+        changes, timeline = self._changes(partition), partition.timeline
         outcomes: list[Outcome] = []
         room = REPLY_BYTES
         for want in poll.wants:
-            outcome = None
-            if room > 0 and want.since <= position:
-                exact, provisional = changes.of(want)
-                room -= len(provisional)
-                outcome = None if exact else provisional
-            outcomes.append(outcome)
-        return Update(source.watermark(partition), outcomes)
+            if room <= 0 or want.since > timeline.position or changes.lacking(want):
+                outcomes.append(None)
+            else:
+                outcomes.append(outcome := _provisional(changes, want))
+                room -= len(outcome) if isinstance(outcome, bytes) else room
+        return Update(source.watermark(partition), outcomes, max((span.version for span in timeline.spans), default=0))
 
     async def catch_up(self, request: CatchUp) -> Update:
         partition = await source.partition_for(self._node, request, END_OF_TIME)
@@ -93,11 +97,10 @@ class Polls:
         timeline, changes, mark = partition.timeline, self._changes(partition), source.watermark(partition, request)
         backlogs, windows, size = [], 0, 0
         for want in request.wants:
-            exact, provisional = changes.of(want)
-            backlogs.append(Backlog(want, exact, provisional))
-            windows += sum(end - start for start, end in exact)
-            size += len(provisional)
-            if windows > EXACT_WINDOWS or size > REPLY_BYTES:
+            backlogs.append(backlog := Backlog(want, changes.exact(want), _provisional(changes, want)))
+            windows += sum(end - start for start, end in backlog.exact)
+            size += len(backlog.provisional) if isinstance(backlog.provisional, bytes) else REPLY_BYTES
+            if windows > EXACT_WINDOWS or size >= REPLY_BYTES:
                 break
         outcomes: list[Outcome] = [backlog.provisional for backlog in backlogs]
         if ranges := [exact for backlog in backlogs for exact in backlog.exact]:
@@ -130,24 +133,42 @@ class _Watcher:
             self.notes = None
 
 
+def _provisional(changes: Changes, want: Want) -> bytes | Refusal:
+    try:
+        return changes.provisional(want)
+    except Invalid as error:
+        return Refusal(str(error))
+
+
 def read_backlogs(shelf: Shelf, timeline: Timeline, blocks: list[FileRef], backlogs: list[Backlog]) -> list[Outcome]:
     """Runs in a worker. It stops early once the reply is full."""
     outcomes: list[Outcome] = []
     size = 0
     for backlog in backlogs:
-        try:
-            parts = [_read_exact(shelf, timeline, blocks, backlog.want, *exact) for exact in backlog.exact]
-        except Invalid as error:
-            outcomes.append(Refusal(str(error)))
-            continue
-        windows = b",".join(filter(None, (*parts, backlog.provisional)))
-        outcomes.append(windows)
-        if (size := size + len(windows)) > REPLY_BYTES:
+        outcomes.append(outcome := _read_backlog(shelf, timeline, blocks, backlog))
+        size += len(outcome) if isinstance(outcome, bytes) else 0
+        if size >= REPLY_BYTES:
             break
     return outcomes
+
+
+def _read_backlog(shelf: Shelf, timeline: Timeline, blocks: list[FileRef], backlog: Backlog) -> bytes | Refusal:
+    """One stream's refusal must not fail the others in its batch."""
+    if isinstance(backlog.provisional, Refusal):
+        return backlog.provisional
+    try:
+        parts = [_read_exact(shelf, timeline, blocks, backlog.want, *exact) for exact in backlog.exact]
+    except Invalid as error:
+        return Refusal(str(error))
+    windows = b",".join(filter(None, (*parts, backlog.provisional)))
+    if len(windows) > STREAM_MESSAGE_BYTES:
+        return Refusal(
+            f"a message would take over {STREAM_MESSAGE_BYTES // limits.MIB} MiB; use a later from or one campaign"
+        )
+    return windows
 
 
 def _read_exact(shelf: Shelf, timeline: Timeline, blocks: list[FileRef], want: Want, start: int, end: int) -> bytes:
     query = Query(want.advertiser, want.campaign, list(range(start, end + 1)))
     windows = read_windows(shelf, Capture(query, timeline, blocks, {}))
-    return json_windows(window for window in windows if window.label.version > want.since)
+    return json_windows(window for window in windows if window.label.version > want.settled)

@@ -12,9 +12,10 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import limits
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.fold import Fold
-from kestrel.errors import Expired, NotLeader
+from kestrel.errors import Expired, Invalid, NotLeader
 from kestrel.history.epochs import reigns
 from kestrel.history.query import Bucket
 from kestrel.serving.render import EMPTY, Label, Tally, Window, decode_campaigns
@@ -22,6 +23,8 @@ from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
 
+LIVE_BYTES = 64 * limits.MIB
+"""Provisional counts are rendered on the loop that saves events, so one answer may not take much of its time."""
 NOT_AMENDED = Bucket()
 
 _decode_lazily = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
@@ -58,14 +61,15 @@ def check_kept(floor: int, start: int) -> None:
 def capture(timeline: Timeline, fold: Fold | None, query: Query) -> Capture:
     start, end = query.edges[0], query.edges[-1]
     check_kept(timeline.floor, start)
-    live = {}
+    live, size = {}, 0
     if end > timeline.exact_until:
         if fold is None:
             raise NotLeader("this replica is still rebuilding its provisional counts")
         reached = min(end, timeline.settings.first_unreached(timeline.time))
         for minute in range(max(start, timeline.exact_until), reached):
-            if (campaigns := fold.render(query.advertiser, minute)) != EMPTY:
+            if (campaigns := render_live(fold, query.advertiser, minute, query.campaign, size)) != EMPTY:
                 live[minute] = campaigns
+                size += len(campaigns)
     return Capture(query, outline(timeline, start, end), visible_blocks(timeline, start, end), live)
 
 
@@ -95,7 +99,7 @@ def assemble(captured: Capture, buckets: Sequence[Bucket]) -> list[Window]:
     query, timeline = captured.query, captured.timeline
     live: dict[int, list[bytes]] = {}
     for minute, campaigns in captured.live.items():
-        live.setdefault(bisect_right(query.edges, minute) - 1, []).append(only(campaigns, query.campaign))
+        live.setdefault(bisect_right(query.edges, minute) - 1, []).append(campaigns)
     windows = []
     for index, (start, end) in enumerate(pairwise(query.edges)):
         bucket = buckets[index] if start < timeline.exact_until else NOT_AMENDED
@@ -129,8 +133,14 @@ def label_rollup(timeline: Timeline, start: int, end: int, bucket: Bucket) -> La
     return Label(start, end, kind, end <= timeline.closed_until, max(versions), epochs[-1], epochs=epochs)
 
 
-def only(campaigns: bytes, campaign: str | None) -> bytes:
-    """The JSON object of campaigns, cut down to the one named, if one is."""
+def render_live(fold: Fold, advertiser: str, minute: int, campaign: str | None, size_so_far: int) -> bytes:
+    """One provisional minute's campaigns, or the one named, as JSON."""
+    if size_so_far > LIVE_BYTES:
+        raise Invalid(
+            f"the provisional counts would take over {LIVE_BYTES // limits.MIB} MiB; "
+            "ask for one campaign or a shorter range"
+        )
+    campaigns = fold.render(advertiser, minute)
     if campaign is None:
         return campaigns
     counts = _decode_lazily(campaigns).get(campaign)
