@@ -55,7 +55,8 @@ WITH records AS (
     SELECT advertiser, campaign, type, min(minute) AS minute FROM records GROUP BY id_uuid, type, advertiser, campaign
 )
 SELECT count(*), sum(events) FROM (
-    SELECT advertiser, campaign, minute, count(*) AS events, count(*) FILTER (type = 'click') FROM originals GROUP BY ALL
+    SELECT advertiser, campaign, minute, count(*) AS events, count(*) FILTER (type = 'click')
+    FROM originals GROUP BY ALL
 )
 """
 """The cheapest query that drops repeated ids. It knows no dedup window and no rules, which favours DuckDB."""

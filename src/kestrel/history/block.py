@@ -1,8 +1,11 @@
 """The block file: exact counts of one epoch, in small pages that a reader finds by key. See `docs/archive.md`."""
 
-from bisect import bisect_left, bisect_right
+import math
+import struct
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping
 from functools import lru_cache
+from itertools import pairwise
 from pathlib import Path
 from typing import Literal
 
@@ -10,16 +13,17 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from kestrel.history.frames import Extent, FrameReader, FrameWriter
-from kestrel.history.series import Integers, Series
+from kestrel.history.series import Integers, Series, run_starts
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
 
 MAGIC = b"KBLK"
 FORMAT = 1
-PAGE_KEYS = 512
+PAGE_KEYS = 96
 PAGE_ROWS = 8192
 ROLL_UPS = (15, 60, DAY_MINUTES)
 """In minutes. Every time zone's hours and days begin on a multiple of 15."""
@@ -30,6 +34,8 @@ Kind = Literal["counts", "marks"]
 """Counts are the four counts of a campaign. Marks are the (version, through) of an advertiser's last amendment."""
 COMBINE: dict[Kind, np.ufunc] = {"counts": np.add, "marks": np.maximum}
 
+_WIDTHS = {width: np.dtype(f"<u{width}") for width in (1, 2, 4, 8)}
+_EXTENT = struct.Struct("<qqq")
 _ZSTD = pa.Codec("zstd", compression_level=1)
 
 
@@ -91,27 +97,31 @@ def _write_piece(file: FrameWriter, sections: dict[int, _Section], piece: Series
 
 
 def _write_pages(file: FrameWriter, section: _Section, series: Series) -> None:
-    low = row = 0
-    while low < len(series.keys):
-        high = min(low + PAGE_KEYS, int(series.key[min(row + PAGE_ROWS, len(series)) - 1]) + 1)
-        page = series.cut(low, high)
-        first = int(page.minute.min())
-        lengths, minutes = _pack(np.bincount(page.key)), _pack(page.minute - first)
-        raw = msgspec.msgpack.encode(_Page(page.keys, len(page), lengths, first, minutes, [*map(_pack, page.values)]))
+    key_rows = [*run_starts(series.key).tolist(), len(series)]
+    cuts = [0]
+    while (low := cuts[-1]) < len(series.keys):
+        cuts.append(min(low + PAGE_KEYS, len(series.keys), bisect_left(key_rows, key_rows[low] + PAGE_ROWS)))
+    rows = [key_rows[cut] for cut in cuts]
+    first = int(series.minute.min())
+    columns = [_pack(column, rows) for column in (series.minute - first, *series.values)]
+    for (low, high), lengths, minutes, *values in zip(
+        pairwise(cuts), _pack(np.diff(key_rows), cuts), *columns, strict=True
+    ):
+        page = _Page(series.keys[low:high], key_rows[high] - key_rows[low], lengths, first, minutes, values)
+        raw = msgspec.msgpack.encode(page)
         section.last_keys.append(page.keys[-1])
-        section.extents += np.array([*file.write(_ZSTD.compress(raw, asbytes=True)), len(raw)], "<i8").tobytes()
-        low, row = high, row + len(page)
+        section.extents += _EXTENT.pack(*file.write(_ZSTD.compress(raw, asbytes=True)), len(raw))
 
 
-def _pack(values: Integers) -> bytes:
-    """In the narrowest unsigned type that holds them all, or as nothing if they are all zero."""
-    highest = int(values.max())
-    return values.astype(np.min_scalar_type(highest).newbyteorder("<")).tobytes() if highest else b""
+def _pack(values: Integers, cuts: list[int]) -> Iterator[bytes]:
+    """Each stretch in the narrowest unsigned type that holds it, or as nothing if it is all zeros."""
+    for (begin, end), highest in zip(pairwise(cuts), np.maximum.reduceat(values, cuts[:-1]).tolist(), strict=True):
+        width = 1 if highest < 2**8 else 2 if highest < 2**16 else 4 if highest < 2**32 else 8
+        yield values[begin:end].astype(_WIDTHS[width]).tobytes() if highest else b""
 
 
-def _unpack(data: bytes, count: int, begin: int, out: Integers) -> Integers:
-    out[:] = np.frombuffer(data, f"<u{len(data) // count}")[begin : begin + len(out)] if data else 0
-    return out
+def _unpack(data: bytes, count: int) -> NDArray[np.unsignedinteger]:
+    return np.frombuffer(data, _WIDTHS[len(data) // count])
 
 
 @lru_cache(maxsize=8192)
@@ -133,28 +143,26 @@ def read_range(
 
     They come from the coarsest roll-up that no edge cuts through.
     """
-    if kind not in _header(path):
+    if not (steps := _header(path).get(kind)):
         return
-    grain = int(np.gcd.reduce(edges[edges.searchsorted(ref.start, "right") : edges.searchsorted(ref.end)]))
-    step = max(step for step in _header(path)[kind] if grain % step == 0)
-    start, end = int(edges[0]), int(edges[-1])
-    for page in read_pages(path, ref, kind, step, low, high):
-        rows = page.at(np.maximum(page.minute, ref.start))
-        if ref.start < start or end < ref.end:
-            rows = rows.during(start, end)
-        yield rows.at(edges.searchsorted(rows.minute, "right") - 1)
+    begin, end = edges.searchsorted((ref.start + 1, ref.end)).tolist()
+    grain = math.gcd(*edges[begin:end].tolist())
+    for page in read_pages(path, ref, kind, max(step for step in steps if grain % step == 0), low, high):
+        rows = page.at(edges[begin:end].searchsorted(page.minute, "right") + (begin - 1))
+        yield rows.during(0, len(edges) - 1) if begin == 0 or end == len(edges) else rows
 
 
 def read_pages(
     path: Path, ref: FileRef, kind: Kind, step: int = 1, low: bytes = b"", high: bytes = b"\xff"
 ) -> Iterator[Series]:
     """The rows with keys in [low, high), in order. A roll-up's row has the minute at which its window begins."""
-    if kind not in _header(path):
+    if not (steps := _header(path).get(kind)):
         return
-    section = _section(path, _header(path)[kind][step])
-    pages = slice(bisect_left(section.last_keys, low), bisect_right(section.last_keys, high) + 1)
+    section = _section(path, steps[step])
+    last_keys = section.last_keys
     with FrameReader(path) as file:
-        for offset, size, raw_size in np.frombuffer(section.extents, "<i8").reshape(-1, 3)[pages].tolist():
+        for number in range(bisect_left(last_keys, low), min(bisect_left(last_keys, high) + 1, len(last_keys))):
+            offset, size, raw_size = _EXTENT.unpack_from(section.extents, number * _EXTENT.size)
             page = _decode_page(_ZSTD.decompress(file.read(offset, size), raw_size))
             first, last = bisect_left(page.keys, low), bisect_left(page.keys, high)
             if first < last:
@@ -166,12 +174,11 @@ def read_pages(
 
 
 def _rows_of(page: _Page, first: int, last: int) -> Series:
-    lengths = _unpack(page.lengths, len(page.keys), 0, np.empty(last, np.int64))
-    key = np.arange(last - first).repeat(lengths[first:])
-    begin = int(lengths[:first].sum())
-    minute = _unpack(page.minutes, page.rows, begin, np.empty(len(key), np.int64))
-    minute += page.first_minute
-    values = np.empty((len(page.values), len(key)), np.int64)
-    for data, out in zip(page.values, values, strict=True):
-        _unpack(data, page.rows, begin, out)
-    return Series(page.keys[first:last], key, minute, values)
+    lengths = _unpack(page.lengths, len(page.keys)).tolist()
+    key = np.arange(last - first).repeat(lengths[first:last])
+    begin = sum(lengths[:first])
+    columns = np.zeros((1 + len(page.values), len(key)), np.int64)
+    for place, data in enumerate((page.minutes, *page.values)):
+        if data:
+            columns[place] = _unpack(data, page.rows)[begin : begin + len(key)]
+    return Series(page.keys[first:last], key, columns[0] + page.first_minute, columns[1:])

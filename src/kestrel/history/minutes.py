@@ -5,7 +5,7 @@ from bisect import bisect_right
 import numpy as np
 from numpy.typing import NDArray
 
-from kestrel.history.series import Integers
+from kestrel.history.series import Integers, distinct
 
 
 class Minutes:
@@ -16,8 +16,8 @@ class Minutes:
 
     @classmethod
     def of(cls, minutes: Integers) -> "Minutes":
-        distinct = np.unique(minutes, sorted=True)
-        return cls._join(distinct, distinct + 1)
+        starts = distinct(minutes)
+        return cls._join(starts, starts + 1)
 
     @classmethod
     def _join(cls, starts: Integers, ends: Integers) -> "Minutes":

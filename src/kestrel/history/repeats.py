@@ -8,7 +8,7 @@ import numpy as np
 from kestrel.counting.definition import Ids, id_keys
 from kestrel.counting.text import Keys, Mask
 from kestrel.history.scan import Part, Reading, Selection, as_mask
-from kestrel.history.series import Integers, run_starts, sort_order
+from kestrel.history.series import Integers, distinct, sort_order
 from kestrel.settings import Settings
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
@@ -69,8 +69,7 @@ class Hashes:
             stretch = words[start : start + _STRIDE + 1]
             pairs = ((stretch[1:] ^ stretch[:-1]) <= self._index_bits).nonzero()[0]
             found += [stretch.take(pairs), stretch.take(pairs + 1)]
-        indexes = np.sort(np.concatenate(found) & self._index_bits).view(np.int64)
-        return indexes.take(run_starts(indexes))
+        return distinct((np.concatenate(found) & self._index_bits).view(np.int64))
 
 
 def suspects(keys: Keys) -> Integers:

@@ -12,7 +12,7 @@ from kestrel.history.epochs import governed
 from kestrel.history.minutes import Minutes
 from kestrel.history.repeats import find_duplicates
 from kestrel.history.scan import Part, Selection
-from kestrel.history.series import Sum, split_key
+from kestrel.history.series import Sum, distinct, split_key
 from kestrel.history.tally import caps_clicks, count_parts, prime_parts, write_blocks
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.storage.shelf import Shelf
@@ -83,12 +83,12 @@ def count_range(
         earlier = replace(clicks, after=0, through=after, only_clicks=True)
         prime_parts(counter, earlier, earlier.parts(shelf, files), schedule, verdicts)
     events = count_parts(counter, selection, parts, schedule, verdicts)
-    return write_blocks(shelf, partition, schedule, counter.table()), events
+    return write_blocks(shelf, partition, schedule, counter.table(dictionaries=True)), events
 
 
 def _narrow(selection: Selection, parts: Sequence[Part]) -> Selection:
     """To the minutes in which the parts have selected records. In a later round there are few."""
-    minutes = [np.unique(selection.open(part).events().minute) for part in parts]
+    minutes = [distinct(selection.open(part).events().minute) for part in parts]
     return replace(selection, minutes=Minutes.of(np.concatenate([np.empty(0, np.int64), *minutes])))
 
 

@@ -7,6 +7,7 @@ from functools import cache
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from kestrel.counting.columns import SCHEMA as EVENT_SCHEMA
 from kestrel.counting.columns import Columns
@@ -111,4 +112,8 @@ class Fields:
         return self._texts[field]
 
     def columns(self, time: Integers, minute: Integers, click: Mask) -> Columns:
-        return Columns(time, minute, click, self.text)
+        return Columns(time, minute, click, self.text, ipv4=self._ipv4)
+
+    def _ipv4(self) -> NDArray[np.uint32] | None:
+        addresses = self.stored("ip_v4")
+        return None if addresses.null_count else np.asarray(addresses.to_numpy())

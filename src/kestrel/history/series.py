@@ -36,6 +36,11 @@ def run_starts(ordered: NDArray[np.integer]) -> Integers:
     return np.flatnonzero(changes)
 
 
+def distinct(values: Integers) -> Integers:
+    ordered = np.sort(values)
+    return ordered.take(run_starts(ordered))
+
+
 def sort_order(values: Integers) -> Integers:
     """A stable argsort of non-negative values. Sorting value and index as one word is several times quicker."""
     index_bits = len(values).bit_length()
@@ -62,12 +67,12 @@ def rank_texts(column: pa.Array | pa.ChunkedArray) -> tuple[pa.Array, Integers]:
     encoded = pc.dictionary_encode(column)
     if isinstance(encoded, pa.ChunkedArray):
         encoded = encoded.combine_chunks()
-    distinct = pc.unique(encoded.dictionary).sort()
-    ranks: Integers = pc.index_in(encoded.dictionary, distinct).to_numpy().astype(np.int64)
-    return distinct, ranks.take(encoded.indices.to_numpy())
+    ordered = pc.unique(encoded.dictionary).sort()
+    ranks: Integers = pc.index_in(encoded.dictionary, ordered).to_numpy().astype(np.int64)
+    return ordered, ranks.take(encoded.indices.to_numpy())
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Series:
     """Row i holds `values[:, i]` for `keys[key[i]]` and `minute[i]`. Rows and keys are sorted and distinct."""
 

@@ -86,13 +86,15 @@ def run_step(shelf: Shelf, step: Step) -> Cutover:
         late = records.minute < step.closed_until
         if late.any():
             amendment = LateRecords(shelf, step.settings, step.files, records, late)
-            records.duplicate[late] = amendment.duplicate
-            counts, amended = amendment.counts(step.schedule), amendment.amended()
-            files += write_blocks(shelf, step.partition, step.schedule, counts, amendment.marks(through))
+            records.duplicate[amendment.rows] = amendment.duplicate
+            for counts, marks in amendment.by_day(step.schedule, through):
+                files += write_blocks(shelf, step.partition, step.schedule, counts, marks)
+            amended = amendment.amended()
         files += _archive(shelf, step, records, late)
     close_until, digest = step.close_until if through == step.through else step.closed_until, 0
     if close_until > step.closed_until:
-        files += write_blocks(shelf, step.partition, step.schedule, state.fold.table(step.closed_until, close_until))
+        counts = state.fold.table(step.closed_until, close_until, dictionaries=True)
+        files += write_blocks(shelf, step.partition, step.schedule, counts)
         digest = state.fold.digest(step.closed_until, close_until)
     return Cutover(step.after, through, through_time, close_until, step.switched, tuple(files), digest, amended)
 
