@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 from unittest.mock import patch
 
+from kestrel.counting.decode import partition_of
 from kestrel.node.partition import Partition
 from tests.simulator.clients import ADVERTISERS, Reader, Sender, operate
 from tests.simulator.faults import Faults
@@ -90,7 +91,8 @@ async def _story(world):
                 raise Broken(f"no progress after healing: {_describe(world)}")
             await asyncio.sleep(0.5)
         for advertiser in ADVERTISERS:
-            require(await Reader(world).read(advertiser, confirmed=True), "a healed cluster did not answer")
+            leader = world.routes[partition_of(advertiser, world.settings.partitions)].leader
+            require(await Reader(world).read(advertiser, True, leader), "a healed cluster did not answer")
         for reader in readers:
             reader.cancel()
 
