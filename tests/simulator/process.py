@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from kestrel.errors import KestrelError, Unavailable, Unconfirmed
 from kestrel.history.step import forget_partition
+from kestrel.log.messages import Fitness
 from kestrel.log.timing import Now
 from kestrel.node.node import Node
 from kestrel.node.replay import Task, run_task
@@ -20,6 +21,7 @@ from tests.simulator.loop import OWNER
 
 class Process:
     full = ""
+    fitness = property(lambda self: Fitness.AILING if self.wal.disk.slow else Fitness.FIT)
     api = None
     leading = Node.leading
 

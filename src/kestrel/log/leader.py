@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from kestrel.log import timing
 from kestrel.log.entry import Entry
 from kestrel.log.logtime import Reading, read_clocks
-from kestrel.log.messages import Ack, Append, Handover, ReadRoute, SwapRoute
+from kestrel.log.messages import Ack, Append, Fitness, Handover, ReadRoute, SwapRoute
 from kestrel.log.peer import Peer
 from kestrel.log.route import Route, Seat
 from kestrel.log.timing import Now
@@ -44,6 +44,13 @@ class Leader:
 
     def accepting(self, now: Now) -> bool:
         return not self.stalled and now.monotonic - self._handing_over > timing.HANDOVER
+
+    @property
+    def followers_full(self) -> bool:
+        """No follower that answers has room."""
+        nodes = self.replica.route.nodes
+        up = [p for p in self.peers.values() if p.node in nodes and self._reviewed - p.heard <= timing.STALL]
+        return bool(up) and all(peer.fitness is Fitness.FULL for peer in up)
 
     def clocks(self, now: Now) -> Reading:
         nodes = self.replica.route.nodes
@@ -158,6 +165,7 @@ class Leader:
     def _choose_standbys(self, seated: dict[str, Peer]) -> None:
         """The best-placed replica folds. A warm one keeps folding until that one is warm too."""
         order = [node for node in dict.fromkeys(self.replica.plan.nodes + self.replica.route.nodes) if node in seated]
+        order.sort(key=lambda node: seated[node].fitness)
         warm = [node for node in order if seated[node].warm]
         self.standbys = tuple(dict.fromkeys(order[:1] + warm[:1])) or self.standbys
 
@@ -189,8 +197,9 @@ class Leader:
     def _hand_over(self, seated: dict[str, Peer], current: list[Peer], now: Now) -> None:
         replica = self.replica
         wanted = replica.plan.nodes[:1] if replica.node in replica.plan.nodes else replica.plan.nodes
-        for node in wanted:
+        fitter = [node for node, peer in seated.items() if peer.fitness < replica.fitness]
+        for node in (*wanted, *fitter):
             peer = seated.get(node)
-            if peer and peer.warm and peer in current and len(seated) == 2:
+            if peer and peer.warm and peer.fitness <= replica.fitness and peer in current and len(seated) == 2:
                 self._successor, self._handing_over = node, now.monotonic
                 return

@@ -1,9 +1,20 @@
 """What replicas say to each other, and ask of the metadata store."""
 
+from enum import IntEnum
+
 from msgspec import Struct
 
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.log.route import Route
+
+
+class Fitness(IntEnum):
+    """Of a replica's machine. Leadership goes to the fittest."""
+
+    FIT = 0
+    AILING = 1
+    """Its disk is very slow, or it was lately slow or full."""
+    FULL = 2
 
 
 class _Message(Struct, frozen=True, tag=True, array_like=True):
@@ -39,6 +50,7 @@ class Ack(_Message, frozen=True):
     gap: bool
     fenced: bool
     warm: bool
+    fitness: Fitness
 
 
 class Canvass(_Message, frozen=True):

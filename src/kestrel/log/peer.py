@@ -4,7 +4,7 @@ from collections import deque
 
 from kestrel.log.entry import Entry, Log, Snapshot
 from kestrel.log.logtime import Sample
-from kestrel.log.messages import Ack
+from kestrel.log.messages import Ack, Fitness
 
 MESSAGE_BYTES = 2 << 20
 WINDOW_BYTES = 16 << 20
@@ -27,6 +27,7 @@ class Peer:
         self.heard = float("-inf")
         self.told = float("-inf")
         self.warm = False
+        self.fitness = Fitness.FIT
         self.clock: Sample | None = None
         self.sent: int | None = None
         """Unknown until the peer has answered."""
@@ -42,7 +43,8 @@ class Peer:
             self._rewind(ack.last)
         elif self.sent is None or (ack.gap and ack.round > self._rewound):
             self._rewind(ack.last)
-        self.synced, self.round, self.heard, self.warm = max(self.synced, ack.synced), ack.round, now, ack.warm
+        self.synced, self.round, self.heard = max(self.synced, ack.synced), ack.round, now
+        self.warm, self.fitness = ack.warm, ack.fitness
         while self._unsynced and self._unsynced[0][0] <= self.synced:
             self._unsynced_bytes -= self._unsynced.popleft()[1]
         sample = Sample(ack.clock, ack.round, now)

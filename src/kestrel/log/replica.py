@@ -20,6 +20,7 @@ from kestrel.log.messages import (
     Canvass,
     Fence,
     Fenced,
+    Fitness,
     Handover,
     Message,
     MetaRequest,
@@ -61,6 +62,8 @@ class Replica:
         self.fenced = False
         self.warm = False
         """Set by the host: the fast path has caught up."""
+        self.fitness = Fitness.FIT
+        """Set by the host."""
         self.eligible = True
         """Set by the host: this node is able to lead."""
         self.outbox: list[tuple[str, Message]] = []
@@ -210,7 +213,7 @@ class Replica:
         for node, source in self._sources.items():
             if source.due or source.synced != log.synced:
                 source.due, source.told, source.synced = False, now.monotonic, log.synced
-                state = (source.round, now.wall_ms, source.gap, self.fenced, self.warm)
+                state = (source.round, now.wall_ms, source.gap, self.fenced, self.warm, self.fitness)
                 self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state))
 
     def _finds_leader_silent(self, now: Now) -> bool:

@@ -19,6 +19,7 @@ from kestrel.errors import NotLeader
 from kestrel.gateway import service
 from kestrel.gateway.api import Api
 from kestrel.gateway.leaders import Leaders
+from kestrel.log.messages import Fitness
 from kestrel.log.timing import Now
 from kestrel.net.rpc import Network
 from kestrel.node import epochs
@@ -34,6 +35,9 @@ from kestrel.storage.wal import Wal
 T = TypeVar("T")
 
 UNSYNCED_BYTES = 256 * limits.MIB
+SLOW_SYNC_S = 2.0
+RECOVERY_S = 30.0
+"""A node counts as ailing for this long after trouble, so that leadership doesn't swing back and forth."""
 
 
 class Node:
@@ -44,7 +48,9 @@ class Node:
         self.failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         """An unexpected error in any task ends the node: a restart is always safe, and a half-working node is not."""
         self._tasks: set[asyncio.Task[Any]] = set()
-        self._short_of_memory = False
+        self.full = ""
+        """Why this node takes no events at all, if so."""
+        self.fitness = Fitness.FIT
         self.network = Network(config.name, config.secret, view.resolve, config.tls)
         self.replication = Replication(self)
         self.partitions = self.replication.partitions
@@ -67,15 +73,6 @@ class Node:
             return False
         held = [self.partitions.get(route.partition) for route in routes if self.name in route.nodes]
         return all(route.leader for route in routes) and all(partition and partition.caught_up for partition in held)
-
-    @property
-    def full(self) -> str:
-        """Why this node takes no events at all, if so."""
-        if self.wal.full:
-            return f"disk: {self.name} is nearly full"
-        if self.wal.unsynced_bytes > UNSYNCED_BYTES:
-            return f"disk: {self.name} is not keeping up"
-        return f"memory: {self.name} has no room for more ids" if self._short_of_memory else ""
 
     def now(self) -> Now:
         return Now(time.monotonic(), time.time_ns() // 1_000_000)
@@ -102,7 +99,7 @@ class Node:
 
     async def start(self) -> None:
         await self.network.start(self.config.host, self.config.peer_port)
-        for work in self.view.run(), self.replication.run(), self.pacer.run(), self.files.run(), self._watch_memory():
+        for work in self.view.run(), self.replication.run(), self.pacer.run(), self.files.run(), self._watch_health():
             self.spawn(work)
         for work in self.workers.retire_idle(), run_control(self), service.serve(self):
             self.spawn(work)
@@ -120,10 +117,23 @@ class Node:
         if not task.cancelled() and (error := task.exception()):
             self.fail(error)
 
-    async def _watch_memory(self) -> None:
+    async def _watch_health(self) -> None:
+        ailing_until = 0.0
         while True:
-            self._short_of_memory = psutil.virtual_memory().available < limits.FREE_MEMORY_BYTES
-            await asyncio.sleep(1)
+            self.full, now = self._shortage(), time.monotonic()
+            if self.full or self.wal.sync_seconds > SLOW_SYNC_S:
+                ailing_until = now + RECOVERY_S
+            self.fitness = Fitness.FULL if self.full else Fitness.AILING if now < ailing_until else Fitness.FIT
+            await asyncio.sleep(0.25)
+
+    def _shortage(self) -> str:
+        if self.wal.full:
+            return f"disk: {self.name} is nearly full"
+        if self.wal.unsynced_bytes > UNSYNCED_BYTES:
+            return f"disk: {self.name} is not keeping up"
+        if psutil.virtual_memory().available < limits.FREE_MEMORY_BYTES:
+            return f"memory: {self.name} has no room for more ids"
+        return ""
 
 
 async def run_node(config: NodeConfig) -> None:

@@ -44,5 +44,12 @@ def known(view: ClusterView, number: int) -> Order | None:
     return decode(value) if value else None
 
 
+def following(view: ClusterView, number: int) -> Order | None:
+    """The first order after epoch `number` that was not cancelled."""
+    while (order := known(view, number := number + 1)) and order.cancelled:
+        pass
+    return order
+
+
 def newest_known(view: ClusterView) -> int:
     return max((int(key.removeprefix(PREFIX)) for key in view.documents if key.startswith(PREFIX)), default=1)

@@ -25,7 +25,7 @@ from kestrel.node.rate import Rate
 from kestrel.node.submit import Part, Result
 from kestrel.node.warming import warm_up
 from kestrel.storage.wal import Located
-from kestrel.timeline.records import Cutover, Record, encode_record
+from kestrel.timeline.records import Cutover, Record, Restore, encode_record
 from kestrel.timeline.state import State
 from kestrel.timeline.timeline import Timeline
 
@@ -89,7 +89,10 @@ class Partition:
         return self.log.locate(after, self.state.position)
 
     def pressure(self) -> Pressure:
-        return pressure(self.intake.bytes, self.state.unarchived_bytes, self.state.closing_lag_ms, self.node.full)
+        full, leader = self.node.full, self.replica.leader
+        if not full and leader and leader.followers_full:
+            full = "disk: the followers have no room"
+        return pressure(self.intake.bytes, self.state.unarchived_bytes, self.state.closing_lag_ms, full)
 
     def submit(self, part: Part) -> asyncio.Future[Result]:
         waiter: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
@@ -108,10 +111,10 @@ class Partition:
         self.node.replication.wake(self)
         await waiter
 
-    async def propose(self, record: Record) -> bool:
+    async def propose(self, record: Record, positions: int = 1) -> bool:
         """Append a control record, and return whether it took effect."""
         leader, now = self._leader(), self.node.now()
-        entry = leader.append(now, leader.stamp(now), encode_record(record))
+        entry = leader.append(now, leader.stamp(now), encode_record(record), positions)
         waiter: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         self._proposals[entry.position] = waiter
         self.node.replication.wake(self)
@@ -185,7 +188,9 @@ class Partition:
             for observer in list(self.observers):
                 observer(outcome)
             # A fold that is warming up still needs the log that a checkpoint would drop.
-            if isinstance(outcome, Cutover) and not self._warming:
+            if isinstance(outcome, Restore):
+                self._stop_folding()
+            if isinstance(outcome, Cutover | Restore) and not self._warming:
                 self.log.checkpoint(self.timeline.snapshot())
         if self.state.differences > differences:
             metrics.PATH_DIFFERENCES.inc()
@@ -207,15 +212,15 @@ class Partition:
         replica, state = self.replica, self.state
         if self._warming and self._warming.done():
             self._warming = None
-        if not state.able:
+        if not state.fold:
             self._stop_serving()
-            if replica.leader:
-                replica.fence()
+        if replica.leader and not state.able:
+            replica.fence()
         if not (state.able and (replica.should_fold or now.monotonic < self._wanted_warm_until)):
             self._stop_folding()
         elif not state.fold and not self._warming and state.position >= self.timeline.position:
             self._warming = self.node.spawn(warm_up(self.node, self))
-        replica.warm, replica.eligible = state.fold is not None, state.able
+        replica.warm, replica.eligible, replica.fitness = state.fold is not None, state.able, self.node.fitness
 
     def _restart_from_snapshot(self) -> None:
         self._stop_folding()
@@ -227,8 +232,9 @@ class Partition:
         self._warming = self.state.fold = None
 
     def _stop_serving(self) -> None:
-        if self._duties:
-            self._duties.cancel()
+        if self._duties is None:
+            return
+        self._duties.cancel()
         self._serving = self._duties = None
         self.intake.give_up()
         lost = f"{self.node.name} stopped leading partition {self.number}"

@@ -63,10 +63,8 @@ async def follow_epochs(node: Node, partition: Partition) -> bool:
     """Take the next step towards what the operator has ordered."""
     timeline, replay = partition.timeline, partition.timeline.replay
     if replay is None:
-        order = orders.known(node.view, orders.newest_known(node.view))
-        if order is None or order.cancelled or order.epoch.number <= timeline.last_epoch:
-            return False
-        return await partition.propose(BeginEpoch(order.epoch, order.replay_from))
+        order = orders.following(node.view, timeline.last_epoch)
+        return order is not None and await partition.propose(BeginEpoch(order.epoch, order.replay_from))
     number = replay.epoch.number
     order = orders.known(node.view, number)
     if order is None:

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
-from kestrel.errors import Damaged, KestrelError
+from kestrel.errors import Conflict, Damaged, KestrelError
 from kestrel.log.messages import Append, Canvass, Fence, Message, MetaRequest, SwapRoute
 from kestrel.log.route import Route
 from kestrel.node.partition import Partition
@@ -138,6 +138,8 @@ class Replication:
     async def _archived(self, request: Archived) -> int:
         partition = self.node.leading(request.partition)
         await partition.confirm()
+        if partition.timeline.has_lost(request.position):
+            raise Conflict("this receipt's events were lost to a restore or to `trust-disks`; send them again")
         return partition.timeline.archived
 
     def _write(self) -> None:

@@ -47,6 +47,7 @@ class Submitted(Struct):
 
 
 class Archived(Struct):
-    """Asks a leader for `Timeline.archived`."""
+    """Asks a leader for `Timeline.archived`, on behalf of a receipt's position."""
 
     partition: int
+    position: int = 0

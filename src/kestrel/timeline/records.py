@@ -87,7 +87,24 @@ class Book(_Record, frozen=True):
     value: bytes
 
 
-Record = Cutover | BeginEpoch | Staged | Activate | Switch | Cancel | Rewrite | Placed | Expire | Book
+class Receive(_Record, frozen=True):
+    """Files of a backup, of kind "incoming": kept and repaired, but part of no answer until `Restore`."""
+
+    files: tuple[FileRef, ...]
+
+
+class Restore(_Record, frozen=True):
+    """A partition that holds nothing yet becomes a backed-up timeline.
+
+    Its entry must skip past every position that the backed-up cluster can have reached.
+    """
+
+    state: bytes
+
+
+Record = (
+    Receive | Restore | Cutover | BeginEpoch | Staged | Activate | Switch | Cancel | Rewrite | Placed | Expire | Book
+)
 
 encode_record = msgspec.msgpack.Encoder().encode
 decode_record = msgspec.msgpack.Decoder(Record).decode

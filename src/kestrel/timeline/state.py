@@ -11,7 +11,7 @@ from kestrel.counting.definition import supports
 from kestrel.counting.fold import ECHOES_LATE, LATE, Fold
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.settings import MINUTE_MS, Settings
-from kestrel.timeline.records import Cutover, Record
+from kestrel.timeline.records import Cutover, Record, Restore
 from kestrel.timeline.timeline import Timeline
 
 STEP_BYTES = 96 << 20
@@ -94,6 +94,9 @@ class State:
                 self.differences += self.fold.digest(exact_until, record.exact_until) != record.digest
                 self.fold.forget(record.exact_until)
         elif record:
+            if isinstance(record, Restore):
+                self.fold, self._late = None, []
+                self._marks = [Mark(timeline.archived, timeline.archived_time, 0, 0)]
             self.able = self._supported()
             self.fold = self.fold if self.able else None
         elif entry.events and self.fold:

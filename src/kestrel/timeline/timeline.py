@@ -79,6 +79,8 @@ class Timeline(Struct):
     """How many events the last finished replay read."""
     files: dict[str, FileRef] = {}
     books: dict[str, Books] = {}
+    lost: list[tuple[int, int]] = []
+    """Ranges of positions (after, before) that clients may have heard of, but whose records this log doesn't have."""
 
     @classmethod
     def restore(cls, snapshot: Snapshot) -> "Timeline":
@@ -104,6 +106,10 @@ class Timeline(Struct):
         """A closed window keeps the position that closed it; an open one follows the log."""
         return next((closing.through + 1 for closing in self.closings if minute < closing.until), self.position)
 
+    def has_lost(self, position: int) -> bool:
+        """Whether a cursor or receipt comes from records that a restore, or trusting the disks, left behind."""
+        return any(after < position < before for after, before in self.lost)
+
     def select(self, kind: str, start: int = 0, end: int = END_OF_TIME) -> list[FileRef]:
         return [file for file in self.files.values() if file.kind == kind and file.overlaps(start, end)]
 
@@ -116,6 +122,8 @@ class Timeline(Struct):
             self.closings.append(Closing(closed_until, self.position))
         if not self.time:
             self.floor = max(0, (entry.time - self.settings.retention_ms) // MINUTE_MS)
+        if entry.count > 1 and not entry.events and not entry.payload:
+            self.lost.append((entry.position - 1, entry.last))
         self.position, self.time = entry.last, entry.time
         if entry.events or not entry.payload:
             return None
@@ -138,6 +146,11 @@ class Timeline(Struct):
                 return self._expire(record.floor)
             case records.Book():
                 return self._book(record)
+            case records.Receive():
+                self._add(tuple(replace(file, kind="incoming") for file in record.files))
+                return True
+            case records.Restore():
+                return self._take_backup(Timeline.restore(Snapshot(0, 0, record.state)))
         if self.replay is None or self.replay.epoch.number != record.epoch:
             return False
         match record:
@@ -232,7 +245,8 @@ class Timeline(Struct):
             return False
         self.floor = floor
         # Records just below the floor still decide which ones above it are duplicates.
-        self._drop([file for file in self.files.values() if file.end + self.settings.dedup_minutes <= floor])
+        old = [file for file in self.files.values() if file.end + self.settings.dedup_minutes <= floor]
+        self._drop([file for file in old if file.kind != "incoming"])
         self.spans = [span for span in self.spans if span.end > floor]
         while len(self.schedule) > 1 and self.schedule[1][0] <= floor:
             self.schedule[:2] = [(0, self.schedule[1][1])]
@@ -249,6 +263,21 @@ class Timeline(Struct):
         books.version = self.position
         books.entries[record.key] = record.value
         self.books[record.advertiser] = books
+        return True
+
+    def _take_backup(self, backup: "Timeline") -> bool:
+        if self.books or any(file.kind != "incoming" for file in self.files.values()):
+            return False
+        if backup.settings != self.settings or backup.position >= self.position:
+            return False
+        if not backup.files.keys() <= self.files.keys() or self.settings.closed_until(self.time) < backup.exact_until:
+            return False
+        backup.files = {name: replace(file, holders=self.files[name].holders) for name, file in backup.files.items()}
+        backup.lost.append((backup.archived, self.position))
+        backup.position = backup.archived = self.position
+        backup.time, backup.closings = self.time, []
+        for name in self.__struct_fields__:
+            setattr(self, name, getattr(backup, name))
         return True
 
     def _govern(self, start: int, epoch: Epoch) -> None:
