@@ -28,8 +28,8 @@ class Exchange(Protocol):
 
     def respond(self, response: Response) -> None: ...
 
-    def rest(self, seconds: float) -> None:
-        """Reads nothing more from this client for a while."""
+    def rest(self) -> Callable[[], None] | None:
+        """Stops reading from this client. Returns the way to start again, or None if it was resting already."""
 
 
 class Sender(NamedTuple):

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from kestrel import metrics, times
+from kestrel import limits, metrics, times
 from kestrel.counting.columns import TEXT_FIELDS
 from kestrel.counting.decode import Chunk
 from kestrel.gateway.api import Exchange
@@ -61,11 +61,18 @@ class Parcel:
 
     batch: "Batch"
     chunk: Chunk
-    deadline: float = 0.0
+    offered_at: float = 0.0
     maybe_written: bool = False
     """An attempt had no answer. From then on, none of these events can be called refused or rejected."""
     accepted: asyncio.Future[bool] | None = None
     """For whoever wants to know when it is settled, and whether the leader took it."""
+
+    @property
+    def size(self) -> int:
+        return len(self.chunk.rows)
+
+    def is_due(self, now: float) -> bool:
+        return now >= self.offered_at + limits.INGEST_DEADLINE_S
 
 
 class Batch:

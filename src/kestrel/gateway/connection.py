@@ -126,7 +126,7 @@ class Connection(asyncio.Protocol):
         self._repeatable = None
 
     def check_time(self, now: float) -> None:
-        if self._started_at is None or self.out.closing or self.out.holding_back:
+        if self._started_at is None or self.out.closing or not self.out.reading:
             self._started_at = None if self._started_at is None else now
             self.out.check_time(now)
         elif now > self._started_at + limits.SLOW_REQUEST_S + self._received_bytes / limits.SLOW_BODY_BYTES_PER_S:

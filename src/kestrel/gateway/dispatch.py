@@ -1,54 +1,23 @@
-"""Carries parcels to their partitions' leaders: one message for each node, and a bounded lane for each partition."""
-
-from __future__ import annotations
+"""Carries parcels to their partitions' leaders, in one message for each node."""
 
 import asyncio
-import bisect
 import time
-from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
 
 from kestrel import limits
 from kestrel.errors import KestrelError, NotLeader, Overloaded, Unreachable
 from kestrel.gateway.batch import Batch, Parcel
+from kestrel.gateway.lane import Lane
 from kestrel.gateway.leaders import DOUBT_AFTER_S, RETRY_S, Leaders
+from kestrel.net.rpc import Network
 from kestrel.node.submit import Part, Result, Submit, Submitted
 
-if TYPE_CHECKING:
-    from kestrel.net.rpc import Network
-
 _SUBMIT_BYTES = 4 * limits.MIB
-_FLYING_BYTES = 4 * limits.MIB
-"""For each partition. What is held back can still be refused cleanly, and won't swamp a new leader."""
-_SMALLEST_WINDOW = limits.MIB
-_SLOW_S = 1.0
 _OVERDUE_S = 0.1
+"""A leader that hands over in good order answers within this, so there is no need to send again."""
+_LATELY_S = 2.0
 _REFUSED = Result("refused")
-
-
-@dataclass(slots=True)
-class _Lane:
-    window: float
-    """How many bytes may be unsettled. It shrinks while the leader answers slowly. Silence leaves it alone, so that
-    events are held through a takeover."""
-    waiting: deque[Parcel] = field(default_factory=deque)
-    unsettled_bytes: int = 0
-    flying_bytes: int = 0
-    failed_leader: str = ""
-    retry_at: float = 0.0
-    judged_from: float = 0.0
-    """Parcels from before the last takeover or the last shrinking say nothing about the window."""
-    answered_send: float = 0.0
-    """When the latest message to be answered was sent."""
-    alone_until: float = 0.0
-    """A reply waits for its slowest partition, so one that may be stuck travels in messages of its own."""
-
-    def put_back(self, parcel: Parcel, now: float) -> None:
-        if now < parcel.deadline:
-            self.judged_from = now
-        bisect.insort(self.waiting, parcel, key=lambda waiting: waiting.deadline)
 
 
 @dataclass(slots=True, eq=False)
@@ -65,14 +34,12 @@ class Dispatcher:
     def __init__(self, leaders: Leaders, network: Network, partitions: int) -> None:
         self._leaders = leaders
         self._network = network
-        self._largest_window = max(
-            _SMALLEST_WINDOW, min(limits.QUEUED_BYTES_PER_PARTITION, limits.QUEUED_BYTES // partitions)
-        )
-        self._lanes = [_Lane(self._largest_window) for _ in range(partitions)]
+        capacity = min(limits.QUEUED_BYTES_PER_PARTITION, limits.QUEUED_BYTES // partitions)
+        self._lanes = [Lane(capacity) for _ in range(partitions)]
         self._flights: dict[_Flight, asyncio.Task[None]] = {}
         self._touched: dict[Batch, None] = {}
-        self.full_at = float("-inf")
-        """When a lane last had no room."""
+        self._full_at = float("-inf")
+        self._offered_bytes = self._excess_bytes = 0
 
     @property
     def queued_bytes(self) -> int:
@@ -82,38 +49,50 @@ class Dispatcher:
     def idle(self) -> bool:
         return not self._flights
 
+    @property
+    def was_full_lately(self) -> bool:
+        return time.monotonic() < self._full_at + _LATELY_S
+
+    def take_excess(self) -> float:
+        """The share of the bytes since the last call that congested leaders had no room for.
+
+        It is 0 unless most partitions are congested: a few slow ones must not slow requests that don't touch them.
+        """
+        excess, offered = self._excess_bytes, self._offered_bytes
+        self._offered_bytes = self._excess_bytes = 0
+        if not excess:
+            return 0.0
+        since = time.monotonic() - _LATELY_S
+        congested = [lane.congested for lane in self._lanes if lane.answered_at > since]
+        return excess / offered if 2 * sum(congested) > len(congested) else 0.0
+
     def offer(self, parcels: Iterable[Parcel], favoured: bool = False) -> None:
         """Queues parcels, or refuses those without room. `pump` must follow. Favoured ones get a little more room."""
         now = time.monotonic()
         for parcel in parcels:
             lane = self._lanes[parcel.chunk.partition]
-            if lane.unsettled_bytes < lane.window * (1.25 if favoured else 1):
-                parcel.deadline = now + limits.INGEST_DEADLINE_S
-                lane.unsettled_bytes += len(parcel.chunk.rows)
-                lane.waiting.append(parcel)
-            else:
-                self.full_at = now
-                parcel.batch.settle(parcel, _REFUSED, "queue_full")
+            self._offered_bytes += parcel.size
+            if not lane.accept(parcel, favoured, now):
+                self._full_at = now
+                self._excess_bytes += parcel.size if lane.congested else 0
+                parcel.batch.settle(parcel, _REFUSED, "lane_full")
                 self._touched[parcel.batch] = None
 
     def pump(self) -> None:
         """Sends what can be sent, and answers the requests that are complete."""
         now = time.monotonic()
-        loads: dict[tuple[str, int], list[Parcel]] = {}
+        loads: dict[tuple[str, int | None], list[Parcel]] = {}
         for partition, lane in enumerate(self._lanes):
-            while lane.waiting and lane.waiting[0].deadline <= now:
-                self._settle(lane.waiting.popleft(), _REFUSED, "deadline")
-            if not lane.waiting:
+            if not lane.has_waiting:
                 continue
+            for parcel in lane.expired(now):
+                self._settle(parcel, _REFUSED, "deadline")
             leader = self._leaders.leader_of(partition)
             if not leader or (leader == lane.failed_leader and now < lane.retry_at):
+                lane.disturbed(now)
                 self._leaders.doubt(partition)
-                lane.judged_from = now
-                continue
-            load = loads.setdefault((leader, partition if now < lane.alone_until else -1), [])
-            while lane.waiting and lane.flying_bytes < _FLYING_BYTES:
-                load.append(lane.waiting.popleft())
-                lane.flying_bytes += len(load[-1].chunk.rows)
+            else:
+                loads.setdefault((leader, partition if now < lane.alone_until else None), []).extend(lane.take_off())
         for (leader, _), load in loads.items():
             for parcels in _split(load):
                 flight = _Flight(leader, parcels, now)
@@ -130,8 +109,7 @@ class Dispatcher:
                 if parcel not in flight.recalled and self._is_stuck(flight, parcel, now):
                     flight.recalled.add(parcel)
                     parcel.maybe_written = True
-                    self._land(parcel)
-                    self._lanes[parcel.chunk.partition].put_back(parcel, now)
+                    self._lanes[parcel.chunk.partition].put_back(parcel)
             if len(flight.recalled) == len(flight.parcels):
                 self._flights.pop(flight).cancel()
         self.pump()
@@ -144,60 +122,56 @@ class Dispatcher:
     def _is_stuck(self, flight: _Flight, parcel: Parcel, now: float) -> bool:
         partition = parcel.chunk.partition
         lane = self._lanes[partition]
-        if now > flight.sent_at + DOUBT_AFTER_S:
+        if self._leaders.leader_of(partition) != flight.leader:
+            lane.disturbed(now)
+            return True
+        if now > max(flight.sent_at, lane.answered_at) + DOUBT_AFTER_S:
             self._leaders.doubt(partition)
             lane.alone_until = now + limits.INGEST_DEADLINE_S
-        overtaken = lane.answered_send > flight.sent_at + DOUBT_AFTER_S
-        return overtaken or now >= parcel.deadline or self._leaders.leader_of(partition) != flight.leader
+        # If the leader answers this lane's later messages, then this one only waits for another partition's sake.
+        return parcel.is_due(now) or lane.answered_send > flight.sent_at + DOUBT_AFTER_S
 
     async def _fly(self, flight: _Flight) -> None:
-        chunks = (parcel.chunk for parcel in flight.parcels)
-        submit = Submit([Part(c.partition, c.rows, c.count, c.min_time, c.max_time) for c in chunks])
-        try:
-            reply = await self._network.call(flight.leader, submit, Submitted, 2 * limits.INGEST_DEADLINE_S)
-            results = reply.results
-        except (Unreachable, NotLeader):
-            results = [Result("not_leader")] * len(flight.parcels)
-        except Overloaded:
-            results = [_REFUSED] * len(flight.parcels)
-        except KestrelError:
-            results = [Result("unconfirmed")] * len(flight.parcels)
+        results = await self._submit(flight)
         del self._flights[flight]
         now = time.monotonic()
         for parcel, result in zip(flight.parcels, results, strict=True):
-            if parcel not in flight.recalled:
-                self._land(parcel)
-                self._take_result(flight, parcel, result, now)
+            lane = self._lanes[parcel.chunk.partition]
+            if parcel in flight.recalled:
+                continue
+            if result.status in ("done", "refused"):
+                lane.answered(parcel, flight.sent_at, now)
+                self._settle(parcel, result, result.reason.partition(":")[0][:16] or "leader")
+            else:
+                parcel.maybe_written |= result.status != "not_leader"
+                lane.failed_leader, lane.retry_at = flight.leader, now + RETRY_S
+                lane.disturbed(now)
+                lane.put_back(parcel)
         self.pump()
 
-    def _take_result(self, flight: _Flight, parcel: Parcel, result: Result, now: float) -> None:
-        lane = self._lanes[parcel.chunk.partition]
-        if result.status in ("not_leader", "unconfirmed"):
-            parcel.maybe_written |= result.status == "unconfirmed"
-            lane.failed_leader, lane.retry_at = flight.leader, now + RETRY_S
-            lane.put_back(parcel, now)
-            return
-        lane.answered_send = max(lane.answered_send, flight.sent_at)
-        offered_at = parcel.deadline - limits.INGEST_DEADLINE_S
-        if now < offered_at + _SLOW_S:
-            lane.window = min(self._largest_window, lane.window + len(parcel.chunk.rows) / 4)
-        elif offered_at > lane.judged_from:
-            lane.window, lane.judged_from = max(_SMALLEST_WINDOW, min(lane.window, lane.unsettled_bytes) / 2), now
-        self._settle(parcel, result, result.reason.partition(":")[0][:16] or "leader")
-
-    def _land(self, parcel: Parcel) -> None:
-        self._lanes[parcel.chunk.partition].flying_bytes -= len(parcel.chunk.rows)
+    async def _submit(self, flight: _Flight) -> list[Result]:
+        chunks = (parcel.chunk for parcel in flight.parcels)
+        submit = Submit([Part(c.partition, c.rows, c.count, c.min_time, c.max_time) for c in chunks])
+        try:
+            return (await self._network.call(flight.leader, submit, Submitted, 2 * limits.INGEST_DEADLINE_S)).results
+        except (Unreachable, NotLeader):
+            result = Result("not_leader")
+        except Overloaded:
+            result = _REFUSED
+        except KestrelError:
+            result = Result("unconfirmed")
+        return [result] * len(flight.parcels)
 
     def _settle(self, parcel: Parcel, result: Result, cause: str) -> None:
-        self._lanes[parcel.chunk.partition].unsettled_bytes -= len(parcel.chunk.rows)
+        self._lanes[parcel.chunk.partition].unsettled_bytes -= parcel.size
         parcel.batch.settle(parcel, result, cause)
         self._touched[parcel.batch] = None
 
 
-def _split(parcels: list[Parcel]) -> Iterable[list[Parcel]]:
+def _split(parcels: list[Parcel]) -> Iterator[list[Parcel]]:
     start = size = 0
     for end, parcel in enumerate(parcels, 1):
-        size += len(parcel.chunk.rows)
+        size += parcel.size
         if size >= _SUBMIT_BYTES or end == len(parcels):
             yield parcels[start:end]
             start, size = end, 0

@@ -1,7 +1,6 @@
 """`POST /v1/events`: decodes requests as they arrive, and sends their events on together."""
 
 import asyncio
-import random
 import time
 from functools import lru_cache
 
@@ -24,7 +23,6 @@ _FLUSH_BYTES = 4 * limits.MIB
 _SMALL_BODY_BYTES = limits.MIB
 """Up to here, a body is decoded on the event loop."""
 _TICK_S = 0.025
-_PRESSURE_S = 2.0
 _BUSY = "this gateway is overloaded, and wrote none of the events; send them again, here or to another gateway"
 
 
@@ -62,8 +60,7 @@ class Ingest:
         if request.zipped and body and small is not None and self._admission.has_room(sender):
             small = unzip_small(body, _SMALL_BODY_BYTES)
         if not self._admission.admit(sender, len(small or body)):
-            if self._admission.rest_s and not self._admission.is_modest(sender):
-                exchange.rest(self._admission.rest_s * random.uniform(0.5, 1))
+            self._admission.refused(exchange, sender)
             exchange.respond(_shed(body, countable=not (array or request.zipped)))
         elif small is None:
             self._large.start(exchange, body, request.zipped, array)
@@ -83,8 +80,8 @@ class Ingest:
                 await asyncio.sleep(_TICK_S)
                 now = time.monotonic()
                 metrics.LOOP_LAG_SECONDS.observe(max(0.0, now - before - _TICK_S))
-                self._admission.tick(now - before)
-                self._lanes_are_full = now < self._dispatcher.full_at + _PRESSURE_S
+                self._admission.tick(now - before, self._dispatcher.take_excess())
+                self._lanes_are_full = self._dispatcher.was_full_lately
                 self._dispatcher.watch()
         finally:
             if self._flush_timer is not None:

@@ -85,7 +85,7 @@ class LargeBodies:
         batch, failed = parcels[0].batch, False
         for parcel in parcels:
             if failed:
-                batch.settle(parcel, Result("refused"), "queue_full")
+                batch.settle(parcel, Result("refused"), "lane_full")
             else:
                 parcel.accepted = asyncio.get_running_loop().create_future()
                 self._dispatcher.offer([parcel])

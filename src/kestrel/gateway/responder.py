@@ -8,7 +8,7 @@ import dataclasses
 import logging
 import time
 from collections import deque
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from typing import TYPE_CHECKING
 
 from kestrel import limits, metrics
@@ -43,8 +43,8 @@ class Turn:
         self.answer = response
         self._responder.advance()
 
-    def rest(self, seconds: float) -> None:
-        self._responder.rest(seconds)
+    def rest(self) -> Callable[[], None] | None:
+        return self._responder.rest()
 
 
 class Responder:
@@ -60,7 +60,6 @@ class Responder:
         self._drained: asyncio.Event | None = None
         self._active_at = server.now
         self._unsent = 0
-        self._reading = True
         self._resting = False
         self._lingering = False
         self._client_finished = False
@@ -73,7 +72,8 @@ class Responder:
         self.closing = False
         """No further request is taken."""
         self.congested = False
-        self.holding_back = False
+        self.reading = True
+        self._holding_back = False
         """Reading is paused until the requests in hand have been answered."""
 
     @property
@@ -144,7 +144,7 @@ class Responder:
             self._active_at = self._server.now
             if turn.answer is not _STREAMED:
                 self._write(self._server.wire.whole(turn.answer, turn.keep_alive, turn.head_only))
-        if self.holding_back:
+        if self._holding_back:
             self._hold_back(False)
         if self.closing:
             self._linger()
@@ -192,7 +192,7 @@ class Responder:
             raise
         self._server.streams += 1
         self._feed = feed
-        self._hold_back(self.holding_back)
+        self._hold_back(self._holding_back)
         if turn.head_only or self._client_finished:
             feed.close()
         feed.attach(self)
@@ -270,24 +270,25 @@ class Responder:
         if hold and self._feed is not None:
             # A feed may never end, and only by reading can the server see its client leave.
             self.closing, hold = True, False
-        self.holding_back = hold
+        self._holding_back = hold
         self._steer_reading()
 
-    def rest(self, seconds: float) -> None:
-        if not self._resting:
-            self._resting = True
-            self._steer_reading()
-            asyncio.get_running_loop().call_later(seconds, self._wake)
+    def rest(self) -> Callable[[], None] | None:
+        if self._resting:
+            return None
+        self._resting = True
+        self._steer_reading()
+        return self._wake
 
     def _wake(self) -> None:
         self._resting = False
         self._steer_reading()
 
     def _steer_reading(self) -> None:
-        read = not (self.holding_back or self._resting)
-        if read != self._reading and not self._transport.is_closing() and not self._client_finished:
+        read = not (self._holding_back or self._resting)
+        if read != self.reading and not self._transport.is_closing() and not self._client_finished:
             self._transport.resume_reading() if read else self._transport.pause_reading()
-        self._reading = read
+        self.reading = read
 
     def _linger(self) -> None:
         if self._lingering or self._transport.is_closing():
