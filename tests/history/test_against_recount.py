@@ -15,7 +15,7 @@ from kestrel.history.step import forget_partition, run_step
 from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
 from kestrel.timeline.records import Cancel, Expire
 from tests.history.traffic import ADVERTISERS, RULE_SETS, Traffic
-from tests.history.world import MIDNIGHT, SETTINGS, World, as_table, roll_up
+from tests.history.world import MIDNIGHT, NEXT_DEFINITION, SETTINGS, World, as_table, roll_up
 
 
 class Story:
@@ -68,7 +68,7 @@ class Story:
         world, rng, replay = self.world, self.random, self.world.timeline.replay
         if replay is None:
             start = world.now_ms // MINUTE_MS - rng.choice([4, 16, self.retention])
-            world.begin(rng.choice(RULE_SETS), start)
+            world.begin(rng.choice(RULE_SETS), start, rng.choice([1, 1, NEXT_DEFINITION]))
         elif rng.random() < 0.5:
             world.stage(rng.choice([1, None]))
             self.check_preview()

@@ -13,6 +13,7 @@ from kestrel.history.compaction import plan_compaction
 from kestrel.history.replay import TASK_RECORDS, plan_tasks
 from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS, Settings
 from kestrel.timeline.files import FileRef
+from kestrel.timeline.records import Expire
 from kestrel.timeline.spans import Span, overwrite
 from kestrel.timeline.timeline import Timeline
 from tests.history.world import MIDNIGHT, World, event
@@ -105,6 +106,19 @@ def test_tasks_tile_the_gaps_and_are_small(day_rows: int) -> None:
     assert max(lengths) * day_rows / DAY_MINUTES <= TASK_RECORDS
     assert len(tasks) <= 12 + 2 * 10 * day_rows / TASK_RECORDS
     assert plan_tasks(files, gaps, 100, 200) == gaps
+
+
+def test_expired_records_are_not_carried_into_merged_files(world: World) -> None:
+    world.timeline.settings = replace(world.timeline.settings, retention_ms=90 * MINUTE_MS)
+    for n in range(16):
+        world.send(event(f"expiring {n}", MIDNIGHT - 89), event(f"kept {n}", MIDNIGHT - 50))
+        world.settle()
+    world.wait(10)
+    world.settle()
+    world.publish(Expire(world.timeline.expirable()))
+    world.compact()
+    assert [(file.rows, file.start) for file in world.files("archive")] == [(16, MIDNIGHT - 50)]
+    assert {file.start for file in world.files("block")} == {MIDNIGHT - 50}
 
 
 def test_an_answer_past_the_limit_is_refused(world: World, monkeypatch: pytest.MonkeyPatch) -> None:

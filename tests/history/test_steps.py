@@ -4,14 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from kestrel.counting.epoch import Rules
-from kestrel.counting.rules import Definition
 from kestrel.errors import Damaged
-from kestrel.history import scan, step
+from kestrel.history import step
+from kestrel.history.archive import GroupReader
 from kestrel.history.step import forget_partition, run_step
 from kestrel.settings import DAY_MINUTES
 from kestrel.storage.shelf import MissingFiles
 from kestrel.storage.wal import Located
-from tests.history.world import MIDNIGHT, World, event
+from tests.history.world import MIDNIGHT, NEXT_DEFINITION, World, event
 
 OLD = MIDNIGHT - 100
 
@@ -141,14 +141,13 @@ def test_a_gap_in_the_log_is_never_archived(world: World, lost: int) -> None:
 def test_a_rule_change_reads_no_ids_but_a_new_definition_does(world: World, monkeypatch) -> None:
     world.send(event("x", OLD, publisher="p", user="u"), event("x", OLD))
     world.settle()
-    read, read_column = set(), scan.read_column
-    monkeypatch.setattr(scan, "read_column", lambda *where: read.add(where[-1]) or read_column(*where))
+    read, column = set(), GroupReader.column
+    monkeypatch.setattr(GroupReader, "column", lambda reader, name: read.add(name) or column(reader, name))
     world.replay(Rules(block_publishers=("p",), max_clicks_per_user=1), OLD)
     assert read == {"time", "advertiser", "campaign", "publisher", "duplicate"}
 
-    monkeypatch.setattr("kestrel.counting.versions._VERSIONS.find", lambda _: Definition)
     read.clear()
-    world.replay(Rules(), OLD, definition=77)
+    world.replay(Rules(), OLD, definition=NEXT_DEFINITION)
     assert "id_text" in read
     assert "duplicate" not in read
     assert impressions(world, OLD) == 1

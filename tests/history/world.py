@@ -11,6 +11,8 @@ from msgspec.structs import asdict
 
 from kestrel.counting.decode import Router
 from kestrel.counting.epoch import Epoch, Rules
+from kestrel.counting.rules import Definition
+from kestrel.counting.versions import version
 from kestrel.history.compaction import compact, plan_compaction
 from kestrel.history.query import read_counts
 from kestrel.history.replay import count_range, plan_tasks
@@ -27,6 +29,8 @@ from tests.counting.naive import Counts as Table
 from tests.counting.naive import Event
 
 MIDNIGHT = 20_820 * DAY_MINUTES
+NEXT_DEFINITION = 7001
+version(NEXT_DEFINITION)(Definition)
 SETTINGS = Settings(lateness_ms=2 * MINUTE_MS, ahead_ms=MINUTE_MS, dedup_window_ms=3 * MINUTE_MS)
 
 

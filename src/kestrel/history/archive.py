@@ -17,8 +17,15 @@ from kestrel.storage.shelf import DamagedFile
 
 FORMAT = 1
 _LISTING, _CHECKSUM = "kestrel.listing", "kestrel.checksum"
-_COMPRESSION = {name: "none" if name in ("id_uuid", "position", "time") else "zstd" for name in SCHEMA.names}
-_ENCODING = {"position": "DELTA_BINARY_PACKED", "time": "DELTA_BINARY_PACKED", "ip_v4": "BYTE_STREAM_SPLIT"}
+_CODED_PLACES = [SCHEMA.get_field_index(name) for name in DICTIONARIES]
+_INCOMPRESSIBLE = ("id_uuid", "position", "time")
+_COMPRESSION = {name: "none" if name in _INCOMPRESSIBLE else "zstd" for name in SCHEMA.names}
+_ENCODING = {
+    "position": "DELTA_BINARY_PACKED",
+    "time": "DELTA_BINARY_PACKED",
+    "duplicate": "RLE",
+    "ip_v4": "BYTE_STREAM_SPLIT",
+}
 
 
 class Group(Struct, frozen=True, array_like=True, gc=False):
@@ -91,13 +98,19 @@ def groups_of(path: Path) -> list[Group]:
     return msgspec.json.decode(listing.groups, type=list[Group])
 
 
-def read_column(path: Path, number: int, name: str) -> pa.Array:
-    """One column of one row group."""
-    with _reporting_damage(path), pa.OSFile(str(path)) as source:
-        reader, place = pq.ParquetReader(), SCHEMA.get_field_index(name)
-        coded = [place] if name in DICTIONARIES else None
-        reader.open(source, metadata=_footer(path), read_dictionary=coded, page_checksum_verification=True)
-        column = reader.read_row_group(number, [place], use_threads=False)[name]
-        if len(column) != groups_of(path)[number].rows or column.type != SCHEMA.field(name).type:
-            raise ValueError("the row group is not as listed")
-        return whole(column)
+class GroupReader:
+    """Reads one row group, a column at a time. The file stays open for as long as this object lives."""
+
+    def __init__(self, path: Path, number: int) -> None:
+        self._path, self._number, self._rows = path, number, groups_of(path)[number].rows
+        self._reader = pq.ParquetReader()
+        with _reporting_damage(path):
+            source, footer = pa.OSFile(str(path)), _footer(path)
+            self._reader.open(source, metadata=footer, read_dictionary=_CODED_PLACES, page_checksum_verification=True)
+
+    def column(self, name: str) -> pa.Array:
+        with _reporting_damage(self._path):
+            column = self._reader.read_row_group(self._number, [SCHEMA.get_field_index(name)], use_threads=False)[name]
+            if len(column) != self._rows or column.type != SCHEMA.field(name).type:
+                raise ValueError("the row group is not as listed")
+            return whole(column)

@@ -13,6 +13,7 @@ from kestrel.history.block import COMBINE, Kind, read_pages, write_block
 from kestrel.history.epochs import governed
 from kestrel.history.layout import write_archive
 from kestrel.history.merge import merge_pages
+from kestrel.history.minutes import Minutes
 from kestrel.history.records import CARRIED, Piece, Records
 from kestrel.history.scan import Reading, Selection
 from kestrel.history.series import Series, sort_order
@@ -58,9 +59,9 @@ _BLOCKS = _Tiers(fan=4, least_rows=1024, most_rows=128_000_000, most_bytes=2**30
 class Job(Struct, frozen=True):
     files: tuple[FileRef, ...]
     """Blocks of one epoch, or archives with their indexes. All lie in one day."""
-    start: int = 0
-    end: int = END_OF_TIME
-    """Block rows outside these minutes are hidden for good."""
+    start: int
+    end: int
+    """Nothing outside these minutes will be read again."""
 
 
 def plan_compaction(timeline: Timeline) -> Job | None:
@@ -81,7 +82,8 @@ def plan_compaction(timeline: Timeline) -> Job | None:
             return Job(tuple(chosen), start, end)
     for _, files in sorted(archives.items(), reverse=True):
         if chosen := _choose(files, _ARCHIVES, quiet):
-            return Job((*chosen, *(timeline.files[index.index_name(file.name)] for file in chosen)))
+            indexes = [timeline.files[index.index_name(file.name)] for file in chosen]
+            return Job((*chosen, *indexes), timeline.floor - timeline.settings.dedup_minutes, END_OF_TIME)
     return None
 
 
@@ -139,11 +141,12 @@ def _merge_archives(shelf: Shelf, job: Job, partition: int, level: int) -> tuple
     for file in job.files:
         shelf.verify(file)
     archives = [file for file in job.files if file.kind == "archive"]
-    parts = Selection().parts(shelf, archives)
+    retained = Selection(Minutes(job.start, job.end))
+    parts = retained.parts(shelf, archives)
     rows, size = sum(part.group.rows for part in parts), sum(part.group.size for part in parts)
     if rows >= SPLICE_ROWS * len(archives) or size > REWRITE_BYTES:
         return splice(shelf, partition, archives, level)
-    records = Records([_piece(Reading(part)) for part in parts])
+    records = Records([_piece(retained.open(part)) for part in parts])
     versions = {part.group.definition for part in parts}
     definition = versions.pop() if len(versions) == 1 else 0
     return write_archive(shelf, partition, records, sort_order(records.position), definition, index.RICH_BITS, level)

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from functools import cached_property, partial, reduce
+from functools import cached_property, reduce
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ import pyarrow.compute as pc
 from kestrel.counting.columns import Columns
 from kestrel.counting.text import Mask
 from kestrel.history import schema
-from kestrel.history.archive import Group, groups_of, read_column
+from kestrel.history.archive import Group, GroupReader, groups_of
 from kestrel.history.minutes import Minutes
 from kestrel.history.series import Integers
 from kestrel.settings import END_OF_TIME, MINUTE_MS
@@ -36,7 +36,7 @@ class Reading(schema.Fields):
     def __init__(
         self, part: Part, stored: Callable[[str], pa.Array] | None = None, rows: Integers | None = None
     ) -> None:
-        super().__init__(stored or partial(read_column, part.path, part.number))
+        super().__init__(stored or GroupReader(part.path, part.number).column)
         self.part = part
         self._rows = rows
 

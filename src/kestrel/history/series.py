@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from kestrel.counting.text import utf8
 from kestrel.settings import DAY_MINUTES
 
 SEPARATOR = b"\xff"
@@ -18,10 +19,10 @@ Integers = NDArray[np.int64]
 
 def key_range(advertiser: str, campaign: str | None = None) -> tuple[bytes, bytes]:
     """The half-open range of the keys of one advertiser, or of one campaign."""
-    prefix = advertiser.encode() + SEPARATOR
+    prefix = utf8(advertiser) + SEPARATOR
     if campaign is None:
         return prefix, prefix + SEPARATOR
-    return prefix + campaign.encode(), prefix + campaign.encode() + b"\0"
+    return prefix + utf8(campaign), prefix + utf8(campaign) + b"\0"
 
 
 def split_key(key: bytes) -> tuple[str, str]:
