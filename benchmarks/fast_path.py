@@ -108,12 +108,16 @@ def replay(options: argparse.Namespace, source: EventSource, epoch: Epoch) -> No
     for number in range(rounds):
         router = Router(1)
         times = START_MS + np.arange(number * size, (number + 1) * size) * 1000 // options.rate
-        router.add(source.render(source.draw(times)).body(), array=False)
+        events = source.draw(times)
+        router.add(source.render(events).body(), array=False)
         table = Columns.from_rows(router.drain()[0].rows).to_arrow(needed_columns(epoch))
-        plain = ("time", "user", "ip")
-        batch = pa.table({n: table[n] if n in plain else table[n].dictionary_encode() for n in table.column_names})
+        repeating = set(table.column_names) - {"time", "user", "ip"}
+        batch = pa.table({n: table[n].dictionary_encode() if n in repeating else table[n] for n in table.column_names})
+        addresses = events.ip.astype(np.uint32)
         with clock.timing("count"):
-            counter.add(Columns.from_arrow(batch), [(0, epoch)])
+            columns = Columns.from_arrow(batch)
+            columns.ipv4 = addresses.view  # The archive stores them as numbers.
+            counter.add(columns, [(0, epoch)])
     with clock.timing("table"):
         counter.table()
     clock.report("counting Arrow columns", rounds * size)

@@ -41,6 +41,15 @@ def test_the_edges_of_nested_networks(seed):
     assert_agrees({"block_ips": list(map(str, networks))}, "ip", [str(kind(edge)[0]) for edge in edges])
 
 
+def test_text_that_is_nearly_an_address():
+    random = Random(1)
+    parts = ["0", "1", "9", "10", "99", "100", "255", "256", "999", "1000", "00", "01", "", "/", ":", "1\0", "é"]
+    texts = [
+        ".".join(random.choices(parts, range(len(parts), 0, -1), k=random.choice([3, 4, 4, 5]))) for _ in range(5000)
+    ]
+    assert_agrees({"block_ips": ["0.0.0.0/1", "255.10.0.0/16"]}, "ip", texts)
+
+
 def test_the_longest_lists():
     numbers = range(0, 2 * limits.RULE_VALUES, 2)
 

@@ -14,7 +14,7 @@ _VERSIONS: Registry[int, type[Definition]] = Registry("definition version")
 _VERSIONS.add(1, Definition)
 
 # Long block lists are compiled once for a whole process, not once for each partition or replay task.
-_recent: deque[tuple[bytes, Definition]] = deque(maxlen=8)
+_recent: deque[tuple[object, Definition]] = deque(maxlen=8)
 _lock = threading.RLock()
 
 
@@ -30,7 +30,8 @@ def version(number: int) -> Callable[[type[Definition]], type[Definition]]:
 
 def definition_of(epoch: Epoch) -> Definition:
     """Raises `Invalid` if this process lacks the epoch's code, or its rules can't be applied."""
-    identity = msgspec.json.encode((epoch.definition, epoch.rules))
+    # Parameters are also compared as JSON, since Python holds 1, 1.0 and True equal.
+    identity = epoch.definition, epoch.rules, msgspec.json.encode(epoch.rules.custom)
     with _lock:
         definition = next((definition for known, definition in _recent if known == identity), None)
         if definition is None:

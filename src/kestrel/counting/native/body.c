@@ -12,7 +12,8 @@ static __attribute__((format(printf, 2, 3))) bool refuse(Body *body, const char 
 
 static bool note_rejection(Body *body, uint32_t index, const char *reason) {
     Rejection rejection = {index, (uint32_t)body->reasons.size};
-    const Rejection *last = body->rejections.size ? (Rejection *)(body->rejections.at + body->rejections.size) - 1 : NULL;
+    const Rejection *last =
+        body->rejections.size ? (Rejection *)(body->rejections.at + body->rejections.size) - 1 : NULL;
     if (last && !strcmp(reason, (const char *)body->reasons.at + last->reason)) rejection.reason = last->reason;
     else if (!buffer_append(&body->reasons, reason, strlen(reason) + 1)) return false;
     return buffer_append(&body->rejections, &rejection, sizeof rejection);
@@ -36,7 +37,9 @@ static bool record(Body *body, Outcome outcome, size_t offset) {
     return buffer_append(&intake->placements, &placement, sizeof placement);
 }
 
-static bool starts_with(Slice text, Slice prefix) { return text.size >= prefix.size && !memcmp(text.at, prefix.at, prefix.size); }
+static bool starts_with(Slice text, Slice prefix) {
+    return text.size >= prefix.size && !memcmp(text.at, prefix.at, prefix.size);
+}
 
 static Json without_byte_order_mark(Slice text) {
     return (Json){.at = text.at + (starts_with(text, SLICE("\xef\xbb\xbf")) ? 3 : 0), .end = text.at + text.size};

@@ -155,7 +155,8 @@ Outcome decode_event(Decoder *decoder, Json *json, Buffer *rows) {
 
     ptrdiff_t size = json->at - start;
     if (size > decoder->event_bytes)
-        return reject(decoder, "the event is %td bytes long; shorten it to %d bytes or fewer", size, decoder->event_bytes);
+        return reject(decoder, "the event is %td bytes long; shorten it to %d bytes or fewer", size,
+                      decoder->event_bytes);
     if (json->flaw) return reject(decoder, "%s", json->flaw);
     if (event.repeated) return reject(decoder, "%s appears twice; send it once", NAMES[__builtin_ctz(event.repeated)]);
     if (REQUIRED & ~event.present)

@@ -82,7 +82,8 @@ static ALWAYS_INLINE void prefetch(const IdSet *self, Key key) {
 static PyObject *ids_mark(IdSet *self, PyObject *args) {
     enum { ADDED = 0x80 };
     PyObject *key_array, *minute_array, *late_mask, *output;
-    if (!PyArg_ParseTuple(args, "OOOO", &key_array, &minute_array, &late_mask, &output) || !check_idle(self->busy)) return NULL;
+    if (!PyArg_ParseTuple(args, "OOOO", &key_array, &minute_array, &late_mask, &output) || !check_idle(self->busy))
+        return NULL;
     SCOPED_VIEWS(views);
     Slice key_bytes = view_bytes(&views, key_array);
     size_t records = key_bytes.size / sizeof(Key), done = 0;
@@ -92,7 +93,8 @@ static PyObject *ids_mark(IdSet *self, PyObject *args) {
     uint8_t *flags = view_output(&views, output, records);
     if (views.failed) return NULL;
     for (size_t i = 0; i < records; i++)
-        if (minute[i] < 0 || minute[i] >= END_OF_TIME) return PyErr_Format(PyExc_ValueError, "a minute is out of range");
+        if (minute[i] < 0 || minute[i] >= END_OF_TIME)
+            return PyErr_Format(PyExc_ValueError, "a minute is out of range");
 
     self->busy = true;
     PyThreadState *thread = unlock_if_long(records);
@@ -137,7 +139,9 @@ static PyObject *ids_forget(IdSet *self, PyObject *args) {
 
 static PyObject *ids_remembered(IdSet *self, PyObject *unused) { return PyLong_FromSize_t(self->live); }
 
-static PyObject *ids_memory_bytes(IdSet *self, PyObject *unused) { return PyLong_FromSize_t(sizeof *self + self->bytes); }
+static PyObject *ids_memory_bytes(IdSet *self, PyObject *unused) {
+    return PyLong_FromSize_t(sizeof *self + self->bytes);
+}
 
 static PyObject *ids_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     int window;

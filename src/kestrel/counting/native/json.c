@@ -53,7 +53,8 @@ bool json_skip_special(Json *json, JsonValue *value) {
         value->escaped = true;
         int32_t point = read_escape(&json->at, json->end);
         if (point < 0) return json_fail(json, "a string has an unknown escape; write a backslash as \\\\");
-        if (point >> 11 == 0xd800 >> 11) note_flaw(json, "a string has half of a surrogate pair; send whole characters");
+        if (point >> 11 == 0xd800 >> 11)
+            note_flaw(json, "a string has half of a surrogate pair; send whole characters");
     } else if (*json->at < ' ') {
         note_flaw(json, "a string has a raw control character; escape it, as in \\n or \\u0001");
         json->at++;

@@ -21,7 +21,9 @@ static inline void *map_entry(const Map *map, uint32_t number, size_t entry_size
 
 static inline uint32_t map_hash(Key key) { return (uint32_t)(key.high >> 32); }
 
-static inline uint32_t map_home(const Map *map, uint32_t hash) { return (uint32_t)((uint64_t)hash * map->capacity >> 32); }
+static inline uint32_t map_home(const Map *map, uint32_t hash) {
+    return (uint32_t)((uint64_t)hash * map->capacity >> 32);
+}
 
 static inline void *map_find(const Map *map, Key key, size_t entry_size) {
     if (!map->count) return NULL;

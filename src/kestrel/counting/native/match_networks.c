@@ -18,17 +18,22 @@ typedef struct {
 
 /* Four numbers up to 255. Leading zeros are refused, since some programs read them as octal. */
 static bool parse_v4(Slice text, Address *address) {
-    const uint8_t *at = text.at, *end = at + text.size;
-    uint32_t whole = 0;
+    if (text.size > sizeof "255.255.255.255" - 1) return false;
+    /* Without branches on the digits, whose number no processor can predict. */
+    uint8_t padded[24] = {0};
+    const uint8_t *at = memcpy(padded, text.at, text.size);
+    uint32_t whole = 0, valid = 1;
     for (int part = 0; part < 4; part++) {
-        if ((part && (at == end || *at++ != '.')) || at == end || !is_digit(*at)) return false;
-        uint32_t number = *at++ - '0';
-        while (number && number <= 255 && at < end && is_digit(*at)) number = number * 10 + (*at++ - '0');
-        if (number > 255) return false;
+        uint32_t first = at[0] - '0', second = at[1] - '0', third = at[2] - '0';
+        uint32_t two = (first != 0) & (second < 10), three = two & (third < 10);
+        uint32_t number = first + two * (first * 9 + second);
+        number += three * (number * 9 + third);
+        at += 2 + two + three;
+        valid &= (first < 10) & (number <= 255) & (part == 3 ? at - 1 == padded + text.size : at[-1] == '.');
         whole = whole << 8 | number;
     }
     *address = whole;
-    return at == end;
+    return valid;
 }
 
 static bool parse_v6(Slice text, Address *address) {
@@ -68,7 +73,8 @@ static size_t merge(Buffer *list) {
     size_t count = list->size / sizeof(Range), kept = 0;
     if (count) qsort(ranges, count, sizeof(Range), compare);
     for (size_t i = 0; i < count; i++) {
-        if (kept && ranges[i].first <= ranges[kept - 1].last) ranges[kept - 1].last = Py_MAX(ranges[kept - 1].last, ranges[i].last);
+        if (kept && ranges[i].first <= ranges[kept - 1].last)
+            ranges[kept - 1].last = Py_MAX(ranges[kept - 1].last, ranges[i].last);
         else ranges[kept++] = ranges[i];
     }
     list->size = kept * sizeof(Range);
@@ -88,7 +94,8 @@ static bool compile(void *state, Slice *values, size_t count) {
     merge(&networks->v6);
     const Range *v4 = (const Range *)networks->v4.at;
     for (size_t i = 0, kept = merge(&networks->v4); i < kept; i++)
-        for (size_t top = (size_t)(v4[i].first >> 16); top <= v4[i].last >> 16; top++) filter_add(&networks->touched, top);
+        for (size_t top = (size_t)(v4[i].first >> 16); top <= v4[i].last >> 16; top++)
+            filter_add(&networks->touched, top);
     return true;
 }
 

@@ -80,7 +80,8 @@ static bool compile(void *state, Slice *values, size_t count) {
     SCOPED_BUFFER branches = {0};
     automaton->nodes = calloc(most, sizeof(Node));
     automaton->labels = malloc(most);
-    if (most > UINT32_MAX || !automaton->nodes || !automaton->labels || !buffer_reserve(&branches, most * sizeof(Branch)))
+    if (most > UINT32_MAX || !automaton->nodes || !automaton->labels ||
+        !buffer_reserve(&branches, most * sizeof(Branch)))
         return PyErr_NoMemory();
     qsort(values, count, sizeof(Slice), compare);
     build(automaton, values, count, (Branch *)branches.at);

@@ -16,7 +16,8 @@ PyObject *matcher_new(const MatcherKind *kind, PyObject *values) {
     Slice *slices = (Slice *)buffer_reserve(&scratch, count * sizeof(Slice));
     if (!slices) return NULL;
     for (size_t i = 0; i < count; i++) {
-        if (!PyBytes_Check(PyList_GET_ITEM(values, i))) return PyErr_Format(PyExc_TypeError, "expected a list of bytes");
+        if (!PyBytes_Check(PyList_GET_ITEM(values, i)))
+            return PyErr_Format(PyExc_TypeError, "expected a list of bytes");
         slices[i] = slice_of(PyList_GET_ITEM(values, i));
     }
     SCOPED_OBJECT *object = MatcherType.tp_alloc(&MatcherType, 0);
@@ -26,7 +27,9 @@ PyObject *matcher_new(const MatcherKind *kind, PyObject *values) {
     return kind->compile(self->state, slices, count) ? Py_NewRef(object) : NULL;
 }
 
-static inline bool matches(const Matcher *self, Slice text) { return text.size && self->kind->matches(self->state, text); }
+static inline bool matches(const Matcher *self, Slice text) {
+    return text.size && self->kind->matches(self->state, text);
+}
 
 static PyObject *matcher_flag(Matcher *self, PyObject *args) {
     PyObject *source, *output;
@@ -56,7 +59,8 @@ static PyObject *matcher_flag_ipv4(Matcher *self, PyObject *args) {
     size_t records = addresses.size / sizeof(uint32_t);
     uint8_t *flags = view_output(&views, output, records);
     if (views.failed) return NULL;
-    for (size_t i = 0; i < records; i++) flags[i] |= self->kind->matches_ipv4(self->state, ((const uint32_t *)addresses.at)[i]);
+    for (size_t i = 0; i < records; i++)
+        flags[i] |= self->kind->matches_ipv4(self->state, ((const uint32_t *)addresses.at)[i]);
     Py_RETURN_NONE;
 }
 

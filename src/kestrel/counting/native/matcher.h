@@ -24,4 +24,6 @@ typedef struct {
 
 static inline void filter_add(Filter *filter, size_t number) { filter->bits[number / 8] |= 1 << number % 8; }
 
-static inline bool filter_has(const Filter *filter, size_t number) { return filter->bits[number / 8] >> number % 8 & 1; }
+static inline bool filter_has(const Filter *filter, size_t number) {
+    return filter->bits[number / 8] >> number % 8 & 1;
+}

@@ -2,6 +2,9 @@
 
 size_t minutes_search(const Minutes *minutes, int64_t minute) {
     size_t low = 0, high = minutes_count(minutes);
+    /* A replay's minutes mostly have no gaps. */
+    size_t guess = high ? (size_t)minute - (size_t)minutes_at(minutes, 0).minute : 0;
+    if (guess < high && minutes_at(minutes, guess).minute == minute) return guess;
     while (low < high) {
         size_t middle = (low + high) / 2;
         if (minutes_at(minutes, middle).minute < minute) low = middle + 1;

@@ -103,7 +103,8 @@ static PyObject *drain(Intake *intake, size_t max_bytes) {
     for (size_t i = 0; i < chunks.size / sizeof(Chunk); i++) {
         Chunk *chunk = (Chunk *)chunks.at + i;
         SCOPED_OBJECT *rows = new_bytes(chunk->bytes), *ordinals = new_bytes(chunk->count * sizeof(uint32_t));
-        SCOPED_OBJECT *item = Py_BuildValue("nOLLO", chunk->partition, rows, chunk->min_time, chunk->max_time, ordinals);
+        SCOPED_OBJECT *item =
+            Py_BuildValue("nOLLO", chunk->partition, rows, chunk->min_time, chunk->max_time, ordinals);
         if (!item || PyList_Append(result, item) < 0) return NULL;
         chunk->rows = bytes_of(rows);
         chunk->ordinals = bytes_of(ordinals);

@@ -33,11 +33,15 @@ static inline uint8_t shard_tag(Key key) { return Py_MAX((uint8_t)(key.high >> 8
 static inline uint32_t shard_hash(Key key) { return (uint32_t)(key.high >> 32); }
 
 /* The first slot of the group at which a probe starts. */
-static inline size_t shard_home(const Shard *shard, uint32_t hash) { return ((uint64_t)hash * shard->groups >> 32) * GROUP; }
+static inline size_t shard_home(const Shard *shard, uint32_t hash) {
+    return ((uint64_t)hash * shard->groups >> 32) * GROUP;
+}
 
 static inline size_t shard_slots(const Shard *shard) { return (size_t)shard->groups * GROUP; }
 
-static inline size_t shard_next(const Shard *shard, size_t slot) { return slot + GROUP < shard_slots(shard) ? slot + GROUP : 0; }
+static inline size_t shard_next(const Shard *shard, size_t slot) {
+    return slot + GROUP < shard_slots(shard) ? slot + GROUP : 0;
+}
 
 static inline size_t shard_bytes(const Shard *shard) { return shard_slots(shard) * (1 + sizeof(Entry)); }
 

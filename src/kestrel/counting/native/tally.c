@@ -66,11 +66,13 @@ static bool count_block(Tally *self, const Batch *batch, size_t start, size_t en
         map_prefetch_slot(&last->sheet->cells, last->key);
         last++;
     }
-    for (typeof(last) item = block; item < last; item++) map_prefetch_entry(&item->sheet->cells, item->key, sizeof(Cell));
+    for (typeof(last) item = block; item < last; item++)
+        map_prefetch_entry(&item->sheet->cells, item->key, sizeof(Cell));
     for (typeof(last) item = block; item < last; item++) {
         size_t i = item->record;
         Cell *cell = map_find(&item->sheet->cells, item->key, sizeof *cell);
-        if (!cell) cell = add_cell(item->sheet, item->key, text_at(&batch->advertisers, i), text_at(&batch->campaigns, i));
+        if (!cell)
+            cell = add_cell(item->sheet, item->key, text_at(&batch->advertisers, i), text_at(&batch->campaigns, i));
         if (!cell) return false;
         if (++cell->counts[(batch->click[i] != 0) + 2 * (batch->invalid[i] != 0)] == 0)
             return PyErr_Format(PyExc_OverflowError, "a campaign has 2**32 events in one minute");

@@ -48,7 +48,9 @@ static inline Window *sheet_window(const Sheet *sheet, uint32_t number) {
     return map_entry(&sheet->windows, number, sizeof(Window));
 }
 
-static inline Slice sheet_name(const Sheet *sheet, Name name) { return (Slice){sheet->names.at + name.start, name.size}; }
+static inline Slice sheet_name(const Sheet *sheet, Name name) {
+    return (Slice){sheet->names.at + name.start, name.size};
+}
 
 /* Reading, in tally_read.c and tally_export.c. */
 PyObject *tally_counts(Tally *self, PyObject *args);

@@ -41,7 +41,8 @@ PyObject *tally_export(Tally *self, PyObject *args) {
     long long start, end;
     if (!PyArg_ParseTuple(args, "LL", &start, &end)) return NULL;
     size_t rows = 0, row = 0;
-    FOR_MINUTES(index, &self->minutes, start, end) rows += ((Sheet *)minutes_at(&self->minutes, index).state)->cells.count;
+    FOR_MINUTES(index, &self->minutes, start, end)
+    rows += ((Sheet *)minutes_at(&self->minutes, index).state)->cells.count;
     SCOPED_DICTIONARY advertisers = {0}, campaigns = {0};
     SCOPED_OBJECT *minutes = new_bytes(rows * sizeof(int32_t)), *counts = new_bytes(COUNTS * rows * sizeof(int64_t));
     if (!minutes || !counts || !add_bound(&advertisers) || !add_bound(&campaigns)) return NULL;
@@ -56,7 +57,8 @@ PyObject *tally_export(Tally *self, PyObject *args) {
             if (!add_row(&advertisers, window->key, sheet_name(sheet, window->advertiser))) return NULL;
             if (!add_row(&campaigns, key_of(campaign), campaign)) return NULL;
             ((int32_t *)bytes_of(minutes))[row] = (int32_t)item.minute;
-            for (size_t kind = 0; kind < COUNTS; kind++) ((int64_t *)bytes_of(counts))[kind * rows + row] = cell->counts[kind];
+            for (size_t kind = 0; kind < COUNTS; kind++)
+                ((int64_t *)bytes_of(counts))[kind * rows + row] = cell->counts[kind];
         }
     }
     return Py_BuildValue("NNOO", finish(&advertisers), finish(&campaigns), minutes, counts);
