@@ -58,6 +58,7 @@ class HollowNode:
         self.network = CuttableNetwork(name, SECRET, self.view.resolve)
         self.network.handle(Ping, self._pong)
         self.control = Control(self)
+        self.loads: dict[int, float] = {}
         self._tasks = []
         self._changed = asyncio.Event()
         self.view.on_change(self._changed.set)
@@ -82,7 +83,12 @@ class HollowNode:
 
     def report(self):
         partitions = tuple(
-            PartitionReport(partition=route.partition, leading=route.leader == self.name, caught_up=True)
+            PartitionReport(
+                partition=route.partition,
+                leading=route.leader == self.name,
+                caught_up=True,
+                events_per_s=self.loads.get(route.partition, 0.0),
+            )
             for route in self._routes()
         )
         return NodeReport(ready=True, partitions=partitions)

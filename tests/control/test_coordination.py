@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from kestrel.control import coordinator
 from kestrel.control.config import Role
 from kestrel.control.records import CHALLENGE
 from kestrel.errors import Conflict, Unreachable
@@ -92,6 +93,29 @@ async def test_a_failed_leader_does_not_get_its_partitions_straight_back(fleet):
     await eventually(lambda: all(plan.nodes[0] != victim for plan in fleet.any.view.plans.values()))
     await fleet.add(victim)
     assert victim not in [partition.leader for partition in (await fleet.settled()).partitions]
+
+
+async def test_reported_load_moves_other_leaders_away_from_a_whale(fleet, monkeypatch):
+    monkeypatch.setattr(coordinator, "REST_S", 0)
+    await fleet.add(*names(3), expected_nodes=3)
+    await fleet.settled()
+    for node in fleet.nodes.values():
+        node.loads = {0: 400_000}
+    routes = fleet.any.view.routes
+    await eventually(lambda: [route.leader for route in routes.values()].count(routes[0].leader) == 1)
+
+
+async def test_two_processes_with_one_name_are_reported(fleet, tmp_path):
+    await fleet.add(*names(3), expected_nodes=3)
+    await fleet.settled()
+    name = fleet.any.view.office.deputies[0]
+    boss = fleet.nodes[fleet.any.view.office.holder.name]
+    fleet.nodes["twin"] = await HollowNode(name, tmp_path / "elsewhere", str(tmp_path / "meta")).start()
+
+    async def reported():
+        return any("runs twice" in problem.what for problem in (await boss.control.status()).problems)
+
+    await eventually(reported)
 
 
 async def test_losing_a_zone_is_repaired(fleet):

@@ -92,6 +92,16 @@ def test_a_dead_node_is_started_again_and_its_command_works_on_an_empty_folder(s
     assert impressions(cluster, sent) == 1
 
 
+def test_a_cluster_reopens_on_other_ports(start_cluster, port):
+    cluster = start_cluster()
+    sent = event("e1")
+    assert cluster.send([sent]).status == 200
+    cluster.stop()
+    cluster.port = port
+    cluster.start()
+    assert impressions(cluster, sent) == 1
+
+
 def test_reopening_with_other_settings_is_an_error(start_cluster):
     cluster = start_cluster("--lateness", "5s", "--partitions", "2", nodes=4)
     cluster.stop()

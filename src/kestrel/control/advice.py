@@ -123,6 +123,9 @@ def about_nodes(roster: Roster, states: Mapping[str, NodeState], seated: Collect
             troubles[
                 "notice", "failed repeatedly, so it gets no new work for now", "Check its log and network."
             ].append(name)
+        if now < record.namesake_until and record.liveness == Liveness.UP:
+            what = f"runs twice, at {record.namesake} and at {record.member.address}"
+            troubles["critical", what, "Stop one, give it a name of its own, and restart the other."].append(name)
         for alarm in record.report.alarms:
             troubles["warning", alarm, ""].append(name)
     problems = []

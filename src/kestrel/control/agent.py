@@ -47,6 +47,7 @@ HURRY = threading.Event()
 _ASK_S = 1.0
 _LONGEST_PATIENCE_S = 30.0
 _SOON_S = 0.05
+_MISSED_BEFORE_WARNING = 3
 _USAGE_EVERY_S = 2.0
 
 
@@ -85,6 +86,7 @@ class Control:
         self._leaving = False
         self._usage = NodeReport()
         self._office_term = 0
+        self._missed = 0
         self._seats: list[object] = []
         self._news = asyncio.Event()
         self._new_office = asyncio.Event()
@@ -202,14 +204,19 @@ class Control:
     async def _check_in(self) -> float | None:
         """Returns when to check in again, or None if the coordinator did not answer."""
         try:
-            return (await self._ask(self._my_check_in(), CheckedIn, self._timeout_s())).next_in_s
-        except Unavailable:
+            reply = await self._ask(self._my_check_in(), CheckedIn, self._timeout_s())
+        except Unavailable as error:
+            self._missed += 1
+            if self._missed == _MISSED_BEFORE_WARNING:
+                log.warning("can't report to the coordinator: %s", error)
             return None
+        self._missed = 0
+        return reply.next_in_s
 
     def _my_check_in(self) -> CheckIn:
         own = self._node.report()
         report = replace(self._usage, ready=own.ready, partitions=own.partitions, alarms=own.alarms)
-        return CheckIn(self._name, self._run, report, self._leaving)
+        return CheckIn(self._name, self._run, report, self._leaving, self._view.me.address)
 
     async def _answer_check_in(self, _: AskCheckIn) -> CheckIn:
         return self._my_check_in()

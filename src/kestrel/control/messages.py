@@ -17,6 +17,7 @@ class CheckIn(Struct, frozen=True, gc=False):
     report: NodeReport
     leaving: bool = False
     """It is about to stop, and wants its partitions led elsewhere."""
+    address: str = ""
 
 
 class CheckedIn(Struct, frozen=True, gc=False):

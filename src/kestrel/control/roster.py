@@ -40,6 +40,9 @@ class Record:
     failures: int = 0
     failed_at: float = float("-inf")
     suspect_until: float = float("-inf")
+    namesake: str = ""
+    """The address of another process that reports under this name."""
+    namesake_until: float = float("-inf")
 
     @property
     def report(self) -> NodeReport:
@@ -75,6 +78,9 @@ class Roster:
 
     def hear(self, check_in: CheckIn, interval_s: float, now: float) -> None:
         if (record := self.records.get(check_in.node)) is None:
+            return
+        if check_in.address != record.member.address:
+            record.namesake, record.namesake_until = check_in.address, now + _MISSED_CHECK_INS * interval_s
             return
         if record.check_in is None:
             self.last_arrival = now

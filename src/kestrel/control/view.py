@@ -146,7 +146,7 @@ class ClusterView:
         if (owner := identity.read_folder(config.dir)) and await identity.read_cluster(self.meta) is None:
             raise Conflict(
                 f"{config.dir} holds data of cluster {owner.cluster}, but the metadata store is empty; "
-                "check its address and namespace, or restore it from a backup"
+                "check its address and namespace"
             )
         self.cluster = await identity.find_or_create(self.meta, config.secret, config.settings)
         self.settings = self.cluster.settings

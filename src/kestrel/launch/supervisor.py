@@ -27,9 +27,14 @@ class Child:
     """None: it writes to the supervisor's own output."""
     process: subprocess.Popen[bytes] | None = None
     pid: int = 0
+    status: int = 0
     started_at: float = 0.0
     start_at: float | None = None
     pause_s: float = 0.0
+
+    @property
+    def fate(self) -> str:
+        return f"was killed by signal {-self.status}" if self.status < 0 else f"exited with status {self.status}"
 
     def last_words(self) -> str:
         return "\n".join(self.log.read_text(errors="replace").splitlines()[-15:]) if self.log else ""
@@ -86,19 +91,22 @@ class Supervisor:
             )
         child.pid, child.started_at, child.start_at = child.process.pid, time.monotonic(), None
 
-    def reap(self) -> list[tuple[Child, str]]:
-        """The children that have died since the last call, and how."""
-        return [(child, _bury(child)) for child in self.children if child.process and _has_exited(child)]
+    def reap(self) -> list[Child]:
+        """The children that have died since the last call."""
+        dead = [child for child in self.children if child.process and _has_exited(child)]
+        for child in dead:
+            _bury(child)
+        return dead
 
     def tend(self, restart: bool) -> bool:
         """Call it often. Returns whether a node was started."""
         now = time.monotonic()
-        for child, how in self.reap():
-            steady = now - child.started_at > _STEADY_S or "killed" in how
+        for child in self.reap():
+            steady = now - child.started_at > _STEADY_S or child.status == -signal.SIGKILL
             child.pause_s = 0.0 if steady else min(_LONGEST_PAUSE_S, 2 * child.pause_s + 0.25)
             child.start_at = now + child.pause_s if restart else None
             where = f" (see {child.log})" if child.log else ""
-            say(f"node {child.name} {how}{where}" + ("; starting it again" if restart else ""))
+            say(f"node {child.name} {child.fate}{where}" + ("; starting it again" if restart else ""))
         due = [child for child in self.children if child.start_at is not None and child.start_at <= now]
         for child in due:
             self.start(child)
@@ -116,15 +124,12 @@ def _has_exited(child: Child) -> bool:
     return os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
 
 
-def _bury(child: Child) -> str:
-    process, child.process = child.process, None
-    if process is None:
-        return "is not running"
-    with contextlib.suppress(ProcessLookupError):
-        os.killpg(child.pid, signal.SIGKILL)
-    process.communicate()
-    status = process.returncode
-    return f"was killed by signal {-status}" if status < 0 else f"exited with status {status}"
+def _bury(child: Child) -> None:
+    if child.process:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(child.pid, signal.SIGKILL)
+        child.process.communicate()
+        child.status, child.process = child.process.returncode, None
 
 
 def _trim(log: Path) -> None:

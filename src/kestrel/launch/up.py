@@ -128,9 +128,7 @@ async def _open_cluster(folder: Path, setup: Setup, secret: str, given: dict[str
             try:
                 cluster = await identity.read_cluster(meta)
                 if cluster is None and (used := _occupied(folder, 0, setup.nodes)):
-                    raise Conflict(
-                        f"{folder / used[0]} exists, but the metadata store is empty; restore that, or use a new folder"
-                    )
+                    raise Conflict(f"{folder / used[0]} exists, but the metadata store is empty; use a new folder")
                 base = cluster.settings if cluster else Settings(partitions=max(Settings().partitions, setup.nodes))
                 settings = options.apply_settings(base, given)
                 if cluster:
@@ -175,9 +173,9 @@ def _await_ready(supervisor: Supervisor, ports: list[int], token: str, folder: P
     waiting = list(ports)
     explain_at = time.monotonic() + _EXPLAIN_EVERY_S
     while not supervisor.stopping:
-        for child, how in supervisor.reap():
+        for child in supervisor.reap():
             say(child.last_words())
-            raise Unavailable(f"node {child.name} {how} while starting; the lines above end its log, {child.log}")
+            raise Unavailable(f"node {child.name} {child.fate} while starting; see the lines above, from {child.log}")
         while waiting and _get(waiting[-1], "/healthz", token) is not None:
             waiting.pop()
         explain = time.monotonic() > explain_at

@@ -67,6 +67,8 @@ class EtcdStore(MetaStore):
         self._root = f"/{namespace}/"
         self._current = random.randrange(len(self._endpoints))
         self._timeout_s = _FIRST_TIMEOUT_S
+        self._failed_in_a_row = 0
+        self._last_failure = ""
         self._session: aiohttp.ClientSession | None = None
 
     async def get(self, key: str) -> Item | None:
@@ -145,7 +147,7 @@ class EtcdStore(MetaStore):
                         raise _Refused(str(message.error))
                     if message.result.canceled:
                         return
-                    self.problem = ""
+                    self.problem, self._failed_in_a_row = "", 0
                     items = self._items([event.kv for event in message.result.events])
                     revision = max((item.revision for item in items), default=revision)
                     yield Changes(items, revision)
@@ -172,6 +174,7 @@ class EtcdStore(MetaStore):
             except _FAILURES as error:
                 repeated |= not isinstance(error, aiohttp.ClientConnectorError)
                 self._give_up_on(member, error)
+        self.problem = self._last_failure
         raise Unavailable(self.problem)
 
     async def _ask(self, member: int, path: str, body: object) -> _Reply:
@@ -180,7 +183,7 @@ class EtcdStore(MetaStore):
             reply = msgspec.json.decode(await response.read(), type=_Reply, strict=False)
         took_s = asyncio.get_running_loop().time() - started
         self._timeout_s = min(_LONGEST_TIMEOUT_S, max(_FIRST_TIMEOUT_S, 4 * took_s, self._timeout_s / 2))
-        self.problem = ""
+        self.problem, self._failed_in_a_row = "", 0
         return reply
 
     async def _open(self, member: int, path: str, body: object) -> aiohttp.ClientResponse:
@@ -197,9 +200,12 @@ class EtcdStore(MetaStore):
         return response
 
     def _give_up_on(self, member: int, error: Exception) -> None:
-        self.problem = f"etcd can't be used: {self._endpoints[member]}: {str(error) or 'no answer in time'}"
+        self._last_failure = f"etcd can't be used: {self._endpoints[member]}: {str(error) or 'no answer in time'}"
         if member == self._current:
             self._current = (member + 1) % len(self._endpoints)
+            self._failed_in_a_row += 1
+            if self._failed_in_a_row >= len(self._endpoints):
+                self.problem = self._last_failure
             if isinstance(error, TimeoutError):
                 # A busy etcd must not be sent the same work again and again.
                 self._timeout_s = min(_LONGEST_TIMEOUT_S, 1.5 * self._timeout_s)
