@@ -24,7 +24,8 @@ ATTACK_S = 8.0
 
 
 def _impressions(window: Window) -> int:
-    return sum(tally["impressions"] for tally in window["campaigns"].values())
+    """Filtered ones too: the replay may switch a minute so soon after it closes that a stream shows both at once."""
+    return sum(tally["impressions"] + tally["invalid_impressions"] for tally in window["campaigns"].values())
 
 
 class Story:
@@ -151,7 +152,7 @@ class Story:
             now = now_ms()
             events: list[Event] = []
             for _ in range(random.randint(1, 3)):
-                delay = random.choices((0, 4000, 10 * MINUTE_MS), (94, 5, 1))[0]
+                delay = random.choices((0, 3000, 10 * MINUTE_MS), (94, 5, 1))[0]
                 events += self._traffic.visit(now - delay)
             if self._attacking:
                 events += self._traffic.bot(now)
