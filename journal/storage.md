@@ -34,6 +34,9 @@ holders whose disks have gone back. Having two holders verify before a published
 | With the only log file gone, a partition came back blank but not marked damaged. | The seeded damage test, seed 1 |
 | When damage took the head that followed a drop, reopening the partition cleared the damaged mark. | The same test, 58 of 600 seeds |
 | Cancelling a transfer closed its file while a thread could still be syncing it, which would have stopped the node. | Reading the code |
+| For up to 3 s after a replica was replaced, status showed no missing copies although some were. | A test that replaced three machines in quick succession |
+| A node that offered the last copy was ignored while the holder's own, hopeless fetch of that file was under way. | The test of a spare copy that turns out to be the last |
+| After a takeover, a former holder kept its outdated list, and so its copies, for two more minutes. The list now lapses after six rounds of collection. | The test that moves, collects and damages files at once |
 | A leader whose disk alone was full kept leading, and refused every event. | The full-disk test on a real cluster |
 
 One cluster test was itself wrong. It counted a repaired node's intact files against the number in the status, and files

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 from kestrel.errors import NotLeader
 from kestrel.log.entry import Entry
+from kestrel.log.route import Route, Seat
 from kestrel.net.rpc import Network
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.storage.files import Files
@@ -26,7 +27,8 @@ class Rig:
         self.paused = self.deposed = False
         self.number, self.observers, self.missing_copies = 0, [], 0
         self.timeline = Timeline(Settings(), exact_until=TODAY * DAY_MINUTES)
-        self.replica = SimpleNamespace(route=SimpleNamespace(nodes=("a", "b", "c")))
+        self.replica = SimpleNamespace()
+        self.seat("abc")
         self._keeping = None
 
     async def start(self, *names):
@@ -45,6 +47,9 @@ class Rig:
         for name in names:
             await end(self.nodes[name].task)
             await self.nodes[name].network.close()
+
+    def seat(self, names):
+        self.replica.route = Route(0, tuple(map(Seat, names)))
 
     async def take_over(self):
         """Node a starts to lead, knowing only the timeline."""

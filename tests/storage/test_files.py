@@ -155,15 +155,25 @@ async def test_a_draining_node_and_a_former_replica_are_emptied(rig):
     await rig.publish(cold, block)
     await until(lambda: rig.holders(cold) == "def")
     rig.states["d"] = "draining"
-    rig.replica.route.nodes = ("a", "b", "e")
+    rig.seat("abe")
     await until(lambda: (rig.holders(cold), rig.holders(block)) == ("efg", "abe"))
+
+
+async def test_a_silent_holders_copies_count_as_missing_before_it_is_declared_gone(rig):
+    ref = await rig.publish(rig.write(), rig.write())
+    await told(rig, "abc", ref)
+    await rig.stop("c")
+    await until(lambda: rig.missing_copies == 2)
+    await rig.start("c")
+    await until(lambda: rig.missing_copies == 0)
 
 
 async def test_a_gone_holder_stays_listed_while_it_may_have_the_last_copy(rig):
     ref = await rig.publish(rig.write())
     await told(rig, "abc", ref)
     await rig.stop("c")
-    rig.states["c"], rig.replica.route.nodes = "gone", ("a", "b", "d")
+    rig.states["c"] = "gone"
+    rig.seat("abd")
     rig.path("a", ref).unlink()
     rig.path("b", ref).unlink()
     await until(lambda: rig.missing_copies == 3)
@@ -230,7 +240,7 @@ async def test_no_file_is_lost_while_it_is_moved_collected_and_damaged_at_once(r
         if draw < 0.2:
             rig.history_nodes = chance.sample("bcdefg", 3)
         elif draw < 0.4:
-            rig.replica.route.nodes = ("a", *chance.sample("bcdefg", 2))
+            rig.seat(["a", *chance.sample("bcdefg", 2)])
         elif draw < 0.5:
             await rig.take_over()
         elif draw < 0.7 and len(intact := set(rig.holders(ref)) & set(rig.copies(ref))) >= 3:

@@ -25,6 +25,8 @@ class Holder:
     untold: set[str] = field(default_factory=set)
     serial: int = 0
     missing: int = 0
+    doubted: bool = False
+    """It has not answered since something gave cause to ask, so none of its copies can be counted on."""
     due: float = 0.0
     """When to call it next if nothing changes, so that it can say if it has restarted."""
 
@@ -41,6 +43,8 @@ class Catalog:
         self._partition = partition
         self._update(files, files)
         self.published.clear()
+        for holder in self.holders.values():
+            holder.doubted = True
 
     def follow(self, record: records.Record, files: dict[str, FileRef]) -> None:
         match record:
@@ -62,10 +66,12 @@ class Catalog:
 
     def assigned(self, holder: Holder, message: Assign, reply: Assigned | None) -> None:
         """`reply` is None if it is unknown whether the message arrived; if it did, the next one is not understood."""
+        holder.doubted |= reply is None or not reply.understood
         if reply is None:
             holder.untold.update(message.released, (ref.name for ref in message.held))
         elif reply.understood:
             holder.serial, holder.missing = message.serial, reply.missing
+            holder.doubted &= len(message.held) + len(message.released) == _FILES_IN_ASSIGN  # more is to come
         else:
             holder.serial, holder.untold = 0, set(holder.names)
 

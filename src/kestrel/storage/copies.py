@@ -41,6 +41,7 @@ class Copies:
             while not future.done():
                 with contextlib.suppress(asyncio.CancelledError):
                     await asyncio.wait([future])
+            future.exception()
 
     async def read(self, ref: FileRef, offset: int) -> bytes:
         return await self.run(self._read, ref, offset)

@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import time
 from collections.abc import Awaitable
 from dataclasses import dataclass, field
 from functools import partial
@@ -25,8 +24,8 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-FORGET_S = 120.0
-"""A keeper that has been silent for this long has nothing here any more, or will send its whole list again."""
+FORGET_ROUNDS = 6
+"""A keeper silent for this many listings of the shelf has nothing here any more, or will send its list again."""
 REPAIR_RETRY_S = 2.0
 SCRUB_BYTES_PER_S = 32 * MIB
 SCRUB_REST_S = 20.0
@@ -54,7 +53,7 @@ class Assigned(Struct, frozen=True):
 @dataclass(slots=True)
 class Duty:
     serial: int = 0
-    heard: float = 0.0
+    silent_rounds: int = 0
     refs: dict[str, FileRef] = field(default_factory=dict)
     missing: set[str] = field(default_factory=set)
 
@@ -80,8 +79,14 @@ class Duties:
         duty = self.of.get(partition_of_file(name))
         return duty.refs.get(name) if duty else None
 
-    def forget_silent_keepers(self) -> None:
-        self.of = {partition: duty for partition, duty in self.of.items() if duty.heard > time.monotonic() - FORGET_S}
+    def begin_round(self, partition: int) -> set[str]:
+        """The names that must be held. A new leader can't release files that were given up before its time."""
+        if duty := self.of.get(partition):
+            duty.silent_rounds += 1
+            if duty.silent_rounds <= FORGET_ROUNDS:
+                return set(duty.refs)
+            del self.of[partition]
+        return set()
 
     def lacks(self, name: str) -> None:
         duty = self.of.get(partition_of_file(name))
@@ -151,7 +156,7 @@ class Duties:
         if duty is None or duty.serial != message.basis:
             return Assigned(False)
         self.of[message.partition] = duty
-        duty.serial, duty.heard = message.serial, time.monotonic()
+        duty.serial, duty.silent_rounds = message.serial, 0
         duty.refs.update((ref.name, ref) for ref in message.held)
         for name in message.released:
             duty.refs.pop(name, None)

@@ -105,7 +105,6 @@ class Files:
                 group.create_task(scrub_logs(self._node))
                 while True:
                     await asyncio.sleep(ROUND_S * random.uniform(0.9, 1.1))
-                    self.duties.forget_silent_keepers()
                     for partition in {*self.duties.of, *await self._copies.run(self.shelf.partitions)}:
                         if partition not in self._tidying or self._tidying[partition].done():
                             self._tidying[partition] = group.create_task(self.tidy(partition))
@@ -116,8 +115,7 @@ class Files:
 
     async def tidy(self, partition: int) -> None:
         """One round: has missing files fetched, and moves the others a step towards deletion."""
-        duty = self.duties.of.get(partition)
-        held = set(duty.refs) if duty else set()
+        held = self.duties.begin_round(partition)
         try:
             local = await self._copies.run(self.shelf.names, partition)
             for name in held - local:

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING
 
 from kestrel.errors import KestrelError
 from kestrel.limits import MIB
+from kestrel.log.route import Seat
 from kestrel.storage import placement
 from kestrel.storage.catalog import Catalog, Holder
 from kestrel.storage.copies import DAMAGED
@@ -60,6 +61,7 @@ class Keeper:
         self._partition = partition
         self._catalog = Catalog(partition.number, partition.timeline.files)
         self._replicas: tuple[str, ...] = ()
+        self._seats: set[Seat] = set()
         self._homes: dict[int, tuple[str, ...]] = {}
         self._offered: dict[int, tuple[str, ...]] = {}
         self._gone: set[str] = set()
@@ -151,16 +153,31 @@ class Keeper:
         self._offered = offered
 
     async def _review(self) -> bool:
-        catalog, replicas = self._catalog, self._partition.replica.route.nodes
-        if set(replicas) != set(self._replicas):
-            self._replicas = replicas
-            catalog.changed.update(catalog.files)
+        catalog = self._catalog
+        self._follow_route()
         for _ in range(min(len(catalog.changed), _FILES_BETWEEN_PAUSES)):
             self._examine(catalog.changed.pop())
-        if not catalog.changed:
-            reported = sum(holder.missing for name, holder in catalog.holders.items() if name not in self._gone)
-            self._partition.missing_copies = sum(self._lacking.values()) + reported
+        self._count_missing()
         return bool(catalog.changed)
+
+    def _follow_route(self) -> None:
+        """A seat changes when its node has restarted, perhaps with an empty disk, or has been replaced."""
+        route = self._partition.replica.route
+        for seat in self._seats ^ set(route.seats):
+            if holder := self._catalog.holders.get(seat.node):
+                holder.doubted, holder.due = True, 0.0
+        if set(route.nodes) != set(self._replicas):
+            self._replicas, self._health_at = route.nodes, 0.0
+            self._catalog.changed.update(self._catalog.files)
+        self._seats = set(route.seats)
+
+    def _count_missing(self) -> None:
+        """It errs upwards: an operator who sees zero may take the next machine away."""
+        holders = (holder for name, holder in self._catalog.holders.items() if name not in self._gone)
+        missing = sum(len(holder.names) if holder.doubted else holder.missing for holder in holders)
+        missing += sum(self._lacking.values())
+        unreviewed = bool(self._catalog.changed)
+        self._partition.missing_copies = max(missing, self._partition.missing_copies if unreviewed else 0)
 
     def _examine(self, name: str) -> None:
         self._lacking.pop(name, None)
@@ -215,11 +232,14 @@ class Keeper:
         message, reply = self._catalog.next_assignment(holder), None
         with contextlib.suppress(KestrelError):
             reply = await self._node.network.call(name, message, Assigned, 5.0, bulk=len(message.held) > _BATCH_FILES)
+        doubted = holder.doubted
         self._catalog.assigned(holder, message, reply)
         self._calling.discard(name)
+        if doubted != holder.doubted:
+            self._count_missing()
         if not holder.names and (reply is None or not holder.untold):
             del self._catalog.holders[name]
-        elif reply is None or not holder.untold:
+        elif reply is None or not (holder.untold or holder.doubted):
             watched = name in self._replicas or holder.missing or reply is None
             holder.due = time.monotonic() + (CALL_REPLICA_S if watched else CALL_HOLDER_S)
 

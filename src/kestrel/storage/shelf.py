@@ -6,6 +6,7 @@ import re
 import secrets
 import time
 from collections.abc import Iterable
+from functools import lru_cache
 from pathlib import Path
 from typing import Any, Literal
 
@@ -47,6 +48,14 @@ def partition_of_file(name: str) -> int:
     return int(name.partition("/")[0])
 
 
+@lru_cache(maxsize=16_384)
+def _path(root: Path, name: str) -> Path:
+    """Cached, because building paths was a quarter of a 90-day read."""
+    if not _NAME.fullmatch(name):
+        raise Invalid(f"{name!r} is not the name of a stored file")
+    return root / name
+
+
 class Shelf:
     """Writing, receiving or using a file changes its modification time, which restarts garbage collection's wait."""
 
@@ -54,9 +63,7 @@ class Shelf:
         self.root = Path(root)
 
     def path(self, name: str) -> Path:
-        if not _NAME.fullmatch(name):
-            raise Invalid(f"{name!r} is not the name of a stored file")
-        return self.root / name
+        return _path(self.root, name)
 
     def has(self, ref: FileRef) -> bool:
         try:
@@ -75,7 +82,7 @@ class Shelf:
             raise MissingFiles(missing)
         for ref in wanted:
             self.touch(ref.name)
-        return [self.root / ref.name for ref in wanted]
+        return [self.path(ref.name) for ref in wanted]
 
     def new(self, partition: int, suffix: str) -> tuple[str, Path]:
         """A name that has never been used, and the path to write. A file that is never published is collected."""

@@ -7,7 +7,7 @@ import contextlib
 import logging
 import random
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import partial
@@ -70,6 +70,8 @@ class Suspect(Struct, frozen=True):
 @dataclass(slots=True)
 class _Download:
     urgency: Urgency
+    sources: set[str]
+    """Those not yet tried. A caller that joins adds the ones that it knows of."""
     task: asyncio.Task[KestrelError | None]
 
 
@@ -102,12 +104,9 @@ class Transfers:
             download.task.cancel()
             await asyncio.wait([download.task])
             download = self._downloads.get(ref.name)
-        if download is None:
-            if len(self._downloads) >= _MOST_WAITING:
-                raise Overloaded(f"node {self._node.name} is fetching too many files")
-            task = asyncio.create_task(self._try_sources(ref, urgency, source))
-            download = self._downloads[ref.name] = _Download(urgency, task)
-            task.add_done_callback(lambda _: self._downloads.pop(ref.name))
+        if download is None or download.task.done():
+            download = self._start(ref, urgency)
+        download.sources |= {source, *ref.holders} - {"", self._node.name}
         await asyncio.wait([download.task])
         if download.task.cancelled():
             raise Unavailable(f"the transfer of {ref.name} was interrupted; try again")
@@ -124,6 +123,20 @@ class Transfers:
     def cancel(self) -> None:
         for download in self._downloads.values():
             download.task.cancel()
+
+    def _start(self, ref: FileRef, urgency: Urgency) -> _Download:
+        if len(self._downloads) >= _MOST_WAITING:
+            raise Overloaded(f"node {self._node.name} is fetching too many files")
+
+        def forget(task: object) -> None:
+            if self._downloads.get(ref.name) is download:
+                del self._downloads[ref.name]
+
+        sources: set[str] = set()
+        download = _Download(urgency, sources, asyncio.create_task(self._try_sources(ref, urgency, sources)))
+        download.task.add_done_callback(forget)
+        self._downloads[ref.name] = download
+        return download
 
     async def _store(self, request: Store) -> set[str]:
         if request.urgency is not Urgency.NOW and self._node.wal.full:
@@ -149,10 +162,12 @@ class Transfers:
             raise Overloaded(f"node {self._node.name} has paused background work") from None
         return chunk
 
-    async def _try_sources(self, ref: FileRef, urgency: Urgency, sender: str) -> KestrelError | None:
+    async def _try_sources(self, ref: FileRef, urgency: Urgency, sources: set[str]) -> KestrelError | None:
         failures = []
         async with self._turns[urgency]:
-            for source in self._in_order(sender, ref.holders):
+            while sources:
+                source = self._best_of(sources)
+                sources.remove(source)
                 try:
                     await self._copies.write(ref, partial(self._pull, source, ref, urgency))
                     return None
@@ -165,11 +180,10 @@ class Transfers:
                         self._silent[source] = time.monotonic() + _SHUN_S
         return Unavailable(f"no copy of {ref.name} can be fetched ({'; '.join(failures) or 'no other node holds it'})")
 
-    def _in_order(self, sender: str, holders: Iterable[str]) -> list[str]:
+    def _best_of(self, sources: set[str]) -> str:
         now = time.monotonic()
         self._silent = {name: until for name, until in self._silent.items() if until > now}
-        sources = {sender, *holders} - {"", self._node.name}
-        return sorted(sources, key=lambda name: (name in self._silent, random.random()))
+        return min(sources, key=lambda name: (name in self._silent, random.random()))
 
     async def _pull(self, source: str, ref: FileRef, urgency: Urgency, offset: int) -> memoryview:
         await self.pace(urgency, min(CHUNK_BYTES, ref.size - offset))
