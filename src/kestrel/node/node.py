@@ -62,7 +62,7 @@ class Node:
         self.control = Control(self)
         self.api = Api() if Role.GATEWAY in config.roles else None
         self.network.handle(Task, partial(run_task, self))
-        for area in service, serving, billing, epochs, control_api:
+        for area in serving, billing, epochs, control_api:
             area.install(self)
 
     @property

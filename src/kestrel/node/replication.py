@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 GROUP_COMMIT_S = 0.02
-"""Events that arrive within this time of a write wait for the next one."""
+"""Events that arrive within this time of a write wait for the next one. A lone sender never waits."""
 POLL_S = 0.05
 BUNDLE_BYTES = 4 << 20
 RETIRE_AFTER_S = 30.0
@@ -39,7 +39,8 @@ class Replication:
         self._loop = asyncio.get_running_loop()
         self._woken: dict[Partition, None] = {}
         self._last_write = 0.0
-        self._write_due = False
+        self._gathered = self._unanswered = 0
+        self._crowded = False
         self._unwanted_since: dict[int, float] = {}
         self._asking: set[int] = set()
         node.network.listen(Bundle, self._receive)
@@ -130,10 +131,15 @@ class Replication:
             partition.submit(part) if (partition := self.partitions.get(part.partition)) else None
             for part in request.parts
         ]
-        if not self._write_due:
-            self._write_due = True
-            self._loop.call_later(max(0.0, self._last_write + GROUP_COMMIT_S - self.node.now().monotonic), self._write)
-        return Submitted([await waiter if waiter else Result("not_leader") for waiter in waiters])
+        self._gathered += 1
+        if self._gathered == 1:
+            wait = self._last_write + GROUP_COMMIT_S - self.node.now().monotonic
+            self._loop.call_later(max(0.0, wait) if self._unanswered or self._crowded else 0.0, self._write)
+        self._unanswered += 1
+        try:
+            return Submitted([await waiter if waiter else Result("not_leader") for waiter in waiters])
+        finally:
+            self._unanswered -= 1
 
     async def _archived(self, request: Archived) -> int:
         partition = self.node.leading(request.partition)
@@ -144,7 +150,7 @@ class Replication:
 
     def _write(self) -> None:
         now = self.node.now()
-        self._write_due, self._last_write = False, now.monotonic
+        self._crowded, self._gathered, self._last_write = self._gathered > 1, 0, now.monotonic
         for partition in self.partitions.values():
             if partition.intake.queued:
                 partition.write_queued(now)
