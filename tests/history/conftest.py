@@ -25,6 +25,7 @@ def world(tmp_path: Path) -> World:
 def tiny_sizes(monkeypatch: pytest.MonkeyPatch) -> None:
     """So that a few hundred events meet every boundary that millions do."""
     for module, name, value in [
+        (block, "BUSY_DAY_ROWS", 12),
         (block, "PAGE_KEYS", 3),
         (block, "PAGE_ROWS", 7),
         (block, "ROLL_UP_GAIN", 1),
@@ -35,6 +36,7 @@ def tiny_sizes(monkeypatch: pytest.MonkeyPatch) -> None:
         (replay, "TASK_RECORDS", 150),
         (replay, "LONG_TASK_RECORDS", 60),
         (replay, "FEW_RECORDS", 20),
+        (replay, "QUIET_MINUTE_RECORDS", 2),
         (restore, "SLICE_ROWS", 5),
         (series.Sum, "SLACK_ROWS", 20),
         (series.Sum, "SMALL_ROWS", 2),

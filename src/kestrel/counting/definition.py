@@ -104,6 +104,18 @@ class Counter:
         advertiser, campaign = columns.text("advertiser"), columns.text("campaign")
         self._tally.add(advertiser, campaign, columns.minute, columns.click, invalid, where)
 
+    def itemize(self, columns: Columns, schedule: Schedule, where: Mask) -> pa.Table:
+        """`add`, but returns a row like `table`'s for each record, for the caller to sum, and tallies nothing.
+
+        Where most records are alone in their campaign and minute, sorting them costs less than a tally does.
+        """
+        invalid = self._judge(columns, schedule, np.ascontiguousarray(where))[where]
+        counted = columns.take(where)
+        names = [counted.text(name).to_dictionary() for name in ("advertiser", "campaign")]
+        counts = [(counted.click == click) & (invalid == fails) for fails in (False, True) for click in (False, True)]
+        numbers = counted.minute, *(count.view(np.uint8) for count in counts)
+        return pa.table([*names, *numbers], names=["advertiser", "campaign", "minute", *COUNT_NAMES])
+
     def prime(self, columns: Columns, schedule: Schedule) -> None:
         """Let earlier records use up their users' click caps, without counting them."""
         self._judge(columns, schedule, columns.click)

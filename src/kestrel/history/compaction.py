@@ -8,8 +8,8 @@ import pyarrow as pa
 from msgspec import Struct
 
 from kestrel.counting.definition import id_keys
-from kestrel.history import index
-from kestrel.history.block import COMBINE, Kind, read_pages, write_block
+from kestrel.history import block, index
+from kestrel.history.block import COMBINE, PERIOD_MINUTES, Kind, read_pages, write_block
 from kestrel.history.epochs import governed
 from kestrel.history.layout import write_archive
 from kestrel.history.merge import merge_pages
@@ -54,11 +54,12 @@ class _Tiers(Struct, frozen=True):
 
 _ARCHIVES = _Tiers(fan=16, least_rows=2048, most_rows=32_000_000, most_bytes=2**30)
 _BLOCKS = _Tiers(fan=4, least_rows=1024, most_rows=128_000_000, most_bytes=2**30)
+_SHARED_BLOCKS = _Tiers(fan=4, least_rows=1024, most_rows=2_000_000, most_bytes=2**30)
 
 
 class Job(Struct, frozen=True):
     files: tuple[FileRef, ...]
-    """Blocks of one epoch, or archives with their indexes. All lie in one day."""
+    """Blocks of one epoch, or archives of one day with their indexes."""
     start: int
     end: int
     """Nothing outside these minutes will be read again."""
@@ -66,19 +67,16 @@ class Job(Struct, frozen=True):
 
 def plan_compaction(timeline: Timeline) -> Job | None:
     archives: dict[int, list[FileRef]] = defaultdict(list)
-    blocks: dict[tuple[int, int], list[FileRef]] = defaultdict(list)
-    for file in timeline.files.values():
-        if file.kind == "archive":
-            archives[file.start // DAY_MINUTES].append(file)
-        elif file.kind == "block" and not _is_staged(timeline, file):
-            blocks[file.start // DAY_MINUTES, file.epoch].append(file)
+    for file in timeline.select("archive"):
+        archives[file.start // DAY_MINUTES].append(file)
     quiet_since = timeline.span_of(timeline.exact_until - QUIET_MINUTES) if timeline.spans else None
     quiet = quiet_since.version if quiet_since and quiet_since.start <= timeline.exact_until - QUIET_MINUTES else 0
 
     # The newest days come first: most files arrive there, and most reads go there.
-    for (_, epoch), files in sorted(blocks.items(), reverse=True):
+    for (_, epoch, shared), files in sorted(_block_pools(timeline).items(), reverse=True):
+        tiers = _SHARED_BLOCKS if shared else _BLOCKS
         start, end = governed(timeline.schedule, epoch, timeline.floor, END_OF_TIME)
-        if chosen := [file for file in files if not file.overlaps(start, end)] or _choose(files, _BLOCKS, quiet):
+        if chosen := [file for file in files if not file.overlaps(start, end)] or _choose(files, tiers, quiet):
             return Job(tuple(chosen), start, end)
     for _, files in sorted(archives.items(), reverse=True):
         if chosen := _choose(files, _ARCHIVES, quiet):
@@ -87,11 +85,27 @@ def plan_compaction(timeline: Timeline) -> Job | None:
     return None
 
 
-def _is_staged(timeline: Timeline, block: FileRef) -> bool:
+def _block_pools(timeline: Timeline) -> dict[tuple[int, int, bool], list[FileRef]]:
+    """The blocks that may be merged with each other: by first minute, epoch, and whether several days share them."""
+    pools: dict[tuple[int, int, bool], list[FileRef]] = defaultdict(list)
+    for file in timeline.select("block"):
+        if not _is_staged(timeline, file):
+            shared = file.start // DAY_MINUTES != (file.end - 1) // DAY_MINUTES
+            pools[file.start - file.start % (PERIOD_MINUTES if shared else DAY_MINUTES), file.epoch, shared].append(
+                file
+            )
+    for (start, epoch, shared), files in list(pools.items()):
+        over = start + DAY_MINUTES <= timeline.exact_until
+        if over and not shared and sum(file.rows for file in files) < block.BUSY_DAY_ROWS:
+            pools[start - start % PERIOD_MINUTES, epoch, True] += pools.pop((start, epoch, shared))
+    return pools
+
+
+def _is_staged(timeline: Timeline, file: FileRef) -> bool:
     replay = timeline.replay
-    if replay is None or replay.epoch.number != block.epoch:
+    if replay is None or replay.epoch.number != file.epoch:
         return False
-    return replay.governs is None or block.start < replay.governs
+    return replay.governs is None or file.start < replay.governs
 
 
 def _choose(day: list[FileRef], tiers: _Tiers, quiet: int) -> list[FileRef]:
@@ -126,11 +140,11 @@ def compact(shelf: Shelf, job: Job) -> Rewrite:
 
 
 def _merge_blocks(shelf: Shelf, job: Job, partition: int, level: int) -> tuple[FileRef, ...]:
-    blocks = [block for block in job.files if block.overlaps(job.start, job.end)]
+    blocks = [file for file in job.files if file.overlaps(job.start, job.end)]
     paths = shelf.need(blocks)
 
     def pieces(kind: Kind) -> Iterator[Series]:
-        sources = [read_pages(path, block, kind) for path, block in zip(paths, blocks, strict=True)]
+        sources = [read_pages(path, file, kind) for path, file in zip(paths, blocks, strict=True)]
         return (piece.during(job.start, job.end) for piece in merge_pages(sources, COMBINE[kind]))
 
     return write_block(shelf, partition, job.files[0].epoch, {kind: pieces(kind) for kind in COMBINE}, level)

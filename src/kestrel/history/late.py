@@ -18,9 +18,9 @@ from kestrel.history.minutes import Minutes
 from kestrel.history.records import Records
 from kestrel.history.repeats import Sightings
 from kestrel.history.scan import Part, Selection
-from kestrel.history.series import Integers, distinct, group_rows, sort_order
+from kestrel.history.series import Integers, distinct, sort_order
 from kestrel.history.tally import caps_clicks, prime_parts
-from kestrel.settings import DAY_MINUTES, END_OF_TIME, Settings
+from kestrel.settings import END_OF_TIME, Settings
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
 
@@ -51,11 +51,27 @@ class LateRecords:
         # A duplicate of a record in another minute adds no count, but its window's `through` must come to include it.
         self._marked: Mask = ~everyone.duplicates(replace(settings, dedup_window_ms=0))[: len(rows)]
 
-    def by_day(self, schedule: Schedule, through: int) -> Iterator[tuple[pa.Table, pa.Table]]:
-        """The counts to add, and the marks of the amended windows."""
-        for _, day in group_rows(self._own.minute // DAY_MINUTES):
-            if len(marked := day[self._marked.take(day)]):
-                yield self._counts(day[~self.duplicate.take(day)], schedule), self._marks(marked, through)
+    def counts(self, schedule: Schedule) -> pa.Table:
+        """What they add to the exact counts, as a row for each."""
+        counter, counted = Counter(), ~self.duplicate
+        clicks = (counted & self._click).nonzero()[0]
+        if len(clicks) and caps_clicks(schedule):
+            minutes = Minutes.of(self._own.minute.take(clicks))
+            earlier = Selection(minutes, advertisers=self._named(clicks), only_clicks=True)
+            prime_parts(counter, earlier, earlier.parts(self._shelf, self._files.values()), schedule)
+        return counter.itemize(self._records.columns(self.rows), schedule, counted)
+
+    def marks(self, through: int) -> pa.Table:
+        """The windows that they amend."""
+        advertiser, minute = self._advertiser[self._marked], self._own.minute[self._marked]
+        return pa.table(
+            {
+                "advertiser": pa.DictionaryArray.from_arrays(advertiser, self._records.advertisers),
+                "minute": minute,
+                "version": np.zeros(len(minute), np.int64),
+                "through": np.full(len(minute), through),
+            }
+        )
 
     def amended(self) -> dict[str, tuple[int, int]]:
         """For each advertiser, a range of minutes that covers its marks."""
@@ -65,26 +81,6 @@ class LateRecords:
         np.maximum.at(ends, advertiser, minute + 1)
         ranges = zip(self._names, starts.tolist(), ends.tolist(), strict=True)
         return {name: (start, end) for name, start, end in ranges if end}
-
-    def _counts(self, counted: Integers, schedule: Schedule) -> pa.Table:
-        counter, clicks = Counter(), counted[self._click.take(counted)]
-        if len(clicks) and caps_clicks(schedule):
-            minutes = Minutes.of(self._own.minute.take(clicks))
-            earlier = Selection(minutes, advertisers=self._named(clicks), only_clicks=True)
-            prime_parts(counter, earlier, earlier.parts(self._shelf, self._files.values()), schedule)
-        if len(counted):
-            counter.add(self._records.columns(self.rows.take(counted)), schedule)
-        return counter.table(dictionaries=True)
-
-    def _marks(self, marked: Integers, through: int) -> pa.Table:
-        return pa.table(
-            {
-                "advertiser": pa.DictionaryArray.from_arrays(self._advertiser.take(marked), self._records.advertisers),
-                "minute": self._own.minute.take(marked),
-                "version": np.zeros(len(marked), np.int64),
-                "through": np.full(len(marked), through),
-            }
-        )
 
     def _named(self, some: Integers) -> list[str]:
         return [self._names[rank] for rank in distinct(self._advertiser.take(some)).tolist()]

@@ -9,7 +9,6 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from kestrel.counting.text import utf8
-from kestrel.settings import DAY_MINUTES
 
 SEPARATOR = b"\xff"
 """Stands between advertiser and campaign in a key. UTF-8 never holds this byte."""
@@ -96,7 +95,7 @@ class Series:
         pairs = pc.dictionary_encode(pa.array(key * len(campaigns) + campaign))
         left, right = np.divmod(pairs.dictionary.to_numpy(), max(1, len(campaigns)))
         keys, ranks = rank_texts(pc.binary_join_element_wise(advertisers.take(left), campaigns.take(right), SEPARATOR))
-        values = np.stack([table[name].to_numpy() for name in value_names], dtype=np.int64, casting="unsafe")
+        values = np.stack([table[name].to_numpy() for name in value_names])
         minute = table["minute"].to_numpy().astype(np.int64)
         return cls._arrange(keys.to_pylist(), ranks.take(pairs.indices.to_numpy()), minute, values, combine)
 
@@ -114,17 +113,23 @@ class Series:
         cls, keys: list[bytes], key: Integers, minute: Integers, values: Integers, combine: np.ufunc
     ) -> "Series":
         if not len(minute):
-            return cls([], key, minute, values)
+            return cls([], key, minute, values.astype(np.int64))
         first = minute.min()
         order = sort_order(key * (minute.max() - first + 1) + (minute - first))
-        return cls(keys, key.take(order), minute.take(order), values.take(order, axis=1)).collapse(combine)
+        values = values.take(order, axis=1).astype(np.int64, copy=False)
+        return cls(keys, key.take(order), minute.take(order), values).collapse(combine)
 
     def collapse(self, combine: np.ufunc) -> "Series":
         """Combine neighbouring rows that share key and minute."""
         starts = run_starts(self.key << 32 | self.minute)
         if len(starts) == len(self):
             return self
-        values = combine.reduceat(self.values, starts, axis=1)
+        if combine is np.add and 4 * len(starts) > len(self):
+            # Far quicker than `reduceat` when the runs are short.
+            totals = self.values.cumsum(axis=1).take(np.append(starts[1:], len(self)) - 1, axis=1)
+            values = np.diff(totals, prepend=0)
+        else:
+            values = combine.reduceat(self.values, starts, axis=1)
         return Series(self.keys, self.key.take(starts), self.minute.take(starts), values)
 
     def at(self, minute: Integers) -> "Series":
@@ -143,9 +148,6 @@ class Series:
 
     def during(self, start: int, end: int) -> "Series":
         return self.take(((self.minute >= start) & (self.minute < end)).nonzero()[0])
-
-    def by_day(self) -> Iterator[tuple[int, "Series"]]:
-        return ((day, self.take(rows)) for day, rows in group_rows(self.minute // DAY_MINUTES))
 
     def cut(self, low: int, high: int) -> "Series":
         """The rows of `keys[low:high]`."""

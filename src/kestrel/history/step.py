@@ -87,9 +87,8 @@ def run_step(shelf: Shelf, step: Step) -> Cutover:
         if late.any():
             amendment = LateRecords(shelf, step.settings, step.files, records, late)
             records.duplicate[amendment.rows] = amendment.duplicate
-            for counts, marks in amendment.by_day(step.schedule, through):
-                files += write_blocks(shelf, step.partition, step.schedule, counts, marks)
-            amended = amendment.amended()
+            counts, amended = amendment.counts(step.schedule), amendment.amended()
+            files += write_blocks(shelf, step.partition, step.schedule, counts, amendment.marks(through))
         files += _archive(shelf, step, records, late)
     close_until, digest = step.close_until if through == step.through else step.closed_until, 0
     if close_until > step.closed_until:

@@ -1,5 +1,6 @@
 """Feeds archived records to the definition's counter, and stores what it counted."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
@@ -10,10 +11,11 @@ from kestrel.counting.definition import COUNT_NAMES, Counter
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.text import Mask
 from kestrel.counting.versions import definition_of
-from kestrel.history.block import COMBINE, Kind, write_block
+from kestrel.history import block
+from kestrel.history.block import COMBINE, PERIOD_MINUTES, Kind, write_block
 from kestrel.history.epochs import reigns
 from kestrel.history.scan import Part, Selection
-from kestrel.history.series import Integers, Series
+from kestrel.history.series import Integers, Series, distinct, group_rows
 from kestrel.settings import DAY_MINUTES
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
@@ -43,6 +45,18 @@ def count_parts(
     return records
 
 
+def itemize_parts(
+    counter: Counter, selection: Selection, parts: Sequence[Part], schedule: Schedule, verdicts: Verdicts
+) -> tuple[pa.Table, int]:
+    """`count_parts` for quiet minutes: it also returns a row of counts for each record. Needs at least one part."""
+    tables, records = [], 0
+    for part in parts:
+        columns, original = _read(selection, part, verdicts)
+        tables.append(counter.itemize(columns, schedule, original))
+        records += len(columns)
+    return pa.concat_tables(tables), records
+
+
 def prime_parts(
     counter: Counter, selection: Selection, parts: Iterable[Part], schedule: Schedule, verdicts: Verdicts = None
 ) -> None:
@@ -61,16 +75,25 @@ def _read(selection: Selection, part: Part, verdicts: Verdicts) -> tuple[Columns
 def write_blocks(
     shelf: Shelf, partition: int, schedule: Schedule, counts: pa.Table, marks: pa.Table | None = None
 ) -> tuple[FileRef, ...]:
-    """One block for each day and epoch. `marks` has the columns advertiser, minute, version and through."""
+    """A block for each epoch and stretch of days. `marks` has the columns advertiser, minute, version and through."""
     contents: dict[Kind, Series] = {"counts": Series.from_table(counts, COUNT_NAMES, COMBINE["counts"])}
     if marks is not None:
         contents["marks"] = Series.from_table(marks, ("version", "through"), COMBINE["marks"])
-    days = {kind: dict(series.by_day()) for kind, series in contents.items()}
+    edges = _block_edges(np.concatenate([series.minute for series in contents.values()]), schedule)
+    blocks: dict[int, dict[Kind, list[Series]]] = defaultdict(dict)
+    for kind, series in contents.items():
+        for place, rows in group_rows(edges.searchsorted(series.minute, "right") - 1):
+            blocks[int(edges[place])][kind] = [series.take(rows)]
     files: list[FileRef] = []
-    for day in sorted({day for by_day in days.values() for day in by_day}):
-        for start, end, epoch in reigns(schedule, day * DAY_MINUTES, (day + 1) * DAY_MINUTES):
-            pieces: dict[Kind, Sequence[Series]] = {
-                kind: [by_day[day].during(start, end)] for kind, by_day in days.items() if day in by_day
-            }
-            files += write_block(shelf, partition, epoch.number, pieces)
+    for start, pieces in sorted(blocks.items()):
+        ((_, _, epoch),) = reigns(schedule, start, start + 1)
+        files += write_block(shelf, partition, epoch.number, pieces)
     return tuple(files)
+
+
+def _block_edges(minutes: Integers, schedule: Schedule) -> Integers:
+    """The minutes at which one block must end and another begin."""
+    rows = np.bincount(minutes // DAY_MINUTES)
+    periods = rows.nonzero()[0] * DAY_MINUTES // PERIOD_MINUTES * PERIOD_MINUTES
+    busy = (rows >= block.BUSY_DAY_ROWS).nonzero()[0] * DAY_MINUTES
+    return distinct(np.concatenate([periods, busy, busy + DAY_MINUTES, [first for first, _ in schedule]]))
