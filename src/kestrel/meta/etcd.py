@@ -127,7 +127,7 @@ class EtcdStore(MetaStore):
             response = await self._open(member, "watch", request)
         async with response:
             unfinished = b""
-            owed = checked = revision
+            owed = revision
             while True:
                 try:
                     async with asyncio.timeout(self.patience_s * random.uniform(0.75, 1.25)):
@@ -135,7 +135,7 @@ class EtcdStore(MetaStore):
                 except TimeoutError:
                     if owed > revision:
                         raise _Refused("its watch has stalled") from None
-                    owed, checked = await self._probe(member, prefix, max(revision, checked))
+                    owed = await self._newest(member, prefix, revision)
                     yield Changes([], revision)
                     continue
                 if not data:
@@ -152,17 +152,14 @@ class EtcdStore(MetaStore):
                     revision = max((item.revision for item in items), default=revision)
                     yield Changes(items, revision)
 
-    async def _probe(self, member: int, prefix: str, after: int) -> tuple[int, int]:
-        """The newest change under `prefix` since `after` (or 0), and the store's revision.
+    async def _newest(self, member: int, prefix: str, after: int) -> int:
+        """A paused member keeps its connections open, so silence proves nothing: ask it what is new.
 
-        A paused or cut-off member keeps its connections open, so silence proves nothing. Scanning the prefix costs
-        etcd milliseconds, so it is left out while nothing at all has changed.
+        Only this member's state matters, and a read that involves no other member costs etcd about half as much.
         """
-        reply = await self._ask(member, "kv/range", {"key": self._key(prefix)})
-        if reply.header.revision > after:
-            scan = {**self._range(prefix), "keys_only": True, "min_mod_revision": after + 1}
-            reply = await self._ask(member, "kv/range", scan)
-        return max((pair.mod_revision for pair in reply.kvs), default=0), reply.header.revision
+        scan = {**self._range(prefix), "keys_only": True, "min_mod_revision": after + 1, "serializable": True}
+        reply = await self._ask(member, "kv/range", scan)
+        return max((pair.mod_revision for pair in reply.kvs), default=after)
 
     async def _request(self, path: str, body: object) -> tuple[_Reply, bool]:
         """Tries each member. Also returns whether an earlier attempt may have arrived."""
