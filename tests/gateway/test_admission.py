@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
@@ -66,3 +67,29 @@ def test_only_the_flood_is_refused(flood):
     loop.run(5, fleet(0.3) | flood)
     _, refused, _ = loop.run(10, fleet(0.3) | flood)
     assert refused and refused.keys() <= flood.keys()
+
+
+def test_what_congested_leaders_refuse_is_refused_earlier_until_they_recover():
+    admission, sender = Admission(), Sender("fleet", 1)
+
+    def turn(room):
+        admitted = sum(admission.admit(sender, SIZE) for _ in range(300))
+        admission.tick(TICK_S, max(0, admitted - room) / admitted)
+        return admitted
+
+    assert all(80 <= admitted <= 130 for admitted in [turn(room=100) for _ in range(200)][100:])
+    assert [turn(room=1000) for _ in range(200)][-1] == 300
+
+
+def test_connections_that_come_straight_back_rest_and_are_woken_in_order():
+    admission, woken = Admission(), []
+    assert admission.admit(Sender("flood", 0), 40_000_000)
+    for n in range(5000):
+        sender = Sender("flood", n)
+        assert not admission.admit(sender, SIZE)
+        admission.refused(SimpleNamespace(rest=lambda n=n: lambda: woken.append(n)), sender)
+    admission.tick(TICK_S)
+    assert 0 < len(woken) < 10
+    for _ in range(100):
+        admission.tick(TICK_S)
+    assert woken[0] > 1000 and woken == list(range(woken[0], 5000))

@@ -193,3 +193,13 @@ def test_an_overloaded_gateway_refuses_without_decoding(web, stage, monkeypatch)
     assert (answer.status, answer.json) == (429, NOTHING | {"refused": [0, 1]})
     assert "overloaded" in post(web, b"[]", Content_Type="application/json").detail
     assert not stage.submits
+
+
+def test_a_rested_connection_is_served_again(web, monkeypatch):
+    client, body = web.connect(), ndjson(event(0))
+    with monkeypatch.context() as overload:
+        overload.setattr(admission.Admission, "admit", lambda *_: False)
+        overload.setattr(admission.Admission, "is_modest", lambda *_: False)
+        overload.setattr(admission.Admission, "_is_crowded", lambda _: True)
+        assert [client.call("POST", "/v1/events", body).status for _ in range(3)] == [429] * 3
+    assert client.call("POST", "/v1/events", body).status == 200

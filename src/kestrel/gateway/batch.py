@@ -6,6 +6,8 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import starmap
+from operator import itemgetter
 
 import msgspec
 import numpy as np
@@ -155,7 +157,7 @@ class Batch:
         def having(code: int) -> list[int]:
             return [index for index, own in enumerate(codes) if own == code] if code in codes else []
 
-        rejected = [Rejection(index, reason) for index, reason in invalid]
+        rejected = list(starmap(Rejection, invalid))
         if invalid:
             _count_rejections(invalid)
         for code in (Outcome.TOO_NEW, Outcome.TOO_OLD):
@@ -192,5 +194,8 @@ def _count_outcomes(answer: Answer) -> None:
 
 
 def _count_rejections(rejected: list[tuple[int, str]]) -> None:
-    for word, count in Counter(reason.partition(" ")[0] for _, reason in rejected).items():
-        metrics.REJECTIONS.labels(_REASON_LABELS.get(word, "syntax")).inc(count)
+    labels: Counter[str] = Counter()
+    for reason, count in Counter(map(itemgetter(1), rejected)).items():
+        labels[_REASON_LABELS.get(reason.partition(" ")[0], "syntax")] += count
+    for label, count in labels.items():
+        metrics.REJECTIONS.labels(label).inc(count)

@@ -78,8 +78,8 @@ class Dispatcher:
                 parcel.batch.settle(parcel, _REFUSED, "lane_full")
                 self._touched[parcel.batch] = None
 
-    def pump(self) -> None:
-        """Sends what can be sent, and answers the requests that are complete."""
+    def pump(self) -> int:
+        """Sends what can be sent, and answers the requests that are complete. Returns the number of destinations."""
         now = time.monotonic()
         loads: dict[tuple[str, int | None], list[Parcel]] = {}
         for partition, lane in enumerate(self._lanes):
@@ -100,6 +100,7 @@ class Dispatcher:
         touched, self._touched = self._touched, {}
         for batch in touched:
             batch.answer()
+        return len(loads)
 
     def watch(self) -> None:
         """Takes parcels back from messages that hang. Call it every few tens of milliseconds."""

@@ -17,11 +17,15 @@ from kestrel.gateway.receipts import Receipts
 from kestrel.gateway.unzip import unzip_small
 from kestrel.settings import Settings
 
-LONGEST_DELAY_S = 0.02
+_FULL_DELAY_S = 0.02
+_DELAY_PER_LEADER_S = 0.004
+"""A flush costs a message for each leader, so a large cluster flushes less often."""
+_LONGEST_DELAY_S = 0.08
 _DELAY_PER_REQUEST_S = 0.002
 _FLUSH_BYTES = 4 * limits.MIB
 _SMALL_BODY_BYTES = limits.MIB
 """Up to here, a body is decoded on the event loop."""
+_SMALL_ZIPPED_BYTES = 256 * limits.KIB
 _TICK_S = 0.025
 _BUSY = "this gateway is overloaded, and wrote none of the events; send them again, here or to another gateway"
 
@@ -47,7 +51,7 @@ class Ingest:
         self._lanes_are_full = False
         self._gathered_bytes = 0
         self._first_at = 0.0
-        self._last_requests = 0
+        self._last_requests = self._last_messages = 0
         self._flush_timer: asyncio.Handle | None = None
 
     def admit(self, sender: Sender, size: int) -> None:
@@ -56,7 +60,7 @@ class Ingest:
 
     def handle(self, exchange: Exchange, sender: Sender, request: Request, body: bytes) -> None:
         array = _is_array(request.headers.get("content-type", NDJSON))
-        small = body if len(body) <= _SMALL_BODY_BYTES else None
+        small = body if len(body) <= (_SMALL_ZIPPED_BYTES if request.zipped else _SMALL_BODY_BYTES) else None
         if request.zipped and body and small is not None and self._admission.has_room(sender):
             small = unzip_small(body, _SMALL_BODY_BYTES)
         if not self._admission.admit(sender, len(small or body)):
@@ -95,7 +99,8 @@ class Ingest:
         company = self._last_requests - 1 if self._dispatcher.idle else self._last_requests + 1
         loop = asyncio.get_running_loop()
         if company > 0:
-            self._flush_timer = loop.call_later(min(LONGEST_DELAY_S, company * _DELAY_PER_REQUEST_S), self._flush)
+            full = min(_LONGEST_DELAY_S, max(_FULL_DELAY_S, self._last_messages * _DELAY_PER_LEADER_S))
+            self._flush_timer = loop.call_later(min(full, company * _DELAY_PER_REQUEST_S), self._flush)
         else:
             self._flush_timer = loop.call_soon(self._flush)
 
@@ -112,7 +117,7 @@ class Ingest:
                 batch = Batch(tickets, chunks, self._settings, self._receipts.issue, self._first_at)
                 batch.answer()  # Some requests may hold no valid event.
                 self._dispatcher.offer([Parcel(batch, chunk) for chunk in chunks], gathering is self._favoured)
-        self._dispatcher.pump()
+        self._last_messages = self._dispatcher.pump()
 
 
 @lru_cache(maxsize=64)

@@ -12,6 +12,8 @@ _FLYING_BYTES = 4 * limits.MIB
 """What is held back can still be refused cleanly, and won't swamp a new leader."""
 _SLOW_ANSWER_S = 0.25
 _SLOW_FOR_S = 0.35
+_RECOVERY_S = 0.03
+"""A delay that keeps falling by this much is a backlog being worked off, not congestion."""
 _CONGESTED_QUEUE_S = 0.5
 _RATE_MEMORY_S = 1.0
 _FAVOUR = 1.25
@@ -30,6 +32,7 @@ class Lane:
         self._flying_bytes = 0
         self._rate = 0.0
         self._slow_since = math.inf
+        self._slow_delay = 0.0
         self._disturbed_at = -math.inf
         self.unsettled_bytes = 0
         self.congested = False
@@ -77,8 +80,9 @@ class Lane:
         self._flying_bytes -= parcel.size
         self._rate = self._rate * math.exp((self.answered_at - now) / _RATE_MEMORY_S) + parcel.size / _RATE_MEMORY_S
         self.answered_at, self.answered_send = now, max(self.answered_send, sent_at)
-        if now < parcel.offered_at + _SLOW_ANSWER_S:
+        delay = now - parcel.offered_at
+        if delay < _SLOW_ANSWER_S or parcel.offered_at <= self._disturbed_at:
             self._slow_since = math.inf
-        elif parcel.offered_at > self._disturbed_at:
-            self._slow_since = min(self._slow_since, now)
+        elif self._slow_since == math.inf or (not self.congested and delay < self._slow_delay - _RECOVERY_S):
+            self._slow_since, self._slow_delay = now, delay
         self.congested = now > self._slow_since + _SLOW_FOR_S

@@ -111,7 +111,6 @@ OPERATIONS = {
     "GET /healthz": Operation("Ask whether this node has rejoined and caught up", record(ready=FLAG)),
     "GET /metrics": Operation("Read this node's Prometheus metrics", TEXT, media_type="text/plain"),
     "GET /openapi.json": Operation("Read this description", record(openapi=TEXT)),
-    "GET /": Operation("Open the dashboard", TEXT, media_type="text/html"),
 }
 
 

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from kestrel.errors import NotFound
+from kestrel.errors import NotFound, Unavailable
 from kestrel.gateway.http import Request, Response, json_response
 from kestrel.gateway.leaders import Leaders
 from kestrel.gateway.tokens import Signer, decode, encode
@@ -19,8 +19,6 @@ class Receipts:
     def __init__(self, secret: str, leaders: Leaders) -> None:
         self._signer = Signer(secret, "receipt")
         self._leaders = leaders
-        self._archived: dict[int, int] = {}
-        """The highest that each partition has reported. It never falls, so it is always safe to go by."""
 
     def issue(self, positions: Mapping[int, int]) -> str:
         return self._signer.sign(_PREFIX + encode(msgspec.msgpack.encode(positions)))
@@ -32,12 +30,10 @@ class Receipts:
         positions = msgspec.msgpack.decode(decode(text.removeprefix(_PREFIX)), type=dict[int, int])
         results = await asyncio.gather(*(self._reached(*item) for item in positions.items()), return_exceptions=True)
         for result in results:
-            if isinstance(result, BaseException) and False not in results:
+            # One partition that is not there yet settles the answer, even while another can't be reached.
+            if isinstance(result, BaseException) and not (isinstance(result, Unavailable) and False in results):
                 raise result
         return json_response({"saved": False not in results})
 
     async def _reached(self, partition: int, position: int) -> bool:
-        if self._archived.get(partition, 0) < position:
-            archived = await self._leaders.call(partition, Archived(partition), int, _ASK_TIMEOUT_S)
-            self._archived[partition] = max(archived, self._archived.get(partition, 0))
-        return self._archived[partition] >= position
+        return await self._leaders.call(partition, Archived(partition, position), int, _ASK_TIMEOUT_S) >= position

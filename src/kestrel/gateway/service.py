@@ -91,7 +91,3 @@ class Front:
 
     async def _describe(self, request: Request) -> Response:
         return json_response(openapi.describe(self.server.api.endpoints))
-
-
-def install(node: Node) -> None:
-    """`serve` adds the gateway's endpoints itself; this call can go."""

@@ -1,0 +1,114 @@
+# Prometheus alert rules for one cluster, scraped as the job "kestrel". docs/runbook.md has an entry for each.
+groups:
+  - name: kestrel-promises
+    rules:
+      - alert: KestrelPathsDiffer
+        expr: increase(kestrel_path_differences_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Exact counts differed from the last provisional ones on {{ $labels.instance }}"
+      - alert: KestrelPartitionWithoutLeader
+        expr: max(kestrel_partitions) - (count(max by (partition) (kestrel_replica_leading) == 1) or vector(0)) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions have no leader"
+      - alert: KestrelCountsStale
+        expr: min by (partition) (kestrel_partition_freshness_seconds) > 3
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Partition {{ $labels.partition }} answers with counts that are over 3 s old"
+      - alert: KestrelClosingBehind
+        expr: max by (partition) (kestrel_partition_closing_lag_seconds) > 120
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Closed windows of partition {{ $labels.partition }} are not turning exact"
+      - alert: KestrelArchivingBehind
+        expr: max by (partition) (kestrel_partition_unarchived_bytes) > 768 * 1024 * 1024
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Partition {{ $labels.partition }} is close to refusing late events"
+      - alert: KestrelReplicaMissing
+        expr: sum by (partition) (kestrel_replica_caught_up) < 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Partition {{ $labels.partition }} has fewer than three replicas in step"
+      - alert: KestrelCopiesMissing
+        expr: max by (partition) (kestrel_partition_missing_copies) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Files of partition {{ $labels.partition }} have fewer than three copies"
+
+  - name: kestrel-ingest
+    rules:
+      - alert: KestrelRefusingEvents
+        expr: >-
+          sum(rate(kestrel_ingest_events_total{outcome=~"refused|unconfirmed"}[2m]))
+          > 0.01 * sum(rate(kestrel_ingest_events_total[2m]))
+          or sum(rate(kestrel_ingest_shed_requests_total{cause="busy"}[2m])) > 10
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Ad servers are being told to send events again
+      - alert: KestrelRejectingEvents
+        expr: >-
+          sum(rate(kestrel_ingest_events_total{outcome="rejected"}[5m]))
+          > 0.01 * sum(rate(kestrel_ingest_events_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of events are invalid, and will never be billed
+      - alert: KestrelAcknowledgementsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(kestrel_ingest_acknowledge_seconds_bucket[2m]))) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Saving events takes over a second at the 99th percentile
+
+  - name: kestrel-nodes
+    rules:
+      - alert: KestrelNodeDown
+        expr: up{job="kestrel"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: KestrelNodeNotReady
+        expr: kestrel_node_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not rejoined"
+      - alert: KestrelLeadersChanging
+        expr: max by (partition) (delta(kestrel_replica_term[10m])) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "Partition {{ $labels.partition }} keeps changing its leader or replicas"
+      - alert: KestrelDiskFilling
+        expr: kestrel_node_disk_free_bytes < 0.1 * kestrel_node_disk_size_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over 90% full"
+      - alert: KestrelReplayStarved
+        expr: max_over_time(kestrel_background_budget_bytes_per_second[30m]) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Live traffic leaves {{ $labels.instance }} no time for replays"
+      - alert: KestrelAlarmRaised
+        expr: kestrel_node_alarms > 0 or sum without (partition) (kestrel_replica_alarms) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports a problem, which `kestrel status` spells out"
+      - alert: KestrelInternalErrors
+        expr: increase(kestrel_http_problems_total{status="500"}[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answered a request with an internal error"

@@ -1,0 +1,10 @@
+# Scrapes the three nodes of `kestrel up`. For a real cluster, list every node's HTTP address.
+global:
+  scrape_interval: 10s
+  evaluation_interval: 10s
+rule_files:
+  - alerts.yml
+scrape_configs:
+  - job_name: kestrel
+    static_configs:
+      - targets: ["127.0.0.1:7400", "127.0.0.1:7410", "127.0.0.1:7420"]

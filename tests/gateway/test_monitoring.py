@@ -1,0 +1,106 @@
+"""The alert rules, the Grafana board and the operators' pages, against promtool and a running cluster."""
+
+import json
+import re
+import subprocess
+from pathlib import Path
+
+import yaml
+
+from kestrel import limits
+from tests.cluster import event
+
+ROOT = Path(__file__).parents[2]
+ALERTS = ROOT / "monitoring" / "alerts.yml"
+RULES = {rule["alert"]: rule for group in yaml.safe_load(ALERTS.read_text())["groups"] for rule in group["rules"]}
+PANELS = json.loads((ROOT / "monitoring" / "grafana.json").read_text())["panels"]
+QUERIES = [re.sub(r"\$__\w+", "1m", target["expr"]) for panel in PANELS for target in panel.get("targets", ())]
+
+HEALTHY = {
+    "kestrel_partitions": "1x70",
+    'kestrel_replica_leading{partition="0"}': "1x70",
+    **{f'kestrel_replica_caught_up{{partition="0",instance="n{n}"}}': "1x70" for n in range(3)},
+    'kestrel_ingest_events_total{outcome="saved"}': "0+60000x70",
+    'kestrel_ingest_acknowledge_seconds_bucket{le="+Inf"}': "0+100x70",
+    "kestrel_node_disk_size_bytes": "1000x70",
+}
+# For each alert: a series, its values each minute when all is well, and its values when the alert must fire.
+TRIGGERS = {
+    "KestrelPathsDiffer": ("kestrel_path_differences_total", "0x70", "0x60 1x10"),
+    "KestrelPartitionWithoutLeader": ('kestrel_replica_leading{partition="0"}', "1x70", "0x70"),
+    "KestrelCountsStale": ('kestrel_partition_freshness_seconds{partition="0"}', "0.1x70", "4x70"),
+    "KestrelClosingBehind": ('kestrel_partition_closing_lag_seconds{partition="0"}', "5x70", "200x70"),
+    "KestrelArchivingBehind": ('kestrel_partition_unarchived_bytes{partition="0"}', "1e8x70", "1e9x70"),
+    "KestrelReplicaMissing": ('kestrel_replica_caught_up{partition="0",instance="n2"}', "1x70", "1x10 stale"),
+    "KestrelCopiesMissing": ('kestrel_partition_missing_copies{partition="0"}', "0x65 3x5", "3x70"),
+    "KestrelRefusingEvents": ('kestrel_ingest_events_total{outcome="refused"}', "0+10x70", "0+6000x70"),
+    "KestrelRejectingEvents": ('kestrel_ingest_events_total{outcome="rejected"}', "0+10x70", "0+6000x70"),
+    "KestrelAcknowledgementsSlow": ('kestrel_ingest_acknowledge_seconds_bucket{le="1"}', "0+100x70", "0+50x70"),
+    "KestrelNodeDown": ('up{job="kestrel"}', "1x70", "0x70"),
+    "KestrelNodeNotReady": ("kestrel_node_ready", "1x70", "0x70"),
+    "KestrelLeadersChanging": ('kestrel_replica_term{partition="0"}', "2x65 4x5", "2+2x70"),
+    "KestrelDiskFilling": ("kestrel_node_disk_free_bytes", "500x70", "50x70"),
+    "KestrelReplayStarved": ("kestrel_background_budget_bytes_per_second", "9x60 0x10", "0x70"),
+    "KestrelAlarmRaised": ('kestrel_replica_alarms{partition="0"}', "0x70", "1x70"),
+    "KestrelInternalErrors": ('kestrel_http_problems_total{status="500"}', "0x70", "0x60 1x10"),
+}
+
+
+def promtool(*arguments, text=None):
+    result = subprocess.run(["promtool", *map(str, arguments)], input=text, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_each_alert_fires_on_its_trouble_and_on_no_other(tmp_path):
+    assert TRIGGERS.keys() == RULES.keys()
+    healthy = HEALTHY | {series: well for series, well, _ in TRIGGERS.values()}
+    healthy['kestrel_ingest_acknowledge_seconds_bucket{le="3"}'] = "0+100x70"
+
+    def case(changes, firing):
+        expected = [{"labels": f'{{alertname="{name}"}}', "value": 1} for name in firing]
+        query = 'count by (alertname) (ALERTS{alertstate="firing"})'
+        return {
+            "input_series": [{"series": series, "values": values} for series, values in (healthy | changes).items()],
+            "promql_expr_test": [{"expr": query, "eval_time": "70m", "exp_samples": expected}],
+            "interval": "1m",
+        }
+
+    cases = [case({}, [])] + [case({series: ill}, [name]) for name, (series, _, ill) in TRIGGERS.items()]
+    (tmp_path / "cases.yml").write_text(yaml.safe_dump({"rule_files": [str(ALERTS)], "tests": cases}))
+    promtool("check", "config", ROOT / "monitoring" / "prometheus.yml")
+    promtool("test", "rules", tmp_path / "cases.yml")
+
+
+def test_the_boards_queries_are_valid(tmp_path):
+    rules = [{"record": f"panel_{number}", "expr": query} for number, query in enumerate(QUERIES)]
+    (tmp_path / "board.yml").write_text(yaml.safe_dump({"groups": [{"name": "board", "rules": rules}]}))
+    promtool("check", "rules", tmp_path / "board.yml")
+
+
+def test_a_node_serves_every_metric_in_use_and_names_no_advertiser(shared_cluster):
+    shared_cluster.send([event("e1", "acme-4711"), event("e2", type="acme-4711"), event("e3", time=1_767_225_600)])
+    shared_cluster.get("/v1/advertisers/acme-4711/rates")
+    text = shared_cluster.get("/metrics", token="").body.decode()
+    promtool("check", "metrics", text=text)
+    assert "acme" not in text
+    for sample in 'events_total{outcome="saved"}', 'rejections_total{reason="type"}', 'rejections_total{reason="time"}':
+        assert f"kestrel_ingest_{sample} 1.0" in text
+    served = set(re.findall(r"# TYPE (\w+)", text))
+    used = re.findall(r"\b(?:kestrel|process)_\w+", " ".join(QUERIES + [rule["expr"] for rule in RULES.values()]))
+    assert {name.removesuffix("_bucket") for name in used} <= served
+    runbook = (ROOT / "docs" / "runbook.md").read_text()
+    assert not [name for name in served if name.startswith("kestrel_") and f"`{name}`" not in runbook]
+
+
+def test_the_runbook_has_an_entry_for_each_alert():
+    assert set(re.findall(r"^### (\w+)$", (ROOT / "docs" / "runbook.md").read_text(), re.M)) == RULES.keys()
+
+
+def test_the_page_on_limits_states_every_limit():
+    units = {"": 1, "s": 1, "KiB": limits.KIB, "MiB": limits.MIB}
+    rows = re.findall(r"\| ([\d,.]+) ?(\w*) \|.*\| `([A-Z_]+)` \|", (ROOT / "docs" / "limits.md").read_text())
+    stated = {
+        name: float(number.replace(",", "")) * units[unit] * (1000 if name.endswith("_MS") else 1)
+        for number, unit, name in rows
+    }
+    assert stated == {name: value for name, value in vars(limits).items() if name.isupper() and name[1:] != "IB"}
