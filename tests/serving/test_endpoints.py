@@ -143,3 +143,16 @@ def test_an_audit_recounts_and_advertisers_are_listed(cluster: Cluster) -> None:
     assert ok(cluster.post("/v1/audit", between("audited1", start, start + 9 * DAY)))["events"] == 30
     names = {each["advertiser"] for each in ok(cluster.get("/v1/advertisers"))["advertisers"]}
     assert names >= {"audited0", "audited2", "only-live"}
+
+
+def test_a_reader_that_pauses_holds_up_nobody_and_misses_nothing(cluster: Cluster) -> None:
+    now, campaigns, rounds = this_minute(), 5000, 40
+    with Stream(cluster, 0, advertiser="wide") as paused, Stream(cluster, 0, advertiser="wide") as attentive:
+        save(cluster, [event(f"first{n}", "wide", f"{n:0100}", time=now) for n in range(campaigns)])
+        for number in range(rounds):
+            save(cluster, [event(f"e{number}", "wide", time=now)])
+            attentive.until(lambda _, expected=campaigns + number + 1: attentive.total == expected)
+        changes = 0
+        while paused.total < campaigns + rounds:
+            changes += bool(paused.next()["windows"])
+        assert changes < rounds, "what did not fit in the socket should have been merged"

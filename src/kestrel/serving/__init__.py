@@ -10,7 +10,7 @@ if TYPE_CHECKING:
 
 def install(node: Node) -> None:
     # Imported here, so that a command can use `render` or `calendar` without loading Arrow.
-    from kestrel.serving import advertisers, audit, counts, polls, rawlog, source, streams
+    from kestrel.serving import advertisers, audit, channels, counts, polls, rawlog, source
 
-    for area in (source, counts, polls, streams, rawlog, audit, advertisers):
+    for area in (source, counts, polls, channels, rawlog, audit, advertisers):
         area.install(node)

@@ -57,6 +57,8 @@ class Update(Struct, frozen=True):
     outcomes: list[Outcome]
     rewritten: int = 0
     """For a `Poll`: the position of the last cutover or switch. A stream that lacks it needs a `CatchUp` soon."""
+    switched: int = 0
+    """The position of the last switch, which takes far more reading than a cutover."""
 
 
 class Backlog(Struct, frozen=True):
@@ -87,7 +89,8 @@ class Polls:
             else:
                 outcomes.append(outcome := _provisional(changes, want))
                 room -= len(outcome) if isinstance(outcome, bytes) else room
-        return Update(source.watermark(partition), outcomes, max((span.version for span in timeline.spans), default=0))
+        rewritten = max((span.version for span in timeline.spans), default=0)
+        return Update(source.watermark(partition), outcomes, rewritten, timeline.switched)
 
     async def catch_up(self, request: CatchUp) -> Update:
         partition = await source.partition_for(self._node, request, END_OF_TIME)

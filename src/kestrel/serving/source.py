@@ -5,13 +5,14 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import time
-from typing import TYPE_CHECKING, TypeVar
+from collections.abc import Coroutine
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel.counting.fold import Fold
-from kestrel.errors import Invalid, NotLeader, Unavailable
+from kestrel.errors import Invalid, KestrelError, NotLeader, Unavailable
 from kestrel.serving.render import Watermark
 
 if TYPE_CHECKING:
@@ -26,8 +27,12 @@ AUDIT_TIMEOUT_S = 6 * 3600.0
 
 PATIENCE_S = 3.0
 """How long a read waits for a takeover, and for a replica."""
-_DOUBT_AFTER_S = 0.25
+_CHECK_EVERY_S = 0.25
 _CONFIRM_TIMEOUT_S = 0.4
+
+
+class Leaderless(Unavailable):
+    """No node that may answer is in reach."""
 
 
 class CursorAhead(Unavailable):
@@ -103,26 +108,28 @@ def watermark(partition: Partition, read: Read | None = None) -> Watermark:
 
 async def ask(node: Node, read: Read, reply_type: type[T], after: int | None) -> tuple[T, float]:
     """Returns the reply, and a monotonic time that lies before its snapshot."""
-    give_up = time.monotonic() + PATIENCE_S
-    while True:
-        began = time.monotonic()
-        reply = await _while_led(node, read.partition, read, reply_type, READ_TIMEOUT_S, _CONFIRM_TIMEOUT_S)
-        if reply is None and after is not None:
-            reply = await _ask_replicas(node, replace(read, at_least=after), reply_type)
-        if reply is not None:
-            return reply, began
-        if time.monotonic() > give_up:
-            raise unanswered(read.partition, after)
+    leader, began = node.leaders.leader_of(read.partition), time.monotonic()
+    reply = await _ask_once(node, read, reply_type, after)
+    if node.leaders.leader_of(read.partition) != leader and time.monotonic() - began > 1:
+        # The wait for the takeover would count towards the age of an answer that is in fact fresh.
+        began, reply = time.monotonic(), await _ask_once(node, read, reply_type, after)
+    return reply, began
 
 
 async def ask_leader(
     node: Node, partition: int, request: Struct, reply_type: type[T], timeout: float = READ_TIMEOUT_S
 ) -> T:
     """For long work that is safe to repeat. It fails within seconds if there is no leader, whatever the timeout."""
-    reply = await _while_led(node, partition, request, reply_type, timeout, PATIENCE_S)
-    if reply is None:
-        raise Unavailable(f"partition {partition} has no leader with a quorum; try again, or see /v1/status")
-    return reply
+    call = asyncio.create_task(node.leaders.call(partition, request, reply_type, timeout, bulk=True))
+    watch = asyncio.create_task(_until_leaderless(node, partition, PATIENCE_S))
+    try:
+        await asyncio.wait((call, watch), return_when=asyncio.FIRST_COMPLETED)
+        if not call.done():
+            raise Leaderless(f"partition {partition} has no leader with a quorum; try again, or see /v1/status")
+        return call.result()
+    finally:
+        call.cancel()
+        watch.cancel()
 
 
 def unanswered(partition: int, after: int | None) -> Unavailable:
@@ -133,39 +140,40 @@ def unanswered(partition: int, after: int | None) -> Unavailable:
     return Unavailable(f"partition {partition} has no leader with a quorum{advice}")
 
 
-async def _while_led(
-    node: Node, partition: int, request: Struct, reply_type: type[T], timeout: float, patience: float
-) -> T | None:
-    """A slow answer may be a heavy one, so only a failed check of the leader ends the wait."""
-    call = asyncio.ensure_future(node.leaders.call(partition, request, reply_type, timeout, bulk=True))
-    try:
-        while not (await asyncio.wait([call], timeout=_DOUBT_AFTER_S))[0] and await _is_led(node, partition, patience):
-            pass
-        return call.result() if call.done() else None
-    finally:
-        call.cancel()
+async def _ask_once(node: Node, read: Read, reply_type: type[T], after: int | None) -> T:
+    """The call to the leader is never dropped for another, or a busy leader would be given the same work twice."""
+    attempts = [ask_leader(node, read.partition, read, reply_type)]
+    if after is not None:
+        attempts.append(_ask_replicas(node, replace(read, at_least=after), reply_type))
+    return await _first(attempts, Leaderless, unanswered(read.partition, after))
 
 
-async def _is_led(node: Node, partition: int, patience: float) -> bool:
-    try:
-        return await node.leaders.call(partition, Confirm(partition), bool, patience)
-    except Unavailable:
-        return False
-
-
-async def _ask_replicas(node: Node, read: Read, reply_type: type[T]) -> T | None:
-    """Asks all at once, so that paused ones cost no time."""
+async def _ask_replicas(node: Node, read: Read, reply_type: type[T]) -> T:
+    """Waits until the leader is in doubt. Then asks every replica at once, so that paused ones cost no time."""
+    await _until_leaderless(node, read.partition, _CONFIRM_TIMEOUT_S)
     route = node.view.routes.get(read.partition)
-    calls = [
-        asyncio.ensure_future(node.network.call(name, read, reply_type, PATIENCE_S, bulk=True))
-        for name in (route.nodes if route else ())
-    ]
+    names = route.nodes if route else ()
+    calls = [node.network.call(name, read, reply_type, PATIENCE_S, bulk=True) for name in names]
+    return await _first(calls, Unavailable, Leaderless("no replica could answer"))
+
+
+async def _until_leaderless(node: Node, partition: int, patience: float) -> None:
+    """A slow answer may be a heavy one, so only a failed check says that the leader is gone."""
+    with contextlib.suppress(KestrelError):
+        while True:
+            await asyncio.sleep(_CHECK_EVERY_S)
+            await node.leaders.call(partition, Confirm(partition), bool, patience)
+
+
+async def _first(attempts: list[Coroutine[Any, Any, T]], passed_over: type[Exception], otherwise: Exception) -> T:
+    """The first result, or the first error that is not to be passed over. The other attempts are cancelled."""
+    tasks = [asyncio.create_task(attempt) for attempt in attempts]
     try:
-        for call in asyncio.as_completed(calls):
-            with contextlib.suppress(Unavailable):
-                return await call
-        return None
+        for task in asyncio.as_completed(tasks):
+            with contextlib.suppress(passed_over):
+                return await task
+        raise otherwise
     finally:
-        for call in calls:
-            call.cancel()
-        await asyncio.gather(*calls, return_exceptions=True)
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
