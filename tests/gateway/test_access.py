@@ -78,3 +78,20 @@ def test_revoking_reaches_open_connections_and_streams(web, site):
     detail = sender.call("POST", "/v1/direct", b"x", INGEST).detail
     assert "revoked" in detail and INGEST not in detail
     eventually(lambda: site.feeds[0].closed)
+
+
+def test_other_origins_may_call_the_api_but_not_read_what_needs_no_token(web):
+    client = web.connect()
+    preflight = client.send(request("OPTIONS", "/v1/mine", token=None, Access_Control_Request_Method="GET")).read_head()
+    assert preflight.status == 204 and "authorization" in preflight.headers["access-control-allow-headers"]
+    for answer in preflight, client.call("GET", "/v1/mine", token=None), client.call("GET", "/v1/download"):
+        assert answer.headers["access-control-allow-origin"] == "*"
+    assert "access-control-allow-origin" not in client.call("GET", "/open").headers
+
+
+def test_a_guard_refuses_only_after_the_token_is_checked(web, site):
+    def guard(endpoint):
+        raise NotFound(f"{endpoint.path} is closed")
+
+    site.api.guards.append(guard)
+    assert [web.connect().call("POST", "/v1/direct", b"", token).status for token in (None, INGEST)] == [401, 404]

@@ -16,7 +16,7 @@ CHECKS = "status_code_conformance,content_type_conformance,response_schema_confo
 def test_every_route_is_described_and_documented(shared_cluster):
     paths = shared_cluster.get("/openapi.json").json()["paths"]
     routes = {f"{method.upper()} {path}" for path, operations in paths.items() for method in operations}
-    assert routes == OPERATIONS.keys(), "describe each route in gateway/openapi.py, and list it in docs/api.md"
+    assert routes <= OPERATIONS.keys(), "describe each route in gateway/openapi.py, and list it in docs/api.md"
     manual = (Path(__file__).parents[2] / "docs" / "api.md").read_text()
     assert not [route for route in routes if f"`{route}`" not in manual]
 

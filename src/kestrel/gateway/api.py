@@ -75,11 +75,23 @@ class Endpoint:
         return params
 
 
+async def _allow_other_origins(request: Request) -> Response:
+    """A page from one gateway fails over to the others. That is safe, as browsers never add a token by themselves."""
+    allowed = {"Origin": "*", "Methods": "GET, POST", "Headers": "authorization, content-type, last-event-id"}
+    headers = {f"Access-Control-Allow-{name}": value for name, value in allowed.items()}
+    return Response(status=204, headers=headers | {"Access-Control-Max-Age": "7200"})
+
+
+_PREFLIGHT = Endpoint("OPTIONS", "/v1/", Access.PUBLIC, 0, _allow_other_origins)
+
+
 class Api:
     def __init__(self) -> None:
         self.endpoints: list[Endpoint] = []
         self.tokens: Tokens | None = None
         self.revoked: Callable[[], Collection[str]] = frozenset
+        self.guards: list[Callable[[Endpoint], None]] = []
+        """Each may raise to refuse an authorized request. A connection's repeats of a direct request skip them."""
         self._fixed: dict[tuple[str, str], Endpoint] = {}
 
     def route(self, method: str, path: str, handler: Handler, access: Access = Access.ADMIN) -> None:
@@ -103,6 +115,8 @@ class Api:
             target = "/" + target.partition("://")[2].partition("/")[2]
         path, _, query_string = target.partition("?")
         authorization = headers.pop("authorization", "")
+        if method == "OPTIONS" and path.startswith("/v1/") and "access-control-request-method" in headers:
+            return _PREFLIGHT, Request(method, path, {}, {}, headers, b"", None)
         try:
             endpoint, params = self._find("GET" if method == "HEAD" else method, path)
             query = _parse_query(query_string)
@@ -118,6 +132,8 @@ class Api:
         if endpoint.access != Access.PUBLIC:
             token = self._authenticate(authorization)
             _authorize(token, endpoint, params, query)
+            for guard in self.guards:
+                guard(endpoint)
         return endpoint, Request(method, path, params, query, headers, b"", token)
 
     def _find(self, method: str, path: str) -> tuple[Endpoint, dict[str, str]]:

@@ -111,6 +111,10 @@ OPERATIONS = {
     "GET /healthz": Operation("Ask whether this node has rejoined and caught up", record(ready=FLAG)),
     "GET /metrics": Operation("Read this node's Prometheus metrics", TEXT, media_type="text/plain"),
     "GET /openapi.json": Operation("Read this description", record(openapi=TEXT)),
+    "GET /v1/refusals": Operation("Show what each gateway has refused and rejected", ref("Refusals")),
+    "GET /": Operation("Open the dashboard", TEXT, media_type="text/html"),
+    "GET /admin": Operation("Open the page for admins", TEXT, media_type="text/html"),
+    "GET /static/{folder}/{name}": Operation("Read a file of those pages", {}, media_type="*/*"),
 }
 
 

@@ -30,12 +30,13 @@ _LINGER_S = 5.0
 class Turn:
     """One request's place in the order of answers."""
 
-    __slots__ = ("_responder", "answer", "head_only", "keep_alive", "unstarted")
+    __slots__ = ("_responder", "answer", "head_only", "keep_alive", "public", "unstarted")
 
     def __init__(self, responder: Responder, keep_alive: bool, head_only: bool = False) -> None:
         self._responder = responder
         self.keep_alive = keep_alive
         self.head_only = head_only
+        self.public = False
         self.answer: Response | None = None
         self.unstarted: tuple[Head, bytes] | None = None
 
@@ -93,6 +94,7 @@ class Responder:
                 turn.respond(problem(error))
             return
         turn.head_only = head.request.method == "HEAD"
+        turn.public = head.request.token is None
         turn.unstarted = (head, body)
         if len(self._turns) > 1:
             self._hold_back(True)
@@ -143,7 +145,7 @@ class Responder:
             turns.popleft()
             self._active_at = self._server.now
             if turn.answer is not _STREAMED:
-                self._write(self._server.wire.whole(turn.answer, turn.keep_alive, turn.head_only))
+                self._write(self._server.wire.whole(turn.answer, turn.keep_alive, turn.head_only, turn.public))
         if self._holding_back:
             self._hold_back(False)
         if self.closing:

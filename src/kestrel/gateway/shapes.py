@@ -168,6 +168,13 @@ SCHEMAS: dict[str, Schema] = {
         ),
     ),
     "Files": record(files=array(record(_RANGE, name=TEXT, bytes=COUNT, records=COUNT, holders=array(TEXT)))),
+    "Refusals": record(
+        gateways=COUNT,
+        unanswered=array(TEXT),
+        answers=array(
+            record(node=TEXT, refused=mapping(COUNT), shed=mapping(COUNT), rejected=mapping(COUNT), unconfirmed=COUNT)
+        ),
+    ),
     "NewToken": record(optional={"advertiser": nullable(NAME)}, kind=choice(*Kind)),
     "Claims": record(_CLAIMS),
     "Token": record(_CLAIMS, token=TEXT),

@@ -7,6 +7,7 @@ from http import HTTPStatus
 from kestrel.gateway.http import Response
 
 _DEFAULT_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
+_ANY_ORIGIN = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
 
 
 class Wire:
@@ -20,18 +21,20 @@ class Wire:
         self._heads.clear()
         self._date = formatdate(usegmt=True)
 
-    def whole(self, response: Response, keep_alive: bool, head_only: bool) -> bytes:
+    def whole(self, response: Response, keep_alive: bool, head_only: bool, public: bool) -> bytes:
+        """Pages of other origins may read any answer but a `public` one, for which they would need no token."""
         headers = response.headers
-        key = (response.status, response.content_type, keep_alive, tuple(headers.items()) if headers else ())
+        key = (response.status, response.content_type, keep_alive, public, tuple(headers.items()) if headers else ())
         if (head := self._heads.get(key)) is None:
-            head = self._heads[key] = self._head(response.status, response.content_type, keep_alive, headers or {})
+            extra = {**({} if public else _ANY_ORIGIN), **(headers or {})}
+            head = self._heads[key] = self._head(response.status, response.content_type, keep_alive, extra)
         if response.status in (204, 304):
             return head + b"\r\n"
         return b"%bContent-Length: %d\r\n\r\n%b" % (head, len(response.body), b"" if head_only else response.body)
 
     def stream_head(self, content_type: str, headers: Mapping[str, str], chunked: bool, keep_alive: bool) -> bytes:
         framing = b"Transfer-Encoding: chunked\r\n\r\n" if chunked else b"\r\n"
-        return self._head(200, content_type, keep_alive, headers) + framing
+        return self._head(200, content_type, keep_alive, {**_ANY_ORIGIN, **headers}) + framing
 
     def _head(self, status: int, content_type: str, keep_alive: bool, headers: Mapping[str, str]) -> bytes:
         fields = {
