@@ -1,0 +1,105 @@
+"""Check Kestrel's promises from outside, while nodes fail.
+
+python -m checks.history --seed 1                       a local cluster, with seeded faults
+python -m checks.history --url http://a:7400,http://b:7400   a running cluster; needs an admin KESTREL_TOKEN
+python -m checks.history --recheck history.record       check a saved record again
+"""
+
+import argparse
+import asyncio
+import gc
+import os
+import resource
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from .faults import ETCD_FAULTS, NODE_FAULTS, ZONE_FAULTS, Faults
+from .local import PORTS, Local
+from .record import Record
+from .run import Plan, run, say
+from .verdict import check, report
+
+
+def _arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "python -m checks.history", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("--seed", type=int, default=1)
+    add("--duration", type=float, default=240, help="seconds of load (default 240)")
+    add("--rate", type=int, default=3000, help="events a second (default 3000)")
+    add("--advertisers", type=int, help="default: 4 for each partition, and at least 24")
+    add("--readers", type=int, default=6, help="polling readers, and as many streams (default 6)")
+    add("--settle", type=float, default=120, help="seconds allowed for finishing, once the last window can close")
+    add("--record", type=Path, help="where to save the record (default: a temporary folder, if the run fails)")
+    add("--recheck", type=Path, metavar="RECORD")
+    add = parser.add_argument_group("a running cluster").add_argument
+    add("--url", nargs="+", action="extend", help="gateways, with spaces or commas between them")
+    add("--clock-error", type=float, metavar="MS", help="how far good clocks may differ (default 250; locally 10)")
+    add("--may-wait", action="store_true", help="some partitions may stay unavailable")
+    add = parser.add_argument_group("a local cluster").add_argument
+    add("--nodes", type=int, default=3)
+    add("--zones", type=int, default=0)
+    add("--etcd", action="store_true", help="start and fail a real etcd")
+    add("--port", type=int, default=14000, help=f"the first of {PORTS} (default 14000)")
+    add("--faults", help=f"'none', or some of {','.join(NODE_FAULTS + ZONE_FAULTS + ETCD_FAULTS)}")
+    options = parser.parse_args()
+    possible = NODE_FAULTS + ZONE_FAULTS * (options.zones >= 3) + ETCD_FAULTS * options.etcd
+    options.faults = possible if not options.faults else [k for k in options.faults.split(",") if k != "none"]
+    if unknown := set(options.faults) - set(possible):
+        parser.error(f"{', '.join(unknown)}: no such fault, or it needs --etcd or --zones 3")
+    if options.url and not os.environ.get("KESTREL_TOKEN"):
+        parser.error("--url needs an admin token in KESTREL_TOKEN")
+    return options
+
+
+async def _record(options: argparse.Namespace, folder: Path) -> Record:
+    if task := asyncio.current_task():
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+    error = options.clock_error if options.clock_error is not None else 250 if options.url else 10
+    load = options.seed, options.duration, options.rate, options.advertisers, options.readers
+    plan = Plan(*load, options.settle, error, options.may_wait)
+    if options.url:
+        urls = [url.rstrip("/") for each in options.url for url in each.split(",") if url]
+        return await run(urls, os.environ["KESTREL_TOKEN"], plan, None)
+    cluster = Local(folder / "cluster", options.port)
+    say(f"starting a cluster in {cluster.folder}")
+    try:
+        await cluster.start(options.nodes, options.zones, options.etcd)
+        record = await run(cluster.urls, cluster.token, plan, lambda *it: Faults(cluster, options.faults, *it).run())
+        record.troubles += [("recovery", f"{node.name} ended by itself") for node in cluster.nodes if not node.running]
+        return record
+    finally:
+        await cluster.stop()
+
+
+def main() -> int:
+    options = _arguments()
+    gc.set_threshold(100_000, 50, 1000)
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    if options.recheck:
+        record = Record.load(options.recheck)
+        findings = check(record)
+    else:
+        folder = Path(tempfile.mkdtemp(prefix="kestrel-history-"))
+        try:
+            record = asyncio.run(_record(options, folder))
+        except ConnectionError as error:
+            print(f"FAIL: {error}")
+            return 1
+        record.save(options.record or folder / "history.record")
+        findings = check(record)
+        if findings.violations:
+            say(f"kept {folder}")
+        else:
+            shutil.rmtree(folder)
+    print(report(record, findings))
+    return 1 if findings.violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

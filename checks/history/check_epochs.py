@@ -1,0 +1,107 @@
+"""Checks of what the operator was told about epochs, and of the epochs that answers name."""
+
+import math
+from dataclasses import dataclass
+from typing import Any
+
+from .findings import Findings, describe, milliseconds
+from .operators import FINISHED
+from .record import Answer, Call, Record, clock
+
+
+@dataclass
+class _Epoch:
+    number: int
+    replay_from: float
+    activation_asked: float
+    seen_active: float = math.inf
+    seen_cancelled: float = math.inf
+
+
+def _reports(call: Call) -> list[dict[str, Any]]:
+    if call.status != 200 or not call.path.startswith("/v1/epochs"):
+        return []
+    return [each for each in call.reply.get("epochs", [call.reply]) if "state" in each]
+
+
+def _given(rules: dict[str, Any]) -> dict[str, Any]:
+    return {name: sorted(value) if isinstance(value, list) else value for name, value in rules.items() if value}
+
+
+class Epochs:
+    def __init__(self, record: Record, findings: Findings) -> None:
+        self._record, self._findings = record, findings
+        self._epochs = {each["epoch"]: self._learn(each) for each in record.epochs}
+        self._check_creation()
+        self._check_states()
+
+    def _learn(self, listed: dict[str, Any]) -> _Epoch:
+        number, calls = listed["epoch"], self._record.calls
+        created = [c for c in calls if c.path == "/v1/epochs" and c.body and c.body["note"] == listed["note"]]
+        asked = [call.sent for call in created if call.body["activate"]]
+        asked += [call.sent for call in calls if call.path == f"/v1/epochs/{number}/activate"]
+        start = milliseconds(listed["replay_from"]) if listed["replay_from"] else math.inf
+        return _Epoch(number, start, min(asked, default=math.inf) if created else 0)
+
+    def _check_creation(self) -> None:
+        listed = {each["epoch"]: each for each in self._record.epochs}
+        for call in self._record.calls:
+            if call.path == "/v1/epochs" and call.status == 202:
+                kept, asked = listed.get(call.reply["epoch"]), call.body
+                if kept is None and self._record.unfinished:
+                    continue
+                if not kept or (kept["note"], _given(kept["rules"])) != (asked["note"], _given(asked.get("rules", {}))):
+                    self._findings.fail("epochs", f"epoch {call.reply['epoch']} was {asked}, and is now {kept}")
+
+    def _check_states(self) -> None:
+        activated: dict[int, float] = {}
+        for call in sorted(self._record.calls, key=lambda call: call.done):
+            reports = _reports(call)
+            if sum(each["state"] not in FINISHED for each in reports) > 1:
+                self._findings.fail("epochs", f"two are unfinished at {clock(call.done)}: {reports[-2:]}")
+            for report in reports:
+                if (epoch := self._epochs.get(report["epoch"])) is None:
+                    continue
+                state = report["state"]
+                if report["activated"]:
+                    activated.setdefault(epoch.number, call.done)
+                if (
+                    (epoch.seen_active < call.sent and state != "active")
+                    or (epoch.seen_cancelled < call.sent and state != "cancelled")
+                    or (activated.get(epoch.number, math.inf) < call.sent and not report["activated"])
+                    or (epoch.number in activated and state == "cancelled")
+                ):
+                    self._findings.fail("epochs", f"an epoch's state went back at {clock(call.done)}: {report}")
+                if state == "active":
+                    epoch.seen_active = min(epoch.seen_active, call.done)
+                elif state == "cancelled":
+                    epoch.seen_cancelled = min(epoch.seen_cancelled, call.done)
+        ours = [epoch for epoch in self._epochs.values() if epoch.activation_asked]
+        self._findings.seen["activated epochs"] = sum(epoch.seen_active < math.inf for epoch in ours)
+        self._findings.seen["cancelled epochs"] = sum(epoch.seen_cancelled < math.inf for epoch in ours)
+
+    def check(self, answers: list[Answer]) -> None:
+        error, fail = self._record.clock_error, self._findings.fail
+        live = [epoch for epoch in self._epochs.values() if 0 < epoch.activation_asked < math.inf]
+        for answer in answers:
+            if answer.step != "minute":
+                continue
+            for window in answer.windows:
+                if (epoch := self._epochs.get(window.epoch)) is None:
+                    continue
+                if answer.done < epoch.activation_asked or epoch.seen_cancelled < math.inf:
+                    fail("staging", f"shows an epoch that was not activated: {describe(answer, window)}")
+                elif window.start < epoch.replay_from and window.end < epoch.activation_asked - error - 60_000:
+                    fail("switch", f"changed before replay_from: {describe(answer, window)}")
+            for epoch in live:
+                replayed = [window for window in answer.windows if window.start >= epoch.replay_from]
+                old = next((window for window in replayed if window.epoch < epoch.number), None)
+                if old is None:
+                    continue
+                if answer.after is None and epoch.seen_active < answer.sent:
+                    fail("switch", f"epoch {epoch.number} is active, but {describe(answer, old)}")
+                if any(window.epoch == epoch.number and window.start < old.start for window in replayed) or any(
+                    window.epoch == epoch.number and window.end < epoch.activation_asked - error - 60_000
+                    for window in replayed
+                ):
+                    fail("switch", f"half of replay {epoch.number}: {describe(answer, old)}")

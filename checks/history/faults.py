@@ -1,0 +1,280 @@
+"""Seeded faults for a local cluster. After each, the cluster must recover by itself before the next begins."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import signal
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+
+from .gateways import Gateways
+from .local import MOST_NODES, Local, Node, Process
+from .operators import Operators
+from .record import MINUTE, Fault, Record, now
+from .run import say
+
+NODE_FAULTS = [
+    *("kill", "bounce", "kill-two", "kill-all", "pause", "pause-two", "pause-in-turn", "empty", "kill-all-empty-one"),
+    *("roll-back", "flip-bits", "tear", "lose-file", "rot", "rolling-restart", "add-and-drain", "replace"),
+    "storm",
+]
+ZONE_FAULTS = ["lose-zone"]
+ETCD_FAULTS = ["etcd-kill", "etcd-pause", "etcd-outage", "etcd-outage-and-kill"]
+_RECOVERY_S = 150
+
+
+class Faults:
+    """Each fault is the method of its name."""
+
+    def __init__(
+        self, cluster: Local, kinds: list[str], record: Record, gateways: Gateways, operators: Operators
+    ) -> None:
+        self._cluster, self._kinds = cluster, kinds
+        self._record, self._gateways, self._operators = record, gateways, operators
+        self._draw = random.Random(f"faults {record.seed}")
+        self._harmed: set[str] = set()
+        self._fault = Fault("", 0)
+
+    async def run(self) -> None:
+        deck: list[str] = []
+        await asyncio.sleep(3)
+        while self._kinds and now() < self._record.ended - 3000:
+            deck = deck or random.Random(self._draw.random()).sample(self._kinds, len(self._kinds))
+            kind = deck.pop()
+            aim = await self._aim()
+            self._fault = fault = Fault(f"{kind}{aim}:", now())
+            self._record.faults.append(fault)
+            inject: Callable[[], Awaitable[None]] = getattr(self, kind.replace("-", "_"))
+            try:
+                async with asyncio.timeout(_RECOVERY_S):
+                    await inject()
+                fault.ended = now()
+                async with asyncio.timeout(_RECOVERY_S):
+                    await self._recovered()
+            except TimeoutError:
+                self._record.troubles.append(("recovery", f"no recovery within {_RECOVERY_S} s from {fault.what}"))
+                return
+            fault.recovered = now()
+            say(f"{fault.what}; recovered {(fault.recovered - fault.ended) / 1000:.1f} s after its end")
+
+    async def _aim(self) -> str:
+        """Waits for a closing, which is also when epochs switch, or for an operator's call."""
+        target = self._draw.choice(["staging", "activation", "invoicing"])
+        delay, after_closing = self._draw.uniform(0, 0.04), self._draw.uniform(-0.1, 0.9)
+        to_closing = (self._record.settings.lateness_ms - now()) % MINUTE / 1000
+        if to_closing < 10:
+            await asyncio.sleep(max(0, to_closing + after_closing))
+            return " at closing"
+        event = self._operators.about_to[target]
+        event.clear()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(event.wait(), 2)
+        await asyncio.sleep(delay)
+        return f" at {target}" if event.is_set() else ""
+
+    async def _recovered(self) -> None:
+        for node in self._cluster.nodes:
+            while (await self._gateways.request("GET", "/healthz", url=node.url, seconds=2)).status != 200:
+                if not node.running:
+                    last = node.log.read_text(errors="replace").splitlines()[-1:]
+                    self._record.troubles.append(("recovery", f"{node.name} ended by itself: {last}"))
+                    await node.end()
+                    node.start()
+                    await asyncio.sleep(5)
+                await asyncio.sleep(0.2)
+        await self._cluster.command("cluster", "wait")
+
+    def _note(self, text: str) -> None:
+        self._fault.what += f" {text}"
+
+    def _nodes(self, count: int) -> list[Node]:
+        nodes = self._draw.sample(self._cluster.nodes, count)
+        self._note(" ".join(node.name for node in nodes))
+        return nodes
+
+    async def _linger(self) -> None:
+        await asyncio.sleep(self._draw.choice([0.4, 0.8, 1.5, 4, 6]))
+
+    async def _down(self, processes: Sequence[Process], meanwhile: Callable[[], object] | None = None) -> None:
+        await asyncio.gather(*(each.end() for each in processes))
+        await self._linger()
+        if meanwhile:
+            await asyncio.to_thread(meanwhile)
+        for each in processes:
+            each.start()
+
+    async def _freeze(self, processes: Sequence[Process]) -> None:
+        for each in processes:
+            each.send(signal.SIGSTOP)
+        await self._linger()
+        for each in processes:
+            each.send(signal.SIGCONT)
+
+    async def kill(self) -> None:
+        await self._down(self._nodes(1))
+
+    async def bounce(self) -> None:
+        """Kills a node again while it is rejoining."""
+        [node] = self._nodes(1)
+        for _ in range(3):
+            await node.end()
+            node.start()
+            await asyncio.sleep(self._draw.uniform(0.5, 2))
+
+    async def kill_two(self) -> None:
+        await self._down(self._nodes(2))
+
+    async def kill_all(self) -> None:
+        await self._down(self._cluster.nodes)
+
+    async def pause(self) -> None:
+        await self._freeze(self._nodes(1))
+
+    async def pause_two(self) -> None:
+        await self._freeze(self._nodes(2))
+
+    async def pause_in_turn(self) -> None:
+        for node in self._nodes(3):
+            await self._freeze([node])
+
+    async def storm(self) -> None:
+        """Kills and pauses that overlap, with no time to recover between them. Every disk stays whole."""
+        until = now() + 15_000
+
+        async def harass(process: Process, draw: random.Random) -> None:
+            while now() < until:
+                await asyncio.sleep(draw.uniform(0.5, 5))
+                if draw.random() < 0.4:
+                    await process.end()
+                    process.start()
+                else:
+                    process.send(signal.SIGSTOP)
+                    await asyncio.sleep(draw.uniform(0.3, 1.3))
+                    process.send(signal.SIGCONT)
+
+        victims = [*self._cluster.nodes, *self._cluster.etcd[:2]]
+        await asyncio.gather(*(harass(each, random.Random(self._draw.random())) for each in victims))
+
+    async def empty(self) -> None:
+        [node] = self._nodes(1)
+        await self._down([node], lambda: _empty(node.folder))
+
+    async def kill_all_empty_one(self) -> None:
+        [node] = self._nodes(1)
+        await self._down(self._cluster.nodes, lambda: _empty(node.folder))
+
+    async def roll_back(self) -> None:
+        """To a snapshot taken now, or in an earlier fault of this kind."""
+        [node] = self._nodes(1)
+        snapshot = self._cluster.folder / f"snapshot-{node.name}"
+        if not snapshot.exists():
+            node.send(signal.SIGSTOP)
+            await asyncio.sleep(0.05)
+            with contextlib.suppress(shutil.Error):
+                await asyncio.to_thread(shutil.copytree, node.folder, snapshot)
+            node.send(signal.SIGCONT)
+            await asyncio.sleep(5)
+
+        def restore() -> None:
+            shutil.rmtree(node.folder)
+            shutil.copytree(snapshot, node.folder)
+
+        await self._down([node], restore)
+
+    async def flip_bits(self) -> None:
+        [node] = self._nodes(1)
+        await self._down([node], lambda: self._harm(node, _flip))
+
+    async def tear(self) -> None:
+        [node] = self._nodes(1)
+        await self._down([node], lambda: self._harm(node, _tear))
+
+    async def lose_file(self) -> None:
+        [node] = self._nodes(1)
+        await self._down([node], lambda: self._harm(node, lambda path, _: path.unlink()))
+
+    async def rot(self) -> None:
+        """Flips bits under a running node."""
+        [node] = self._nodes(1)
+        await asyncio.to_thread(self._harm, node, _flip)
+        await self._linger()
+
+    def _harm(self, node: Node, harm: Callable[[Path, random.Random], object]) -> None:
+        """Damage may lie unnoticed, so no second copy of the same file is ever harmed."""
+        draw = random.Random(self._draw.random())
+        for patterns, count in ((["log/*.wal"], 1), (["files/*/*.parquet", "files/*/*.block", "files/*/*.index"], 12)):
+            paths = sorted(path for each in patterns for path in node.folder.glob(each))
+            paths = [path for path in paths if path.name not in self._harmed]
+            for path in draw.sample(paths, min(count, len(paths))):
+                if path.suffix != ".wal":
+                    self._harmed.add(path.name)
+                with contextlib.suppress(FileNotFoundError):
+                    harm(path, draw)
+
+    async def rolling_restart(self) -> None:
+        for node in self._nodes(3):
+            await node.end(signal.SIGTERM)
+            node.start()
+            await self._recovered()
+
+    async def add_and_drain(self) -> None:
+        if self._cluster.made < MOST_NODES:
+            [old] = self._nodes(1)
+            self._note(f"for {self._cluster.add(old).name}")
+            await self._recovered()
+            await self._cluster.command("cluster", "drain", old.name, "--wait")
+            await self._cluster.retire(old, signal.SIGTERM)
+            await self._cluster.command("cluster", "remove", old.name)
+
+    async def replace(self) -> None:
+        if self._cluster.made < MOST_NODES:
+            [old] = self._nodes(1)
+            await self._cluster.retire(old, signal.SIGKILL)
+            self._note(f"by {self._cluster.add(old).name}")
+            await self._cluster.command("cluster", "remove", old.name)
+
+    async def lose_zone(self) -> None:
+        """Its machines come back with empty disks."""
+        zone = self._draw.choice(self._cluster.nodes).flag("--zone")
+        self._note(zone)
+        nodes = [node for node in self._cluster.nodes if node.flag("--zone") == zone]
+
+        def empty_all() -> None:
+            for node in nodes:
+                _empty(node.folder)
+
+        await self._down(nodes, empty_all)
+
+    async def etcd_kill(self) -> None:
+        await self._down(self._draw.sample(self._cluster.etcd, 1))
+
+    async def etcd_pause(self) -> None:
+        await self._freeze(self._draw.sample(self._cluster.etcd, self._draw.randint(1, 2)))
+
+    async def etcd_outage(self) -> None:
+        await self._down(self._cluster.etcd)
+
+    async def etcd_outage_and_kill(self) -> None:
+        await self._down([*self._cluster.etcd, *self._nodes(1)])
+
+
+def _empty(folder: Path) -> None:
+    shutil.rmtree(folder)
+    folder.mkdir()
+
+
+def _flip(path: Path, draw: random.Random) -> None:
+    with path.open("r+b") as file:
+        used = len(file.read().rstrip(b"\0"))
+        for offset in draw.sample(range(used), min(used, 3)):
+            file.seek(offset)
+            byte = file.read(1)[0]
+            file.seek(offset)
+            file.write(bytes([byte ^ 1 << draw.randrange(8)]))
+
+
+def _tear(path: Path, draw: random.Random) -> None:
+    with path.open("r+b") as file:
+        used = len(file.read().rstrip(b"\0"))
+        file.truncate(max(0, used - draw.choice([1, 100, 10_000, used // 2])))

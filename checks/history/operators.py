@@ -1,0 +1,118 @@
+"""The fraud team, who run epochs, and the accountant, who sets rates and issues invoices."""
+
+import asyncio
+import random
+from collections import defaultdict
+from typing import Any
+
+from .events import random_rules
+from .gateways import Gateways
+from .record import MINUTE, Call, Record, now
+
+FINISHED = ("active", "cancelled")
+
+
+class Operators:
+    def __init__(self, record: Record, gateways: Gateways) -> None:
+        self._record, self._gateways = record, gateways
+        self.billed = range(min(8, len(record.advertisers)))
+        self.about_to: defaultdict[str, asyncio.Event] = defaultdict(asyncio.Event)
+        """Set just before a call of that kind, so that a fault can be aimed at it."""
+
+    async def _insist(self, method: str, path: str, body: Any = None, seconds: float = 10) -> Call:
+        return await self._gateways.insist(self._record.calls, method, path, body, seconds)
+
+    async def list_epochs(self) -> list[dict[str, Any]]:
+        call = await self._insist("GET", "/v1/epochs")
+        if call.status == 200:
+            self._record.epochs = call.reply["epochs"]
+        return self._record.epochs
+
+    async def run_epochs(self) -> None:
+        """In turn: stage and cancel; stage and activate; roll back at once; change only new windows."""
+        draw, record = random.Random(f"epochs {self._record.seed}"), self._record
+        await asyncio.sleep(4)
+        for turn in range(1000):
+            for _ in range(2 if turn % 3 == 0 else 1):
+                await self._epoch(draw, random_rules(draw), record.spans[0][0], "cancel")
+            if turn % 3 == 0:
+                await self._epoch(draw, random_rules(draw), draw.choice(record.spans)[0] + 2 * MINUTE, "activate")
+            elif turn % 3 == 1:
+                active = [each for each in record.epochs if each["state"] == "active"]
+                await self._epoch(draw, active[-2:][0]["rules"], record.spans[0][0], None)
+            else:
+                await self._epoch(draw, random_rules(draw), None, None)
+            if now() > record.ended:
+                return
+
+    async def _epoch(self, draw: random.Random, rules: object, start: int | None, then: str | None) -> None:
+        if now() > self._record.ended - self._record.settings.ahead_ms - 3000:
+            await asyncio.sleep(max(0, self._record.ended - now()) / 1000 + 0.01)
+            return
+        self.about_to["staging" if then else "activation"].set()
+        body = {"rules": rules, "replay_from": start, "activate": then is None, "note": f"check {now():.0f}"}
+        await self._insist("POST", "/v1/epochs", body)
+        newest = (await self.list_epochs())[-1]
+        path = f"/v1/epochs/{newest['epoch']}"
+        if newest["note"] != body["note"] and newest["state"] in FINISHED:
+            return
+        if draw.random() < 0.5:
+            await self._insist("POST", f"{path}/pause")
+            await self._gateways.call(self._record.calls, "POST", "/v1/epochs", {"activate": False, "note": "second"})
+            await asyncio.sleep(draw.uniform(0, 2))
+            await self._insist("POST", f"{path}/resume")
+        if then == "activate" or (then and draw.random() < 0.6):
+            while (await self._insist("GET", path)).reply.get("state") not in ("staged", *FINISHED):
+                if now() > self._record.ended:
+                    break
+                await asyncio.sleep(0.3)
+            await self._gateways.call(self._record.calls, "GET", f"{path}/preview")
+            await asyncio.sleep(draw.uniform(0.5, 2))
+        if then == "activate" and now() < self._record.ended:
+            self.about_to["activation"].set()
+            await self._insist("POST", f"{path}/activate")
+        await self.finish_epochs()
+
+    async def finish_epochs(self) -> None:
+        """Tries to cancel what is unfinished, which must fail after activation, and waits for the end."""
+        tried = set()
+        while unfinished := [each for each in await self.list_epochs() if each["state"] not in FINISHED]:
+            for each in unfinished:
+                if each["epoch"] not in tried or not each["activated"]:
+                    tried.add(each["epoch"])
+                    await self._insist("POST", f"/v1/epochs/{each['epoch']}/cancel")
+            await asyncio.sleep(0.5)
+
+    async def run_invoices(self, advertiser: int) -> None:
+        """Bills a minute or two at a time. Some periods are repeated, overlap or are still open."""
+        draw, record = random.Random(f"invoices {advertiser} {self._record.seed}"), self._record
+        currency = "JPY" if advertiser % 4 == 3 else "USD"
+        await self._set_rates(draw, advertiser, currency)
+        while now() < record.ended:
+            await asyncio.sleep(draw.uniform(1, 7))
+            if draw.random() < 0.2:
+                await self._set_rates(draw, advertiser, currency)
+            first, last = record.spans[-1] if draw.random() < 0.6 else draw.choice(record.spans)
+            start = draw.randrange(first + MINUTE, min(last, int(now())), MINUTE)
+            end = min(last, start + draw.choice([1, 1, 2]) * MINUTE)
+            self.about_to["invoicing"].set()
+            await self._issue(advertiser, start, end)
+
+    async def _set_rates(self, draw: random.Random, advertiser: int, currency: str) -> None:
+        cpm, cpc, special = (f"{draw.randint(1, 3000) * 0.005:.3f}" for _ in range(3))
+        rates = {"currency": currency, "tz": "UTC", "cpm": cpm, "cpc": cpc, "campaigns": {"c1": {"cpc": special}}}
+        await self._insist("PUT", f"/v1/advertisers/{self._record.advertisers[advertiser]}/rates", rates)
+
+    async def _issue(self, advertiser: int, start: int, end: int) -> Call:
+        body = {"advertiser": self._record.advertisers[advertiser], "from": start, "to": end}
+        return await self._insist("POST", "/v1/invoices", body)
+
+    async def close_books(self, advertiser: int) -> None:
+        """A last invoice, for a minute kept for it, settles all earlier ones. Then each is read again."""
+        first = self._record.spans[-1][0]
+        last = await self._issue(advertiser, first, first + MINUTE)
+        listing = await self._insist("GET", f"/v1/invoices?advertiser={self._record.advertisers[advertiser]}")
+        for invoice in listing.reply.get("invoices", []):
+            await self._insist("GET", f"/v1/invoices/{invoice['id']}")
+        if last.status == 200:
+            await self._insist("POST", f"/v1/invoices/{last.reply['id']}/verify", seconds=120)

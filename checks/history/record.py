@@ -1,0 +1,163 @@
+"""All that the clients sent and got back. Times are epoch milliseconds on the checker's clock."""
+
+import gzip
+import time
+from array import array
+from pathlib import Path
+from typing import Any
+
+from msgspec import Struct, field, msgpack
+
+MINUTE = 60_000
+DAY = 1440 * MINUTE
+NO_ANSWER = 0
+NOT_SENT = -1
+Counts = dict[str, tuple[int, int, int, int]]
+"""By campaign: impressions, clicks, invalid impressions, invalid clicks."""
+
+_OFFSET = time.time() - time.monotonic()
+
+
+def now() -> float:
+    return (time.monotonic() + _OFFSET) * 1000
+
+
+def clock(moment: float) -> str:
+    return time.strftime("%m-%d %H:%M:%S", time.gmtime(moment / 1000)) + f".{int(moment % 1000):03}"
+
+
+class Settings(Struct):
+    partitions: int
+    lateness_ms: int
+    ahead_ms: int
+    dedup_window_ms: int
+    retention_ms: int
+
+
+class Column(array):  # type: ignore[type-arg]
+    """An array that is saved as its bytes."""
+
+
+class Events(Struct):
+    """Every distinct event, by serial number. The serial travels in the unknown field `n`."""
+
+    advertiser: Column = field(default_factory=lambda: Column("H"))
+    key: Column = field(default_factory=lambda: Column("I"))
+    profile: Column = field(default_factory=lambda: Column("H"))
+    time: Column = field(default_factory=lambda: Column("q"))
+    flaws: dict[int, int] = {}
+
+
+class Outcomes(Struct):
+    saved: int
+    pending: list[int]
+    refused: list[int]
+    unconfirmed: list[int]
+    rejected: list[dict[str, Any]]
+    receipt: str | None
+
+
+class Post(Struct):
+    sent: float
+    done: float
+    gateway: str
+    status: int
+    serials: Column
+    outcomes: Outcomes | None = None
+    problem: bool = False
+    retry_after: bool = False
+
+
+class Window(Struct, array_like=True, gc=False):
+    start: int
+    end: int
+    exact: bool
+    closed: bool
+    version: int
+    epoch: int
+    counts: Counts
+    cause: str | None = None
+    through: int | None = None
+    epochs: list[int] | None = None
+
+
+class Answer(Struct):
+    """A read or a stream's message. For a message, `sent` is when its stream was opened."""
+
+    reader: str
+    advertiser: int
+    gateway: str
+    sent: float
+    done: float
+    start: int
+    end: int
+    after: int | None
+    as_of: int
+    stale: bool
+    cursor: int
+    exact_until: int
+    windows: list[Window]
+    step: str = "minute"
+    campaign: str | None = None
+    streamed: bool = False
+
+
+class Call(Struct):
+    """Any other request. `reply` is the answer's JSON."""
+
+    method: str
+    path: str
+    sent: float
+    done: float
+    status: int
+    body: Any = None
+    reply: Any = None
+
+
+class Log(Struct):
+    """An advertiser's raw records. `foreign` holds those that differ from every event that was sent."""
+
+    positions: Column = field(default_factory=lambda: Column("q"))
+    serials: Column = field(default_factory=lambda: Column("I"))
+    foreign: list[str] = []
+
+
+class Fault(Struct):
+    what: str
+    began: float
+    ended: float = 0
+    recovered: float = 0
+
+
+class Record(Struct):
+    seed: int
+    settings: Settings
+    advertisers: list[str]
+    spans: list[tuple[int, int]]
+    """The ranges in which events lie, oldest first. The last is the live one."""
+    began: float
+    ended: float
+    clock_error: float = 0
+    may_wait: bool = False
+    events: Events = field(default_factory=Events)
+    posts: list[Post] = []
+    answers: list[Answer] = []
+    calls: list[Call] = []
+    epochs: list[dict[str, Any]] = []
+    fences: dict[int, int] = {}
+    """For each advertiser, the serial of a last late event, which was saved before its final reads."""
+    logs: dict[int, Log] = {}
+    faults: list[Fault] = []
+    troubles: list[tuple[str, str]] = []
+    """Violations that were plain at once: the check's name, and what happened."""
+    unfinished: list[str] = []
+    failed_reads: int = 0
+
+    def save(self, path: Path) -> None:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        packed = msgpack.encode(self, enc_hook=lambda column: (column.typecode, column.tobytes()))
+        path.write_bytes(gzip.compress(packed, 3))
+
+    @staticmethod
+    def load(path: Path) -> "Record":
+        return msgpack.decode(gzip.decompress(path.read_bytes()), type=Record, dec_hook=lambda _, pair: Column(*pair))

@@ -1,0 +1,167 @@
+"""One run: load and faults, then a quiet end in which the cluster must finish everything."""
+
+import asyncio
+import contextlib
+import random
+import re
+import secrets
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+
+import msgspec
+
+from .events import plan_spans
+from .gateways import Gateways
+from .operators import Operators
+from .readers import Reader
+from .record import MINUTE, Record, Settings, clock, now
+from .senders import Senders
+
+FINAL = "final"
+"""The reader whose answers are the last word."""
+Injector = Callable[[Record, Gateways, Operators], Awaitable[None]]
+
+
+@dataclass
+class Plan:
+    seed: int
+    duration: float
+    rate: int
+    advertisers: int | None
+    readers: int
+    settle: float
+    clock_error: float
+    may_wait: bool
+
+
+def say(text: str) -> None:
+    print(clock(now())[6:], text, flush=True)
+
+
+async def run(urls: list[str], token: str, plan: Plan, inject: Injector | None) -> Record:
+    gateways = Gateways(urls, token)
+    async with gateways.session:
+        record = _begin(await _settings(gateways), plan)
+        say(f"seed {plan.seed}: {plan.rate:,} events/s for {plan.duration:g} s, {len(record.advertisers)} advertisers")
+        senders, operators = Senders(record, gateways, plan.rate), Operators(record, gateways)
+        async with asyncio.TaskGroup() as group:
+            watchers = [group.create_task(senders.follow_receipts()) for _ in range(2)]
+            for n in range(plan.readers):
+                polling, streaming = Reader(record, gateways, f"poll{n}"), Reader(record, gateways, f"stream{n}")
+                watchers.append(group.create_task(polling.poll(cursors=n % 3 / 2)))
+                watchers.append(group.create_task(streaming.stream(n % len(record.advertisers))))
+            work = [group.create_task(operators.run_invoices(each)) for each in operators.billed]
+            work.append(group.create_task(operators.run_epochs()))
+            await asyncio.gather(senders.run(), *([inject(record, gateways, operators)] if inject else []))
+            say("the load has ended; waiting for windows, epochs and receipts")
+            ending = _Ending(record, gateways, senders, operators, plan.settle)
+            await ending.settle(work)
+            for task in watchers:
+                task.cancel()
+        say("reading final counts, invoices and logs")
+        await ending.collect()
+    return record
+
+
+async def _settings(gateways: Gateways) -> Settings:
+    deadline = now() + MINUTE
+    while True:
+        reply = await gateways.request("GET", "/v1/status", seconds=5)
+        if reply.status == 200 and reply.json()["settings"]:
+            return msgspec.convert(reply.json()["settings"], Settings)
+        if reply.status in (401, 403) or now() > deadline:
+            raise ConnectionError(f"no status from {reply.gateway}: {reply.status} {reply.body[:300].decode()}")
+        await asyncio.sleep(0.2)
+
+
+def _begin(settings: Settings, plan: Plan) -> Record:
+    tag, began = secrets.token_hex(3), now()
+    names = [f"check-{tag}-{n}" for n in range(plan.advertisers or max(24, 4 * settings.partitions))]
+    ended = began + plan.duration * 1000
+    spans = plan_spans(settings, began, ended)
+    return Record(plan.seed, settings, names, spans, began, ended, plan.clock_error, plan.may_wait)
+
+
+class _Ending:
+    def __init__(
+        self, record: Record, gateways: Gateways, senders: Senders, operators: Operators, patience: float
+    ) -> None:
+        self._record, self._gateways, self._senders, self._operators = record, gateways, senders, operators
+        self._patience = patience
+        self._ready: list[int] = []
+
+    async def _within(self, seconds: float, what: str, work: Awaitable[object]) -> None:
+        try:
+            await asyncio.wait_for(work, seconds)
+        except TimeoutError:
+            self._record.unfinished.append(what)
+
+    async def settle(self, work: list[asyncio.Task[None]]) -> None:
+        record, settings = self._record, self._record.settings
+        closed = record.spans[-1][1] + settings.lateness_ms + settings.ahead_ms
+        seconds = max(0, closed - now()) / 1000 + self._patience
+        drained = asyncio.ensure_future(self._senders.drain())
+        await asyncio.gather(
+            self._within(seconds, "events were still being refused", drained),
+            self._within(seconds + 60, "an epoch or an invoice did not finish", self._finish_work(work)),
+            *(
+                self._within(seconds, f"{name} did not become exact", self._await_exact(n, drained))
+                for n, name in enumerate(record.advertisers)
+            ),
+        )
+
+    async def _finish_work(self, work: list[asyncio.Task[None]]) -> None:
+        await asyncio.gather(*work)
+        await self._operators.finish_epochs()
+
+    async def _await_exact(self, advertiser: int, drained: asyncio.Future[None]) -> None:
+        record = self._record
+        end, reader = record.spans[-1][1], Reader(record, self._gateways, "waiting")
+        await asyncio.sleep(max(0, end + record.settings.lateness_ms - now()) / 1000 + random.random())
+        await asyncio.wait([drained], timeout=self._patience / 2)
+        await self._senders.fence(advertiser)
+        while (await reader.insist(advertiser, end - MINUTE, end)).exact_until < end:
+            await asyncio.sleep(1)
+        self._ready.append(advertiser)
+
+    async def collect(self) -> None:
+        record, slots = self._record, asyncio.Semaphore(6)
+        seconds = self._patience + len(record.events.key) / 50_000
+
+        async def one(what: str, work: Callable[[], Awaitable[object]]) -> None:
+            async with slots:
+                await self._within(seconds, what, work())
+
+        if not record.unfinished:
+            await self._within(seconds, "a receipt was never saved", self._ask_receipts())
+        await asyncio.gather(*(one(f"no final read of {record.advertisers[n]}", self._reading(n)) for n in self._ready))
+        await self._within(30, "epochs could not be listed", self._operators.list_epochs())
+        await self._read_alarms()
+
+    async def _ask_receipts(self) -> None:
+        receipts = self._senders.receipts
+        for receipt in receipts[:: 1 + len(receipts) // 200]:
+            await self._senders.await_saved(receipt)
+
+    def _reading(self, advertiser: int) -> Callable[[], Awaitable[None]]:
+        async def read() -> None:
+            record, reader = self._record, Reader(self._record, self._gateways, FINAL)
+            if advertiser in self._operators.billed:
+                await self._operators.close_books(advertiser)
+            for start, end in record.spans:
+                await reader.insist(advertiser, start, end)
+            for step in ("day", "total"):
+                await reader.insist(advertiser, record.spans[0][0], record.spans[-1][1], step=step)
+            await reader.download_log(advertiser)
+
+        return read
+
+    async def _read_alarms(self) -> None:
+        urls = random.sample(self._gateways.urls, min(200, len(self._gateways.urls)))
+        replies = await asyncio.gather(*(self._gateways.request("GET", "/metrics", url=url) for url in urls))
+        for reply in replies:
+            for value in re.findall(rb"^kestrel_path_differences_total\S* (\S+)", reply.body, re.MULTILINE):
+                if float(value):
+                    self._record.troubles.append(("paths agree", f"{reply.gateway} counts {float(value):g} alarms"))
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._gateways.insist(self._record.calls, "GET", "/v1/status"), 10)

@@ -1,0 +1,114 @@
+"""Ad servers: they send at a steady rate, resend what is in doubt, and follow receipts."""
+
+import asyncio
+import gzip
+import random
+
+from msgspec import DecodeError, json
+
+from .events import Workload
+from .gateways import Gateways
+from .record import NOT_SENT, Column, Outcomes, Post, Record, now
+
+_REQUESTS_PER_S = 50
+_MOST_IN_FLIGHT = 600
+_BACKLOG_S = 8
+_GIVE_UP = 0.1
+"""Some events are never resent. Only they can show that `refused` wrote nothing, and that doubt does no harm."""
+
+
+class Senders:
+    def __init__(self, record: Record, gateways: Gateways, rate: int) -> None:
+        self._record, self._gateways, self._rate = record, gateways, rate
+        self._workload = Workload(record)
+        self._draw = random.Random(f"senders {record.seed}")
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._backlog = 0
+        self.receipts: list[str] = []
+
+    async def run(self) -> None:
+        last = now()
+        while now() < self._record.ended:
+            await asyncio.sleep(1 / _REQUESTS_PER_S)
+            size = int(min(now() - last, 200) * self._rate / 1000)
+            if not size:
+                continue
+            last = now()
+            if len(self._tasks) < _MOST_IN_FLIGHT and self._backlog < _BACKLOG_S * self._rate:
+                task = asyncio.create_task(self._deliver(self._workload.batch(size, int(last))))
+                self._tasks.add(task)
+                task.add_done_callback(self._tasks.discard)
+
+    async def drain(self) -> None:
+        await asyncio.gather(*self._tasks)
+
+    async def _deliver(self, serials: list[int]) -> None:
+        pause = 0.1
+        while serials:
+            held = len(serials)
+            self._backlog += held
+            post = await self._post(serials)
+            if (outcomes := post.outcomes) is not None:
+                if outcomes.receipt:
+                    self.receipts.append(outcomes.receipt)
+                if self._draw.random() > 0.02:
+                    serials = [serials[index] for index in outcomes.refused + outcomes.unconfirmed if index < held]
+            if post.status != NOT_SENT and self._draw.random() < _GIVE_UP:
+                serials = serials[: len(serials) // 2]
+            self._backlog += len(serials) - held
+            if serials:
+                await asyncio.sleep(self._draw.uniform(pause, 2 * pause))
+                pause = min(2 * pause, 1)
+            self._backlog -= len(serials)
+
+    async def _post(self, serials: list[int]) -> Post:
+        lines, form = self._workload.lines(serials), self._draw.random()
+        if form < 0.1:
+            body, headers = f"[{','.join(lines)}]".encode(), {"Content-Type": "application/json"}
+        else:
+            body, headers = "\n".join(lines).encode(), {"Content-Type": "application/x-ndjson"}
+        if form > 0.95:
+            body, headers["Content-Encoding"] = gzip.compress(body, 1), "gzip"
+        post = Post(now(), float("inf"), self._gateways.pick(), 0, Column("I", serials))
+        self._record.posts.append(post)
+        reply = await self._gateways.request("POST", "/v1/events", url=post.gateway, data=body, headers=headers)
+        post.done, post.status, post.retry_after = reply.done, reply.status, "Retry-After" in reply.headers
+        post.problem = reply.headers.get("Content-Type", "").startswith("application/problem+json")
+        if reply.status > 0 and not post.problem:
+            try:
+                post.outcomes = json.decode(reply.body, type=Outcomes)
+            except DecodeError as error:
+                self._record.troubles.append(("outcomes", f"{reply.status} {reply.body[:200]!r}: {error}"))
+        return post
+
+    async def is_saved(self, receipt: str) -> bool:
+        call = await self._gateways.call(self._record.calls, "GET", f"/v1/receipts/{receipt}", seconds=3)
+        return call.status == 200 and bool(call.reply["saved"])
+
+    async def follow_receipts(self) -> None:
+        """Asks about a recent receipt until it is saved, which is when a premature yes would show."""
+        while True:
+            await asyncio.sleep(0.2)
+            if self.receipts:
+                receipt = self.receipts[-1]
+                for _ in range(100):
+                    if await self.is_saved(receipt):
+                        break
+                    await asyncio.sleep(0.1)
+                await self.is_saved(self._draw.choice(self.receipts))
+
+    async def await_saved(self, receipt: str) -> None:
+        while not await self.is_saved(receipt):
+            await asyncio.sleep(0.3)
+
+    async def fence(self, advertiser: int) -> None:
+        """Saves one last late event. All that lies before it in the log must then be counted."""
+        serial = self._workload.add(advertiser, self._record.spans[-1][0])
+        while True:
+            outcomes = (await self._post([serial])).outcomes
+            if outcomes and (outcomes.saved or outcomes.receipt):
+                break
+            await asyncio.sleep(0.5)
+        if outcomes.receipt:
+            await self.await_saved(outcomes.receipt)
+        self._record.fences[advertiser] = serial
