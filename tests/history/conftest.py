@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from kestrel.history import block, compaction, layout, merge, replay, restore, series, step
+from kestrel.history import block, compaction, layout, merge, replay, restore, series, step, tally
 from kestrel.storage import disk
 from kestrel.storage.shelf import Shelf
 from tests.history.world import World
@@ -36,11 +36,11 @@ def tiny_sizes(monkeypatch: pytest.MonkeyPatch) -> None:
         (replay, "TASK_RECORDS", 150),
         (replay, "LONG_TASK_RECORDS", 60),
         (replay, "FEW_RECORDS", 20),
-        (replay, "QUIET_MINUTE_RECORDS", 2),
         (restore, "SLICE_ROWS", 5),
         (series.Sum, "SLACK_ROWS", 20),
         (series.Sum, "SMALL_ROWS", 2),
         (step, "SLICE_BYTES", 1500),
         (step, "STEP_BYTES", 6000),
+        (tally, "QUIET_MINUTE_RECORDS", 2),
     ]:
         monkeypatch.setattr(module, name, value)

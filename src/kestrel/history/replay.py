@@ -13,7 +13,7 @@ from kestrel.history.minutes import Minutes
 from kestrel.history.repeats import find_duplicates
 from kestrel.history.scan import Part, Selection
 from kestrel.history.series import Sum, distinct, split_key
-from kestrel.history.tally import caps_clicks, count_parts, itemize_parts, prime_parts, write_blocks
+from kestrel.history.tally import caps_clicks, count_parts, prime_parts, write_blocks
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
@@ -23,7 +23,6 @@ LONG_TASK_RECORDS = 3_000_000
 """The most for a task of over an hour. Its counts are held in memory, and quiet minutes have nearly one per record."""
 FEW_RECORDS = 500_000
 """A task ends with its day, whose files lie together, unless it would have fewer records than this."""
-QUIET_MINUTE_RECORDS = 10_000
 
 
 def plan_tasks(
@@ -83,18 +82,8 @@ def count_range(
         clicks = _narrow(selection, [part for part in parts if part.group.clicks])
         earlier = replace(clicks, after=0, through=after, only_clicks=True)
         prime_parts(counter, earlier, earlier.parts(shelf, files), schedule, verdicts)
-    if _is_quiet(parts):
-        counts, events = itemize_parts(counter, selection, parts, schedule, verdicts)
-    else:
-        events = count_parts(counter, selection, parts, schedule, verdicts)
-        counts = counter.table(dictionaries=True)
+    counts, events = count_parts(counter, selection, parts, schedule, verdicts)
     return write_blocks(shelf, partition, schedule, counts), events
-
-
-def _is_quiet(parts: Sequence[Part]) -> bool:
-    records = sum(part.group.rows for part in parts)
-    minutes = max((part.group.end for part in parts), default=0) - min((part.group.start for part in parts), default=0)
-    return 0 < records <= min(2 * LONG_TASK_RECORDS, minutes * QUIET_MINUTE_RECORDS)
 
 
 def _narrow(selection: Selection, parts: Sequence[Part]) -> Selection:

@@ -119,6 +119,12 @@ class Series:
         values = values.take(order, axis=1).astype(np.int64, copy=False)
         return cls(keys, key.take(order), minute.take(order), values).collapse(combine)
 
+    def to_table(self, schema: pa.Schema) -> pa.Table:
+        """The schema names advertiser, campaign, minute and the values, in that order."""
+        names = pc.split_pattern(pa.array(self.keys, pa.binary()), SEPARATOR)
+        texts = [pc.list_element(names, side).cast(pa.string()).take(self.key) for side in (0, 1)]
+        return pa.table([*texts, self.minute, *self.values], schema=schema)
+
     def collapse(self, combine: np.ufunc) -> "Series":
         """Combine neighbouring rows that share key and minute."""
         starts = run_starts(self.key << 32 | self.minute)

@@ -23,6 +23,10 @@ from kestrel.timeline.files import FileRef
 Verdicts = Mapping[Part, Integers] | None
 """The result of `find_duplicates`, or None to trust the archive's `duplicate` column."""
 
+QUIET_MINUTE_RECORDS = 10_000
+MOST_ITEMS = 6_000_000
+"""Records of quiet minutes are itemized rather than tallied, if there are no more than this."""
+
 _NO_ROWS = np.empty(0, np.int64)
 
 
@@ -31,30 +35,24 @@ def caps_clicks(schedule: Schedule) -> bool:
 
 
 def count_parts(
-    counter: Counter, selection: Selection, parts: Iterable[Part], schedule: Schedule, verdicts: Verdicts = None
-) -> int:
-    """Returns how many records it read, duplicates included.
-
-    The parts are not in log order. That changes which of a user's clicks exceed the cap, but not how many.
-    """
-    records = 0
-    for part in parts:
-        columns, original = _read(selection, part, verdicts)
-        counter.add(columns, schedule, original)
-        records += len(columns)
-    return records
-
-
-def itemize_parts(
     counter: Counter, selection: Selection, parts: Sequence[Part], schedule: Schedule, verdicts: Verdicts
 ) -> tuple[pa.Table, int]:
-    """`count_parts` for quiet minutes: it also returns a row of counts for each record. Needs at least one part."""
-    tables, records = [], 0
+    """Rows that add up to the counts, and how many records were read, duplicates included."""
+    itemize, tables, records = _is_quiet(parts), [], 0
     for part in parts:
         columns, original = _read(selection, part, verdicts)
-        tables.append(counter.itemize(columns, schedule, original))
+        if itemize:
+            tables.append(counter.itemize(columns, schedule, original))
+        else:
+            counter.add(columns, schedule, original)
         records += len(columns)
-    return pa.concat_tables(tables), records
+    return pa.concat_tables(tables) if itemize else counter.table(dictionaries=True), records
+
+
+def _is_quiet(parts: Sequence[Part]) -> bool:
+    records = sum(part.group.rows for part in parts)
+    minutes = max((part.group.end for part in parts), default=0) - min((part.group.start for part in parts), default=0)
+    return 0 < records <= min(MOST_ITEMS, minutes * QUIET_MINUTE_RECORDS)
 
 
 def prime_parts(
