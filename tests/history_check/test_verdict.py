@@ -1,0 +1,288 @@
+"""A small record that keeps every promise, and one doctored copy for each way of breaking one."""
+
+from collections.abc import Callable
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from checks.history.check_ingest import Fates, pauses
+from checks.history.events import PROFILES, Profile
+from checks.history.findings import Findings
+from checks.history.record import MINUTE, Answer, Call, Column, Log, Outcomes, Post, Record, Settings, Window
+from checks.history.recount import Judge, is_blocked, recount
+from checks.history.verdict import check, report
+
+A = 30_000_000 * MINUTE
+B = A + MINUTE
+END = B + MINUTE
+IMPRESSION = next(i for i, p in enumerate(PROFILES) if (p.type, p.campaign, p.publisher) == ("impression", "c1", "p1"))
+CLICK = next(i for i, p in enumerate(PROFILES) if (p.type, p.campaign, p.publisher) == ("click", "c1", "p7") and p.user)
+RATES = {"currency": "USD", "cpm": "2.50", "cpc": "0.40", "campaigns": {}}
+RULES = {"block_publishers": ["p7"]}
+OPEN, ROLL_UP, CURSOR, STREAM, CLOSED, EXACT, AMENDED, SWITCHED, FINAL = range(9)
+RATES_SET, INVOICE, RECEIPT, CREATE, ACTIVATE, ACTIVE, LAST_INVOICE = range(7)
+
+
+def at(seconds: float) -> int:
+    return B + int(seconds * 1000)
+
+
+def text(moment: int) -> str:
+    return datetime.fromtimestamp(moment / 1000, UTC).isoformat()
+
+
+def counts(impressions: int, clicks: int, invalid_clicks: int = 0) -> dict[str, tuple[int, int, int, int]]:
+    return {"c1": (impressions, clicks, 0, invalid_clicks)}
+
+
+def read(second: float, cursor: int, *windows: Window, reader: str = "r", **more: Any) -> Answer:
+    exact_until = END if windows[-1].exact else B
+    times = at(second), at(second + 0.1), windows[0].start, END
+    return replace(Answer(reader, 0, "g", *times, None, at(second), False, cursor, exact_until, list(windows)), **more)
+
+
+def call(second: float, method: str, path: str, body: Any, reply: Any, status: int = 200) -> Call:
+    return Call(method, path, at(second), at(second + 0.1), status, body, reply)
+
+
+def invoice(second: float, start: int, epoch: int, position: int, total: str, **lines: Any) -> Call:
+    period = {"from": text(start), "to": text(start + MINUTE)}
+    reply = {"id": f"i{position}", "advertiser": "a", **period, "total": total, "rates": dict(RATES), "adjustments": []}
+    reply |= {"basis": [{**period, "epoch": epoch, "position": position}], **lines}
+    return call(second, "POST", "/v1/invoices", {"advertiser": "a", "from": start, "to": start + MINUTE}, reply)
+
+
+def line(impressions: int, clicks: int, amount: str, **more: str) -> dict[str, Any]:
+    return {"campaign": "c1", "impressions": impressions, "clicks": clicks, "amount": amount, **more}
+
+
+def epoch(number: int, rules: dict[str, Any], start: str | None) -> dict[str, Any]:
+    known = {"epoch": number, "rules": rules, "replay_from": start, "note": f"e{number}"}
+    return {**known, "state": "active", "activated": True}
+
+
+def add_events(record: Record, *events: tuple[int, int, int]) -> None:
+    for key, profile, time in events:
+        record.events.advertiser.append(0)
+        record.events.key.append(key)
+        record.events.profile.append(profile)
+        record.events.time.append(time)
+
+
+def post(second: float, status: int, serials: list[int], outcomes: Outcomes) -> Post:
+    return Post(at(second), at(second + 0.1), "g", status, Column("I", serials), outcomes, retry_after=True)
+
+
+@pytest.fixture
+def record() -> Record:
+    """In minute B: an impression, a click, a duplicate, an invalid event, a refused one and a late one."""
+    record = Record(1, Settings(1, 3000, 2000, 2 * MINUTE, 10**10), ["a"], [(A, END)], at(0), at(0.1))
+    add_events(record, (0, IMPRESSION, B), (0, CLICK, B), (0, IMPRESSION, B + 1))
+    add_events(record, (3, CLICK, B), (4, CLICK, B), (5, IMPRESSION, B), (6, IMPRESSION, A))
+    record.events.flaws[3] = 0
+    record.posts = [
+        post(5, 429, [0, 1, 2, 3, 4], Outcomes(3, [], [4], [], [{"index": 3, "reason": "type"}], None)),
+        post(70, 202, [5], Outcomes(0, [0], [], [], [], "r1")),
+        post(400, 200, [6], Outcomes(1, [], [], [], [], None)),
+    ]
+    record.logs[0] = Log(Column("q", [10, 11, 12, 30, 60]), Column("I", [0, 1, 2, 5, 6]))
+    record.fences[0] = 6
+    provisional = Window(B, END, False, False, 12, 1, counts(1, 1))
+    switched = Window(B, END, True, True, 50, 2, counts(2, 0, 1), "epoch", 49)
+    record.answers = [
+        read(10, 12, replace(provisional)),
+        read(11, 12, replace(provisional, epochs=[1]), step="hour"),
+        read(12, 12, replace(provisional), after=12),
+        read(13, 12, replace(provisional), reader="s", after=12, streamed=True),
+        read(64, 20, replace(provisional, closed=True, version=20)),
+        read(65, 21, Window(B, END, True, True, 21, 1, counts(1, 1), "close", 19)),
+        read(72, 31, Window(B, END, True, True, 31, 1, counts(2, 1), "amendment", 30)),
+        read(310, 50, replace(switched)),
+        read(410, 61, Window(A, B, True, True, 61, 2, counts(1, 0), "amendment", 60), switched, reader="final"),
+    ]
+    record.epochs = [epoch(1, {}, None), epoch(2, RULES, text(A))]
+    record.calls = [
+        call(1, "PUT", "/v1/advertisers/a/rates", RATES, RATES),
+        invoice(66, B, 1, 21, "0.40", lines=[line(1, 1, "0.40")]),
+        call(71, "GET", "/v1/receipts/r1", None, {"saved": True}),
+        call(190, "POST", "/v1/epochs", {"rules": RULES, "activate": False, "note": "e2"}, {"epoch": 2}, 202),
+        call(200, "POST", "/v1/epochs/2/activate", None, {}),
+        call(300, "GET", "/v1/epochs/2", None, dict(record.epochs[1])),
+        invoice(405, A, 2, 61, "-0.40", lines=[line(1, 0, "0.00")], adjustments=[line(1, -1, "-0.40", invoice="i21")]),
+    ]
+    return record
+
+
+def test_an_honest_record_passes_also_after_saving(record: Record, tmp_path: Path) -> None:
+    record.save(tmp_path / "record")
+    loaded = Record.load(tmp_path / "record")
+    assert loaded == record
+    findings = check(loaded)
+    assert not findings.violations, findings.examples
+    assert report(loaded, findings).splitlines()[-1].startswith("PASS")
+
+
+def put(target: Any, **changes: Any) -> None:
+    for name, value in changes.items():
+        setattr(target, name, value)
+
+
+def window(record: Record, answer: int) -> Window:
+    return record.answers[answer].windows[-1]
+
+
+def lose_record(record: Record) -> None:
+    del record.logs[0].positions[2], record.logs[0].serials[2]
+
+
+def log_event(record: Record, serial: int) -> None:
+    record.logs[0].positions.append(70)
+    record.logs[0].serials.append(serial)
+
+
+def again(record: Record, answer: int, second: float, **changes: Any) -> None:
+    times = {"sent": at(second), "done": at(second + 0.1), "as_of": at(second)}
+    record.answers.append(replace(record.answers[answer], **times | changes))
+
+
+def repeat_call(record: Record, index: int, second: float, status: int = 200, **changes: Any) -> None:
+    old = record.calls[index]
+    record.calls.append(call(second, old.method, old.path, old.body, old.reply | changes, status))
+
+
+def old_stream(record: Record) -> None:
+    for second in range(20, 26):
+        again(record, STREAM, second, sent=at(13), as_of=at(13))
+
+
+def half_replay(record: Record) -> None:
+    windows = [Window(A, B, True, True, 3, 1, {}, "close", 0), window(record, SWITCHED)]
+    again(record, SWITCHED, 290, reader="other", start=A, windows=windows)
+
+
+def listing(record: Record, path: str, reply: dict[str, Any]) -> None:
+    record.calls.append(call(420, "GET", path, None, reply))
+
+
+DOCTORED: list[tuple[str, Callable[[Record], object]]] = [
+    ("durability", lose_record),
+    ("not written", lambda r: log_event(r, 4)),
+    ("not written", lambda r: log_event(r, 3)),
+    ("log", lambda r: r.logs[0].foreign.append("{}")),
+    ("log", lambda r: r.logs[0].positions.reverse()),
+    ("outcomes", lambda r: put(r.posts[0], status=200)),
+    ("outcomes", lambda r: put(r.posts[0], retry_after=False)),
+    ("outcomes", lambda r: put(r.posts[0].outcomes, saved=4)),
+    ("outcomes", lambda r: put(r.posts[1].outcomes, receipt=None)),
+    ("validation", lambda r: put(r.posts[0].outcomes, saved=4, rejected=[])),
+    ("validation", lambda r: r.events.flaws.clear()),
+    ("receipts", lambda r: repeat_call(r, RECEIPT, 80, saved=False)),
+    ("errors", lambda r: repeat_call(r, RECEIPT, 80, 409)),
+    ("errors", lambda r: put(r.posts[1], outcomes=None, problem=True, status=500)),
+    ("exact recount", lambda r: put(window(r, EXACT), counts=counts(2, 1))),
+    ("exact recount", lambda r: put(window(r, SWITCHED), counts=counts(2, 1))),
+    ("exact recount", lambda r: put(window(r, EXACT), through=30)),
+    ("provisional recount", lambda r: put(window(r, OPEN), counts=counts(2, 1))),
+    ("provisional recount", lambda r: put(window(r, CLOSED), counts=counts(2, 1))),
+    ("inclusion", lambda r: put(window(r, OPEN), counts={}, version=9)),
+    ("inclusion", lambda r: put(r.answers[STREAM], windows=[])),
+    ("inclusion", lambda r: again(r, EXACT, 80, reader="other", after=0)),
+    ("inclusion", lambda r: put(r.calls[RECEIPT], done=at(64.5))),
+    ("staleness", lambda r: put(r.answers[CURSOR], as_of=at(8))),
+    ("staleness", lambda r: put(r.answers[CURSOR], as_of=at(20))),
+    ("staleness", old_stream),
+    ("versions", lambda r: again(r, CLOSED, 66, after=0)),
+    ("versions", lambda r: again(r, CLOSED, 66, reader="other", cursor=22)),
+    ("versions", lambda r: put(window(r, AMENDED), exact=False)),
+    ("one version", lambda r: put(window(r, CLOSED), version=12)),
+    ("newest", lambda r: again(r, CLOSED, 66, reader="other")),
+    ("cursor", lambda r: put(r.answers[CURSOR], after=13)),
+    ("shape", lambda r: put(r.answers[OPEN], start=A)),
+    ("shape", lambda r: put(window(r, EXACT), cause=None)),
+    ("shape", lambda r: put(r.answers[EXACT], exact_until=B)),
+    ("shape", lambda r: put(window(r, OPEN), version=13)),
+    ("closing", lambda r: put(r.answers[CLOSED], sent=at(61), done=at(62), as_of=at(61))),
+    ("closing", lambda r: put(r.posts[1], sent=at(61), done=at(62))),
+    ("paths agree", lambda r: put(window(r, EXACT), counts=counts(2, 1), through=30)),
+    ("causes", lambda r: put(window(r, AMENDED), cause="close")),
+    ("causes", lambda r: put(window(r, AMENDED), cause="epoch")),
+    ("roll-ups", lambda r: put(window(r, ROLL_UP), counts=counts(2, 0))),
+    ("roll-ups", lambda r: put(window(r, ROLL_UP), exact=True)),
+    ("roll-ups", lambda r: put(window(r, ROLL_UP), version=11)),
+    ("roll-ups", lambda r: again(r, FINAL, 411, step="total", windows=[replace(window(r, FINAL), start=A)])),
+    ("staging", lambda r: again(r, SWITCHED, 195)),
+    ("switch", half_replay),
+    ("switch", lambda r: again(r, AMENDED, 305, reader="other")),
+    ("switch", lambda r: r.epochs[1].update(replay_from=text(B))),
+    ("epochs", lambda r: repeat_call(r, ACTIVE, 301, state="cancelled")),
+    ("epochs", lambda r: r.epochs[1].update(rules={"block_publishers": ["p7", "p8"]})),
+    ("epochs", lambda r: listing(r, "/v1/epochs", {"epochs": [{"epoch": n, "state": "staged"} for n in (3, 4)]})),
+    ("epochs", lambda r: put(window(r, OPEN), epoch=9)),
+    ("invoices", lambda r: repeat_call(r, INVOICE, 80, total="0.41")),
+    ("invoices", lambda r: repeat_call(r, INVOICE, 80, id="another")),
+    ("invoices", lambda r: repeat_call(r, INVOICE, 80, 409)),
+    ("invoices", lambda r: put(r.calls[INVOICE], sent=at(30), done=at(31))),
+    ("invoices", lambda r: listing(r, "/v1/invoices?advertiser=a", {"invoices": [{"id": "i61"}]})),
+    ("invoices", lambda r: listing(r, "/v1/invoices/i61/verify", {"id": "i61", "ok": False})),
+    ("invoice recount", lambda r: r.calls[INVOICE].reply["lines"][0].update(impressions=2)),
+    ("invoice recount", lambda r: put(r.calls[INVOICE], sent=at(80), done=at(81))),
+    ("money", lambda r: r.calls[INVOICE].reply.update(total="0.41")),
+    ("money", lambda r: r.calls[INVOICE].reply.update(total="0.41", lines=[line(1, 1, "0.41")])),
+    ("money", lambda r: r.calls[INVOICE].reply["rates"].update(cpm="2.51")),
+    ("adjustments", lambda r: r.calls[LAST_INVOICE].reply["adjustments"][0].update(impressions=0)),
+    ("completion", lambda r: r.unfinished.append("a window did not close")),
+    ("completion", lambda r: put(r.answers[FINAL].windows[0], counts={}, through=0)),
+    ("recovery", lambda r: r.troubles.append(("recovery", "n1 ended by itself"))),
+    ("substance", lambda r: put(r, ended=at(60))),
+    ("substance", lambda r: put(r, answers=r.answers[EXACT:])),
+    ("substance", lambda r: put(r, logs={}, may_wait=True)),
+]
+
+
+@pytest.mark.parametrize(("name", "doctor"), DOCTORED, ids=[name for name, _ in DOCTORED])
+def test_a_doctored_record_fails(record: Record, name: str, doctor: Callable[[Record], object]) -> None:
+    doctor(record)
+    findings = check(record)
+    assert name in findings.violations
+    assert report(record, findings).splitlines()[-1].startswith("FAIL")
+
+
+def test_waiting_may_be_allowed_but_never_a_wrong_answer(record: Record) -> None:
+    put(record, may_wait=True, unfinished=["a window did not close"])
+    assert not check(record).violations
+    lose_record(record)
+    assert set(check(record).violations) == {"durability"}
+
+
+def test_an_old_answer_that_says_so_passes(record: Record) -> None:
+    again(record, EXACT, 80, reader="other", after=0, stale=True, as_of=at(65))
+    assert not check(record).violations
+
+
+def test_a_duplicate_of_a_duplicate_is_one_and_a_distant_twin_is_not(record: Record) -> None:
+    add_events(record, *((9, IMPRESSION, A + minute * MINUTE) for minute in (0, 2, 4, 7)))
+    log = Log(Column("q", [1, 2, 3, 4]), Column("I", [7, 8, 9, 10]))
+    assert list(recount(record, log, Fates(record, Findings()))) == [A, A + 7 * MINUTE]
+
+
+def test_the_rules_follow_the_contract() -> None:
+    event = Profile("click", "c1", "u1", "203.0.113.9", "GoodBOT", None, "s1")
+    assert is_blocked(event, {"block_user_agents": ["bot"]})
+    assert is_blocked(event, {"block_ips": ["2001:db8::/32", "203.0.113.0/25"]})
+    assert not is_blocked(replace(event, ip="unknown"), {"block_ips": ["0.0.0.0/0"], "block_publishers": ["p7"]})
+    assert list(Judge({"max_clicks_per_user": 2}).minute(Column("H", [CLICK, IMPRESSION, CLICK, CLICK]))) == [
+        1,
+        0,
+        1,
+        3,
+    ]
+
+
+def test_a_pause_runs_from_the_first_unanswered_send(record: Record) -> None:
+    refused = Outcomes(0, [], [0], [], [], None)
+    record.posts = [post(1, 429, [0], refused), post(2, 429, [0], refused), replace(record.posts[2], sent=at(3))]
+    record.ended = at(500)
+    assert pauses(record) == [(at(1), at(400.1))]
