@@ -29,6 +29,8 @@ COMMANDS = {
     "replay": ("kestrel.cli.replay", "recount history under new fraud rules"),
     "audit": ("kestrel.cli.audit", "recount the raw log and compare it with the exact counts"),
     "invoice": ("kestrel.cli.invoice", "set rates; issue, list, show and verify invoices"),
+    "backup": ("kestrel.backup.backup_command", "copy a running cluster into a folder, or update that copy"),
+    "restore": ("kestrel.backup.restore_command", "load a backup into a new cluster"),
     "bench": ("kestrel.bench.command", "measure freshness and throughput under the standard load"),
 }
 

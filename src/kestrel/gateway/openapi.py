@@ -47,6 +47,8 @@ _RANGE = {"from": _MINUTE, "to": _MINUTE}
 _AFTER = said(COUNT, "A cursor. The answer is at least as new, and is given even if it is stale.")
 _PATH = {"epoch": COUNT, "partition": COUNT, "advertiser": NAME}
 _DRAINING = record(node=TEXT, draining=FLAG)
+_BINARY = "application/octet-stream"
+_PIECE = {"file": said(TEXT, "A file's description, as `kestrel backup` and `restore` send it."), "offset": COUNT}
 
 OPERATIONS = {
     "POST /v1/events": Operation("Send events", ref("Outcomes"), body=array(ref("Event"))),
@@ -107,6 +109,22 @@ OPERATIONS = {
     "DELETE /v1/nodes/{name}": Operation("Forget a drained or dead node", record(node=TEXT, removed=FLAG)),
     "POST /v1/partitions/{partition}/trust-disks": Operation(
         "Restart a partition from what is left, which may lose events", record(partition=COUNT, term=COUNT), 202
+    ),
+    "GET /v1/backup": Operation("Begin or end a backup", record(cluster=TEXT, time=COUNT, positions=array(COUNT))),
+    "GET /v1/backup/partitions/{partition}": Operation(
+        "Read a partition's timeline, once it has archived a position",
+        TEXT,
+        required={"through": COUNT},
+        media_type=_BINARY,
+    ),
+    "GET /v1/backup/file": Operation("Read a piece of a file", TEXT, required=_PIECE, media_type=_BINARY),
+    "POST /v1/restore": Operation(
+        "Close a new cluster for a restore", record(done=FLAG), body=record(backup=TEXT, settings=mapping(COUNT))
+    ),
+    "PUT /v1/restore/file": Operation("Upload a piece of a file, as the body", record(received=COUNT), required=_PIECE),
+    "POST /v1/restore/timeline": Operation("Restore one partition", record(restored=FLAG), required={"file": TEXT}),
+    "POST /v1/restore/finish": Operation(
+        "End a restore, and open the cluster", record(done=FLAG), body=record(backup=TEXT, shared=record())
     ),
     "GET /healthz": Operation("Ask whether this node has rejoined and caught up", record(ready=FLAG)),
     "GET /metrics": Operation("Read this node's Prometheus metrics", TEXT, media_type="text/plain"),

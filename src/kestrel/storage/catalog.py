@@ -48,7 +48,7 @@ class Catalog:
 
     def follow(self, record: records.Record, files: dict[str, FileRef]) -> None:
         match record:
-            case records.Cutover() | records.Staged():
+            case records.Cutover() | records.Staged() | records.Receive():
                 self._update(files, (ref.name for ref in record.files))
             case records.Rewrite():
                 self._update(files, (*record.removed, *(ref.name for ref in record.added)))
@@ -56,6 +56,8 @@ class Catalog:
                 self._update(files, record.holders)
             case records.Switch() | records.Cancel() | records.Expire():
                 self._update(files, self.files.keys() - files.keys())
+            case records.Restore():
+                self._update(files, self.files.keys() | files.keys())
 
     def next_assignment(self, holder: Holder) -> Assign:
         names = list(islice(holder.untold, _FILES_IN_ASSIGN))

@@ -20,6 +20,7 @@ T = TypeVar("T")
 CHUNK_BYTES = MIB
 DAMAGED = ".damaged"
 _PARTIAL = ".part"
+_UPLOAD = ".upload"
 _HOT_MINUTES = 60
 
 
@@ -96,6 +97,32 @@ class Copies:
         finally:
             with contextlib.suppress(OSError):
                 file.close()
+
+    def append(self, ref: FileRef, offset: int, data: bytes | memoryview) -> int:
+        """Blocks. Adds to a file that a client sends, if `offset` is its end, and returns the new end.
+
+        The copy appears once it is whole and verified. If it fails its checksum, the end is 0 again.
+        """
+        if self.shelf.has(ref):
+            return ref.size
+        name = ref.name + _UPLOAD
+        path = self.shelf.path(name)
+        disk.make_directory(path.parent)
+        with path.open("ab") as file:
+            if file.tell() == offset:
+                file.write(data)
+                file.flush()
+                disk.sync_or_stop(file.fileno(), path)
+            end = file.tell()
+        if end < ref.size:
+            return end
+        if self.shelf.checksum(name) != ref.checksum:
+            path.unlink()
+            return 0
+        with self._naming:
+            path.replace(self.shelf.path(ref.name))
+        disk.sync_path(path.parent)
+        return ref.size
 
     def claim(self, name: str) -> bool:
         """Blocks. Whether the file is here; if so its name is durable, and no deletion decided earlier takes it."""

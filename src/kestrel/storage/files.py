@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from kestrel.errors import KestrelError, NotLeader, Unavailable
+from kestrel.errors import KestrelError, NotLeader, Overloaded, Unavailable
 from kestrel.storage.copies import DAMAGED, Copies
 from kestrel.storage.duties import Duties
 from kestrel.storage.garbage import AskNeed, Collector, Verdicts
@@ -47,6 +47,7 @@ class Files:
         self._storing: set[asyncio.Task[set[str]]] = set()
         self._unanswered: Counter[str] = Counter()
         self._late: set[str] = set()
+        self._receiving: set[str] = set()
         self._tidying: dict[int, asyncio.Task[None]] = {}
         node.network.handle(AskNeed, self._answer_need)
 
@@ -89,6 +90,16 @@ class Files:
             await asyncio.wait(awaited, timeout=STRAGGLER_S)
         self._late = (self._late | calls.keys()) - set(holders())
         return tuple(replace(ref, holders=holders()) for ref in refs)
+
+    async def receive(self, ref: FileRef, offset: int, data: bytes | memoryview) -> int:
+        """Takes a piece of a file from outside the cluster. Returns how much of the file this node has."""
+        if ref.name in self._receiving:
+            raise Overloaded(f"node {self._node.name} is still writing an earlier piece of {ref.name}")
+        self._receiving.add(ref.name)
+        try:
+            return await self._copies.run(self._copies.append, ref, offset, data)
+        finally:
+            self._receiving.discard(ref.name)
 
     async def discard(self, name: str) -> None:
         """A reader found the local copy damaged. One that this node must hold is checked before it is given up."""

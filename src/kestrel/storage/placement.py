@@ -10,7 +10,9 @@ COPIES = 3
 
 def cold_day(ref: FileRef, exact_until: int) -> int | None:
     """The day with which an archive moves to history nodes, once a whole further day has closed."""
-    if ref.kind != "archive" or ref.end > (exact_until // DAY_MINUTES - 1) * DAY_MINUTES:
+    # A restore's archives move on as they come, since the replicas alone may have no room for all of them.
+    archive = ref.kind == "archive" or (ref.kind == "incoming" and ref.name.endswith(".parquet"))
+    if not archive or ref.end > (exact_until // DAY_MINUTES - 1) * DAY_MINUTES:
         return None
     return ref.start // DAY_MINUTES
 

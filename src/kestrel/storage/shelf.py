@@ -20,6 +20,7 @@ _NAME = re.compile(r"\d{1,9}(/[\w=-][\w.=-]{0,199}){1,4}", re.ASCII)
 _READ_BYTES = 1024 * 1024
 
 Checksum = xxhash.xxh3_128
+_Kind = Literal["archive", "index", "block", "incoming"]
 
 
 class MissingFiles(Unavailable):
@@ -91,9 +92,7 @@ class Shelf:
         disk.make_directory(path.parent)
         return name, path
 
-    def seal(
-        self, name: str, kind: Literal["archive", "index", "block"], rows: int, start: int, end: int, **fields: Any
-    ) -> FileRef:
+    def seal(self, name: str, kind: _Kind, rows: int, start: int, end: int, **fields: Any) -> FileRef:
         """Make a finished file durable, and describe it."""
         path = self.path(name)
         disk.sync_path(path)

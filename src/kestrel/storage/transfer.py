@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
-from kestrel.errors import Damaged, KestrelError, Overloaded, Unavailable, Unconfirmed, Unreachable
+from kestrel.errors import Damaged, KestrelError, NotFound, Overloaded, Unavailable, Unconfirmed, Unreachable
 from kestrel.limits import MIB
 from kestrel.storage.copies import CHUNK_BYTES, Copies
 from kestrel.timeline.files import FileRef
@@ -112,6 +112,22 @@ class Transfers:
             raise Unavailable(f"the transfer of {ref.name} was interrupted; try again")
         if error := download.task.result():
             raise error
+
+    async def read(self, ref: FileRef, offset: int, urgency: Urgency) -> memoryview:
+        """One unverified chunk, from the first holder that gives it. `NotFound` says that `ref` may be out of date."""
+        errors: dict[str, KestrelError] = {}
+        for holder in sorted(ref.holders, key=lambda name: self._silent.get(name, 0.0) > time.monotonic()):
+            try:
+                request = ReadChunk(ref, offset, urgency)
+                return await self._node.network.call(holder, request, memoryview, CHUNK_TIMEOUT_S, bulk=True)
+            except KestrelError as error:
+                errors[holder] = error
+                if isinstance(error, Unreachable | Unconfirmed):
+                    self._silent[holder] = time.monotonic() + _SHUN_S
+        causes = "; ".join(f"{holder}: {error}" for holder, error in errors.items())
+        paused = any(isinstance(error, Overloaded) for error in errors.values())
+        silent = errors and all(isinstance(error, Unavailable) for error in errors.values())
+        raise (Overloaded if paused else Unavailable if silent else NotFound)(f"{ref.name} can't be read ({causes})")
 
     async def pace(self, urgency: Urgency, size: int) -> None:
         if urgency is Urgency.REPAIR:

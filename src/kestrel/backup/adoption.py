@@ -1,0 +1,139 @@
+"""A leader's part in a restore: it takes in the backup's files, then becomes its timeline with one record."""
+
+from __future__ import annotations
+
+import asyncio
+from functools import partial
+from typing import TYPE_CHECKING
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from kestrel.backup import gate
+from kestrel.errors import Conflict, Damaged, Invalid, Overloaded, Unavailable
+from kestrel.log.entry import Payload, Snapshot
+from kestrel.storage.shelf import partition_of_file
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.records import Receive, Restore
+from kestrel.timeline.timeline import Timeline
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+    from kestrel.node.partition import Partition
+
+POSITIONS_PER_S = 2**22
+"""More than a partition can use. A restore skips to this rate's position, which no earlier history can have reached."""
+_COUNTED_FROM_MS = 1_577_836_800_000
+"""The start of 2020, which keeps positions below 2**53 until 2088."""
+
+
+class AskCondition(Struct, frozen=True):
+    partition: int
+
+
+class Condition(Struct, frozen=True):
+    blank: bool
+    restored: bool
+
+
+class Upload(Struct, frozen=True):
+    ref: FileRef
+    offset: int
+    data: Payload
+
+
+class Adopt(Struct, frozen=True):
+    """`timeline` is an uploaded file, since books can outgrow a request. Its `last` is its archived position."""
+
+    timeline: FileRef
+
+
+def install(node: Node) -> None:
+    node.network.handle(AskCondition, partial(_condition, node))
+    node.network.handle(Upload, partial(_upload, node))
+    node.network.handle(Adopt, partial(_adopt, node))
+
+
+def _is_blank(partition: Partition) -> bool:
+    timeline = partition.timeline
+    archived = any(file.kind != "incoming" for file in timeline.files.values())
+    unarchived = partition.state.unarchived_events or partition.intake.bytes
+    return not (archived or unarchived or timeline.books or timeline.lost or timeline.last_epoch > 1)
+
+
+def _is_restored(partition: Partition) -> bool:
+    """A restore begins only where no positions were lost, and its record loses some."""
+    return bool(partition.timeline.lost)
+
+
+async def _condition(node: Node, request: AskCondition) -> Condition:
+    # From here on this leader refuses events if the gate is closed, so a blank partition stays blank.
+    await gate.read(node)
+    partition = node.leading(request.partition)
+    await partition.confirm()
+    return Condition(_is_blank(partition), _is_restored(partition))
+
+
+async def _upload(node: Node, request: Upload) -> int:
+    """Returns where to go on. The file's size means that it is on two machines, and known to the log."""
+    ref, number = request.ref, partition_of_file(request.ref.name)
+
+    def wanted() -> bool:
+        partition = node.leading(number)
+        return not _is_restored(partition) and ref.name not in partition.timeline.files
+
+    await gate.require_loading(node)
+    if not wanted():
+        return ref.size
+    if node.wal.full:
+        raise Overloaded(f"the disk of node {node.name} is nearly full; the restore goes on once it has room")
+    if (received := await node.files.receive(ref, request.offset, request.data)) < ref.size:
+        return received
+    try:
+        spread = await node.files.spread([replace(ref, holders=())], node.leading(number).replica.route.nodes)
+    except Damaged:
+        return 0
+    # Checked again with no pause before the proposal: a late repeat would turn a restored file back into "incoming".
+    if wanted():
+        await node.leading(number).propose(Receive(spread))
+    return ref.size
+
+
+async def _adopt(node: Node, request: Adopt) -> bool:
+    number = partition_of_file(request.timeline.name)
+    await gate.require_loading(node)
+    partition = node.leading(number)
+    await partition.confirm()
+    if _is_restored(partition):
+        if all(after != request.timeline.last for after, _ in partition.timeline.lost):
+            raise Conflict(f"partition {number} lost records during the restore; restore onto a new cluster")
+        return True
+    state = await _read_uploaded(node, partition, request.timeline.name)
+    try:
+        backup = Timeline.restore(Snapshot(0, 0, state))
+    except msgspec.DecodeError as error:
+        raise Invalid(f"{request.timeline.name} is not a partition's timeline: {error}") from None
+    if _is_restored(partition):
+        return await _adopt(node, request)
+    timeline = partition.timeline
+    if not _is_blank(partition):
+        raise Conflict(f"partition {number} has taken events since the restore began; restore onto a new cluster")
+    if missing := backup.files.keys() - timeline.files.keys():
+        raise Conflict(f"partition {number} has not been sent {min(missing)}; run `kestrel restore` again")
+    if timeline.time < backup.time:
+        raise Conflict("this cluster's clocks are behind those of the cluster that was backed up; set them right")
+    target = max((timeline.time - _COUNTED_FROM_MS) * POSITIONS_PER_S // 1000, backup.position + POSITIONS_PER_S)
+    if not await partition.propose(Restore(state), positions=target - timeline.position):
+        raise Conflict(f"partition {number} did not accept the backup's timeline; restore onto a new cluster")
+    return True
+
+
+async def _read_uploaded(node: Node, partition: Partition, name: str) -> bytes:
+    ref = partition.timeline.files.get(name)
+    if ref is None:
+        raise Conflict(f"partition {partition.number} has not been sent {name}; run `kestrel restore` again")
+    await node.files.fetch([ref])
+    if not await node.files.duties.check(ref):
+        raise Unavailable(f"this node's copy of {name} was damaged; try again")
+    return await asyncio.to_thread(node.files.shelf.path(name).read_bytes)

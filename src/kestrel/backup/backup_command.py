@@ -1,0 +1,45 @@
+"""Back a running cluster up into a folder. Run it again to update the folder, or to go on after an interruption.
+
+It holds every event that was acknowledged before it began, with all epochs, rates and invoices.
+
+example:
+  kestrel backup /mnt/backups/kestrel --dir data
+"""
+
+import argparse
+import asyncio
+import time
+
+from kestrel.backup import command
+from kestrel.backup.folder import Folder
+from kestrel.backup.take import Backup
+from kestrel.cli.output import print_json, say
+from kestrel.client import AsyncClient
+from kestrel.launch.lock import locked
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    command.add_arguments(parser)
+    parser.add_argument("--verify", action="store_true", help="also reread the folder's files, and replace bad ones")
+    parser.add_argument("--replace", action="store_true", help="overwrite the backup of another cluster")
+
+
+def run(args: argparse.Namespace) -> int:
+    folder, client = Folder(args.folder), command.connect(args)
+    folder.check_usable()
+    with locked(folder.root, "`kestrel backup`"):
+        asyncio.run(_take(args, client, folder))
+    return 0
+
+
+async def _take(args: argparse.Namespace, client: AsyncClient, folder: Folder) -> None:
+    began = time.monotonic()
+    async with client:
+        backup = Backup(client, folder, args.verify)
+        manifest = await command.showing("backing up", backup.tally, backup.take(args.replace))
+    facts = command.summary(manifest, backup.files, backup.tally, time.monotonic() - began)
+    if args.json:
+        print_json(facts)
+    else:
+        say(f"{folder.root} holds everything acknowledged before {manifest.began}: {command.contents(facts)}.")
+        say(f"Copied {command.size(facts['copied_bytes'])} in {facts['seconds']:.1f} s.")

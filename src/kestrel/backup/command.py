@@ -1,0 +1,67 @@
+"""What `kestrel backup` and `kestrel restore` share."""
+
+import argparse
+import asyncio
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import Any, TypeVar
+
+from kestrel.backup.folder import Manifest
+from kestrel.backup.work import Tally
+from kestrel.cli import options
+from kestrel.cli.output import plural
+from kestrel.cli.progress import Progress
+from kestrel.client import AsyncClient
+from kestrel.limits import KIB, MIB
+from kestrel.timeline.files import FileRef
+from kestrel.times import parse_duration
+
+T = TypeVar("T")
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("folder", type=Path, metavar="FOLDER", help="the backup's folder")
+    parser.add_argument(
+        "--timeout", default="5m", metavar="DURATION", help="give up when one step fails for this long (default: 5m)"
+    )
+    options.add_cluster(parser)
+
+
+def connect(args: argparse.Namespace) -> AsyncClient:
+    return AsyncClient(options.access(args), timeout=parse_duration(args.timeout, "--timeout") / 1000)
+
+
+async def showing(title: str, tally: Tally, work: Coroutine[Any, Any, T]) -> T:
+    task = asyncio.create_task(work)
+    try:
+        with Progress(title) as progress:
+            while not (await asyncio.wait([task], timeout=0.2))[0]:
+                if tally.bytes_due:
+                    detail = f"{size(tally.bytes_done)}, {tally.partitions_done} of {tally.partitions} partitions"
+                else:
+                    detail = "waiting for the latest events to be archived"
+                progress.show(tally.bytes_done, tally.bytes_due, detail)
+        return task.result()
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+
+
+def summary(manifest: Manifest, files: list[FileRef], tally: Tally, seconds: float) -> dict[str, Any]:
+    return {
+        "cluster": manifest.cluster,
+        "began": manifest.began,
+        "records": sum(ref.rows for ref in files if ref.kind == "archive"),
+        "files": len(files),
+        "bytes": sum(ref.size for ref in files),
+        "copied_bytes": tally.bytes_copied,
+        "seconds": round(seconds, 3),
+    }
+
+
+def contents(facts: dict[str, Any]) -> str:
+    return f"{plural(facts['records'], 'record')} in {plural(facts['files'], 'file')}, {size(facts['bytes'])}"
+
+
+def size(count: int) -> str:
+    return f"{count / MIB:,.1f} MiB" if count >= MIB else f"{count / KIB:,.0f} KiB"

@@ -1,0 +1,95 @@
+"""`/v1/backup`. It only reads: the cluster keeps no state for a backup, so any gateway can continue one."""
+
+from __future__ import annotations
+
+import asyncio
+import itertools
+import time
+from functools import partial
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from kestrel import times
+from kestrel.backup.wire import BINARY, Outline, Shared, parse_file, parse_number
+from kestrel.errors import Conflict, Unavailable
+from kestrel.gateway.http import Request, Response, json_response
+from kestrel.node import orders
+from kestrel.node.orders import Order
+from kestrel.storage.transfer import Urgency
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+
+ARCHIVE_WAIT_S = 8.0
+"""In one request, which must end before the client takes the gateway for hung."""
+_LOOK_EVERY_S = 0.1
+
+
+class AskPosition(Struct, frozen=True):
+    partition: int
+
+
+class AskTimeline(Struct, frozen=True):
+    partition: int
+    through: int
+
+
+def install(node: Node) -> None:
+    node.network.handle(AskPosition, partial(_position, node))
+    node.network.handle(AskTimeline, partial(_archived_timeline, node))
+    if node.api is not None:
+        node.api.route("GET", "/v1/backup", partial(_get_outline, node))
+        node.api.route("GET", "/v1/backup/partitions/{partition}", partial(_get_timeline, node))
+        node.api.route("GET", "/v1/backup/file", partial(_get_chunk, node))
+
+
+async def stored_orders(node: Node) -> list[Order]:
+    """Read from the store, not from this node's copy: a timeline may already know of a newer epoch."""
+    found = []
+    for number in itertools.count(orders.FIRST.epoch.number + 1):
+        value, _ = await node.view.read(orders.key_of(number))
+        if value is None:
+            break
+        found.append(orders.decode(value))
+    return found
+
+
+async def _get_outline(node: Node, request: Request) -> Response:
+    view, began = node.view, times.now_ms()
+    positions = await node.leaders.each(AskPosition, int)
+    shared = Shared(await stored_orders(node), sorted(view.revoked))
+    return json_response(Outline(view.cluster.id, view.settings, began, positions, shared))
+
+
+async def _get_timeline(node: Node, request: Request) -> Response:
+    partition = parse_number(request.params["partition"], "partition", node.view.settings.partitions)
+    ask = AskTimeline(partition, parse_number(request.required("through"), "through", 2**53))
+    return Response(await node.leaders.call(partition, ask, bytes, ARCHIVE_WAIT_S + 5, bulk=True), content_type=BINARY)
+
+
+async def _get_chunk(node: Node, request: Request) -> Response:
+    ref = parse_file(request.required("file"))
+    offset = parse_number(request.required("offset"), "offset", ref.size)
+    return Response(bytes(await node.files.transfers.read(ref, offset, Urgency.MOVE)), content_type=BINARY)
+
+
+async def _position(node: Node, request: AskPosition) -> int:
+    partition = node.leading(request.partition)
+    await partition.confirm()
+    return partition.timeline.position
+
+
+async def _archived_timeline(node: Node, request: AskTimeline) -> bytes:
+    """A timeline whose files hold every event up to the position, so that a backup needs no log."""
+    await node.leading(request.partition).confirm()
+    deadline = time.monotonic() + ARCHIVE_WAIT_S
+    while time.monotonic() < deadline:
+        partition = node.leading(request.partition)
+        timeline = partition.timeline
+        if timeline.position < request.through or timeline.has_lost(request.through):
+            raise Conflict(f"partition {request.partition} does not hold position {request.through}; start again")
+        if timeline.archived >= request.through or not partition.state.unarchived_events:
+            return timeline.snapshot().state
+        await asyncio.sleep(_LOOK_EVERY_S)
+    raise Unavailable(f"partition {request.partition} has not yet archived its latest events; see `kestrel status`")

@@ -1,0 +1,75 @@
+"""Restores a backup onto a new cluster. The folder is only read."""
+
+import asyncio
+import os
+
+from kestrel.backup.folder import Folder
+from kestrel.backup.wire import BINARY, Begin, Finish, file_parameter
+from kestrel.backup.work import FILES_AT_ONCE, PARTITIONS_AT_ONCE, Tally, for_each
+from kestrel.client import AsyncClient
+from kestrel.client.transport import ANSWER_S, Request
+from kestrel.errors import Unavailable
+from kestrel.limits import MIB
+from kestrel.timeline.files import FileRef
+
+CHUNK_BYTES = 2 * MIB
+SLOWEST_BYTES_PER_S = 2 * MIB
+MOST_RESTARTS = 10
+"""Of one file. A new leader, or a node that lost its disk, has none of what was sent before."""
+
+
+class Restoration:
+    def __init__(self, folder: Folder) -> None:
+        """Raises unless every file is there, before any cluster is touched."""
+        self.id, self.manifest = folder.read()
+        self._folder = folder
+        self._partitions = [(timeline, folder.files_of(timeline)) for timeline in self.manifest.timelines]
+        self.files = [ref for _, refs in self._partitions for ref in refs]
+        folder.check(self.files, contents=False)
+        self.tally = Tally(partitions=len(self._partitions), bytes_due=sum(ref.size for ref in self.files))
+
+    async def check(self) -> None:
+        async def check(ref: FileRef) -> None:
+            await asyncio.to_thread(self._folder.check, [ref])
+            self.tally.bytes_done += ref.size
+
+        await for_each(self.files, check, FILES_AT_ONCE)
+
+    async def run(self, client: AsyncClient) -> bool:
+        """False if the cluster had been restored from this backup already."""
+
+        async def restore(partition: tuple[FileRef, list[FileRef]]) -> None:
+            timeline, refs = partition
+            await for_each(refs, lambda ref: self._upload(client, ref), FILES_AT_ONCE)
+            query = {"file": file_parameter(timeline)}
+            await client.call("POST", "/v1/restore/timeline", query=query, silence=_silence(timeline))
+            self.tally.partitions_done += 1
+
+        if (await client.call("POST", "/v1/restore", Begin(self.id, self.manifest.settings)))["done"]:
+            return False
+        await for_each(self._partitions, restore, PARTITIONS_AT_ONCE)
+        await client.call("POST", "/v1/restore/finish", Finish(self.id, self.manifest.shared), silence=4 * ANSWER_S)
+        return True
+
+    async def _upload(self, client: AsyncClient, ref: FileRef) -> None:
+        parameter, offset, restarts = file_parameter(ref), 0, 0
+        with self._folder.complete.path(ref.name).open("rb") as file:
+            while offset < ref.size:
+                chunk = await asyncio.to_thread(os.pread, file.fileno(), CHUNK_BYTES, offset)
+                silence = _silence(ref) if offset + len(chunk) == ref.size else ANSWER_S
+                query = {"file": parameter, "offset": str(offset)}
+                request = Request("PUT", "/v1/restore/file", query, chunk, BINARY, silence)
+                received = (await client.transport.call(request, client.timeout)).json()["received"]
+                if received <= offset:
+                    # The leader also starts over if the whole failed its checksum.
+                    await asyncio.to_thread(self._folder.check, [ref])
+                    if (restarts := restarts + 1) > MOST_RESTARTS:
+                        raise Unavailable(f"the cluster keeps losing {ref.name}; see `kestrel status`, then try again")
+                self.tally.bytes_done += received - offset
+                self.tally.bytes_copied += len(chunk)
+                offset = received
+
+
+def _silence(ref: FileRef) -> float:
+    """The answer waits until the file is verified and on a second machine."""
+    return ANSWER_S + ref.size / SLOWEST_BYTES_PER_S

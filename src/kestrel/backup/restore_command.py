@@ -1,0 +1,50 @@
+"""Restore a backup onto a new cluster, of any size. Run it again to go on after an interruption.
+
+Until it ends, the cluster takes no events and gives no counts. --check names the flags that the cluster needs.
+
+example:
+  kestrel restore /mnt/backups/kestrel --check
+  kestrel up --dir new --nodes 5 --partitions 6
+  kestrel restore /mnt/backups/kestrel --dir new
+"""
+
+import argparse
+import asyncio
+import time
+
+from kestrel.backup import command
+from kestrel.backup.folder import Folder
+from kestrel.backup.put_back import Restoration
+from kestrel.backup.wire import flags_of
+from kestrel.cli.output import print_json, say
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    command.add_arguments(parser)
+    parser.add_argument("--check", action="store_true", help="only verify the folder's checksums; needs no cluster")
+
+
+def run(args: argparse.Namespace) -> int:
+    began = time.monotonic()
+    restoration = Restoration(Folder(args.folder))
+    manifest = restoration.manifest
+    outcome = asyncio.run(_restore(args, restoration))
+    facts = command.summary(manifest, restoration.files, restoration.tally, time.monotonic() - began)
+    if args.json:
+        print_json({"outcome": outcome, **facts, "flags": flags_of(manifest.settings)})
+        return 0
+    say(f"The backup of {manifest.began} is {outcome}: {command.contents(facts)}.")
+    if args.check:
+        say(f"Restore it onto a new cluster that was started with {flags_of(manifest.settings)}")
+    else:
+        say("Events sent after that time may be missing. Sending them again is safe.")
+    return 0
+
+
+async def _restore(args: argparse.Namespace, restoration: Restoration) -> str:
+    if args.check:
+        await command.showing("checking", restoration.tally, restoration.check())
+        return "intact"
+    async with command.connect(args) as client:
+        restored = await command.showing("restoring", restoration.tally, restoration.run(client))
+    return "restored" if restored else "already restored"

@@ -1,0 +1,102 @@
+"""`/v1/restore`. Every request is safe to repeat, so a restore that stopped anywhere goes on when it is run again."""
+
+from __future__ import annotations
+
+from functools import partial
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from kestrel.backup import gate
+from kestrel.backup.adoption import Adopt, AskCondition, Condition, Upload
+from kestrel.backup.export import stored_orders
+from kestrel.backup.gate import Gate
+from kestrel.backup.wire import Begin, Finish, flags_of, parse_file, parse_number
+from kestrel.errors import Conflict, Invalid
+from kestrel.gateway.http import Request, Response, json_response
+from kestrel.node import orders
+from kestrel.timeline.files import FileRef
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+
+LONGEST_CALL_S = 1800.0
+"""A file's last chunk is answered only when the whole file has been copied to a second machine."""
+_NOT_NEW = "this cluster already holds events, rates or epochs; a restore needs a new one, and has changed nothing"
+
+
+def install(node: Node) -> None:
+    if node.api is not None:
+        node.api.route("POST", "/v1/restore", partial(_begin, node))
+        node.api.route("PUT", "/v1/restore/file", partial(_put_chunk, node))
+        node.api.route("POST", "/v1/restore/timeline", partial(_adopt, node))
+        node.api.route("POST", "/v1/restore/finish", partial(_finish, node))
+
+
+async def _begin(node: Node, request: Request) -> Response:
+    begin = request.json(Begin)
+    if begin.settings != node.view.settings:
+        raise Conflict(
+            "the backup was counted under other settings than this cluster's; "
+            f"start a new cluster with {flags_of(begin.settings)}"
+        )
+    current, revision = await gate.read(node)
+    if current and current.stage in ("loading", "done"):
+        if current.backup != begin.backup:
+            how = "was restored" if current.stage == "done" else "is being restored"
+            raise Conflict(f"this cluster {how} from another backup; a restore needs a new one")
+        return json_response({"done": current.stage == "done"})
+    if current is None or not current.closed:
+        # Checked before closing as well, so that a restore aimed at a working cluster never interrupts it.
+        if not await _is_new(node):
+            raise Conflict(_NOT_NEW)
+        await gate.write(node, Gate(begin.backup, "checking"), revision)
+        return await _begin(node, request)
+    new = await _is_new(node)
+    await gate.write(node, Gate(begin.backup, "loading" if new else "refused"), revision)
+    if not new:
+        raise Conflict(_NOT_NEW)
+    return json_response({"done": False})
+
+
+async def _is_new(node: Node) -> bool:
+    conditions = await node.leaders.each(AskCondition, Condition)
+    return all(condition.blank for condition in conditions) and not await stored_orders(node)
+
+
+def _file_of(node: Node, request: Request) -> tuple[FileRef, int]:
+    ref = parse_file(request.required("file"))
+    node.files.shelf.path(ref.name)  # It refuses a name that would lead out of the shelf.
+    return ref, parse_number(ref.name.partition("/")[0], "the file's partition", node.view.settings.partitions)
+
+
+async def _put_chunk(node: Node, request: Request) -> Response:
+    ref, partition = _file_of(node, request)
+    offset = parse_number(request.required("offset"), "offset", ref.size)
+    if offset + len(request.body) > ref.size:
+        raise Invalid(f"the body runs past the end of {ref.name}")
+    upload = Upload(ref, offset, request.body)
+    return json_response({"received": await node.leaders.call(partition, upload, int, LONGEST_CALL_S, bulk=True)})
+
+
+async def _adopt(node: Node, request: Request) -> Response:
+    ref, partition = _file_of(node, request)
+    return json_response({"restored": await node.leaders.call(partition, Adopt(ref), bool, LONGEST_CALL_S)})
+
+
+async def _finish(node: Node, request: Request) -> Response:
+    """The orders come last, so that no partition begins an epoch on a timeline that is about to be replaced."""
+    finish = request.json(Finish)
+    current, revision = await gate.read(node)
+    if current == Gate(finish.backup, "loading"):
+        conditions = await node.leaders.each(AskCondition, Condition)
+        if waiting := [number for number, condition in enumerate(conditions) if not condition.restored]:
+            raise Conflict(f"partition {waiting[0]} is not restored yet; run `kestrel restore` again")
+        for order in finish.shared.orders:
+            await node.view.write(orders.key_of(order.epoch.number), msgspec.json.encode(order), 0)
+        for token_id in set(finish.shared.revoked) - node.view.revoked:
+            await node.view.revoke(token_id)
+        await gate.write(node, Gate(finish.backup, "done"), revision)
+    elif current != Gate(finish.backup, "done"):
+        raise Conflict("that backup is not being restored on this cluster; run `kestrel restore`")
+    return json_response({"done": True})

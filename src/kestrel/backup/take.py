@@ -1,0 +1,149 @@
+"""Takes a backup. It pins nothing in the cluster: if compaction removes a file first, it takes a newer timeline."""
+
+import asyncio
+import os
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from kestrel.backup.folder import Folder, Manifest
+from kestrel.backup.wire import Outline, file_parameter
+from kestrel.backup.work import FILES_AT_ONCE, PARTITIONS_AT_ONCE, Tally, for_each
+from kestrel.client import AsyncClient
+from kestrel.client.transport import Query, Request
+from kestrel.errors import Conflict, Damaged, KestrelError, NotFound, Unavailable
+from kestrel.log.entry import Snapshot
+from kestrel.node.orders import Order
+from kestrel.storage import disk
+from kestrel.storage.shelf import Checksum
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.timeline import Timeline
+from kestrel.times import format_time
+
+SILENCE_S = 30.0
+FRUITLESS_ROUNDS = 5
+ROUND_PAUSE_S = 1.0
+_PARTIAL = ".part"
+
+
+class Backup:
+    def __init__(self, client: AsyncClient, folder: Folder, verify: bool = False) -> None:
+        self.tally = Tally()
+        self.files: list[FileRef] = []
+        self._client = client
+        self._folder = folder
+        self._verify = verify
+        self._timelines: dict[int, FileRef] = {}
+        self._finished_epochs: list[int] = []
+
+    async def take(self, replacing: bool = False) -> Manifest:
+        outline = await self._outline()
+        if self._folder.has_backup and not replacing and self._folder.read()[1].cluster != outline.cluster:
+            raise Conflict(
+                f"{self._folder.root} holds the backup of another cluster; "
+                "name another folder, or give that backup up with --replace"
+            )
+        disk.make_directory(self._folder.unfinished.root)
+        self.tally.partitions = len(outline.positions)
+        await for_each(enumerate(outline.positions), lambda each: self._copy_partition(*each), PARTITIONS_AT_ONCE)
+        # Read last, so that there is an order for every epoch that any of the timelines has begun.
+        latest = await self._outline()
+        if latest.cluster != outline.cluster:
+            raise Conflict("the gateways belong to different clusters; check KESTREL_URL")
+        shared = replace(latest.shared, orders=[self._as_of_timelines(order) for order in latest.shared.orders])
+        timelines = [self._timelines[partition] for partition in sorted(self._timelines)]
+        manifest = Manifest(outline.cluster, format_time(outline.time), outline.settings, timelines, shared)
+        await asyncio.to_thread(self._folder.commit, manifest, self.files)
+        return manifest
+
+    def _as_of_timelines(self, order: Order) -> Order:
+        return order if order.epoch.number <= min(self._finished_epochs) else replace(order, finished_events=None)
+
+    async def _get(self, path: str, query: Query | None = None) -> bytes:
+        request = Request("GET", path, query, silence=SILENCE_S)
+        return (await self._client.transport.call(request, self._client.timeout)).body
+
+    async def _outline(self) -> Outline:
+        return msgspec.json.decode(await self._get("/v1/backup"), type=Outline)
+
+    async def _copy_partition(self, partition: int, position: int) -> None:
+        have: set[str] = set()
+        failures: list[KestrelError] = []
+        previous: set[str] = set()
+        fruitless = 0
+
+        async def copy(ref: FileRef) -> None:
+            try:
+                await self._copy_file(ref)
+                have.add(ref.name)
+            except (NotFound, Damaged) as error:
+                self.tally.bytes_due -= ref.size
+                failures.append(error)
+
+        while True:
+            state = await self._get(f"/v1/backup/partitions/{partition}", {"through": position})
+            timeline = Timeline.restore(Snapshot(0, 0, state))
+            wanted = [ref for ref in timeline.files.values() if ref.name not in have]
+            self.tally.bytes_due += sum(ref.size for ref in wanted)
+            # Small files are the next to be merged, and the quickest to save from that.
+            await for_each(sorted(wanted, key=lambda ref: ref.size), copy, FILES_AT_ONCE)
+            if not (lacking := timeline.files.keys() - have):
+                break
+            fruitless = fruitless + 1 if lacking & previous else 0
+            if fruitless >= FRUITLESS_ROUNDS:
+                raise Unavailable(f"{failures[-1]}; see `kestrel status`. The last complete backup is unchanged")
+            previous = lacking
+            failures.clear()
+            await asyncio.sleep(fruitless * ROUND_PAUSE_S)
+        saved = await asyncio.to_thread(self._folder.add_timeline, partition, state, timeline.archived)
+        self._timelines[partition] = saved
+        self._finished_epochs.append(timeline.last_epoch - (timeline.replay is not None))
+        self.files += [*timeline.files.values(), saved]
+        self.tally.partitions_done += 1
+
+    async def _copy_file(self, ref: FileRef) -> None:
+        if await asyncio.to_thread(self._has, ref):
+            self.tally.bytes_done += ref.size
+            return
+        path = self._folder.unfinished.path(ref.name)
+        partial = path.with_name(path.name + _PARTIAL)
+        disk.make_directory(path.parent)
+        # A wrong checksum may come from what an earlier run left, or from any one holder, so each goes first in turn.
+        for turn in range(len(ref.holders) + 1):
+            if await self._download(replace(ref, holders=ref.holders[turn:] + ref.holders[:turn]), partial):
+                partial.replace(path)
+                self.tally.bytes_done += ref.size
+                return
+            partial.unlink()
+        raise Damaged(f"every copy of {ref.name} in the cluster fails its checksum")
+
+    def _has(self, ref: FileRef) -> bool:
+        shelves = self._folder.unfinished, self._folder.complete
+        shelf = next((shelf for shelf in shelves if shelf.has(ref)), None)
+        return shelf is not None and (not self._verify or self._folder.is_intact(shelf, ref))
+
+    async def _download(self, ref: FileRef, partial: Path) -> bool:
+        """Goes on from the end of `partial`, and returns whether the result is right."""
+        digest, parameter, shown = Checksum(), file_parameter(ref), 0
+        with partial.open("a+b") as file:
+
+            def read_back() -> None:
+                file.seek(0)
+                while block := file.read(1 << 20):
+                    digest.update(block)
+
+            await asyncio.to_thread(read_back)
+            try:
+                while (offset := file.tell()) < ref.size:
+                    self.tally.bytes_done += offset - shown
+                    shown = offset
+                    chunk = await self._get("/v1/backup/file", {"file": parameter, "offset": offset})
+                    digest.update(chunk)
+                    file.write(chunk)
+                    self.tally.bytes_copied += len(chunk)
+            finally:
+                self.tally.bytes_done -= shown
+            file.flush()
+            await asyncio.to_thread(os.fsync, file.fileno())
+        return digest.digest() == ref.checksum

@@ -1,0 +1,69 @@
+"""What the two commands and the endpoints say to each other."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from kestrel.errors import Invalid
+from kestrel.gateway.tokens import decode, encode
+from kestrel.node.orders import Order
+from kestrel.settings import Settings
+from kestrel.timeline.files import FileRef
+from kestrel.times import format_duration
+
+BINARY = "application/octet-stream"
+BackupId = Annotated[str, Meta(pattern="^[0-9a-f]{32}$")]
+
+
+class Shared(Struct, frozen=True):
+    """What a backup takes from the metadata store."""
+
+    orders: list[Order]
+    revoked: list[Annotated[str, Meta(pattern="^[0-9a-f]{16}$")]]
+    """A restored cluster may be given the old secret, which must not revive these tokens."""
+
+
+class Outline(Struct, frozen=True):
+    cluster: str
+    settings: Settings
+    time: int
+    positions: list[int]
+    """For each partition, a position that covers everything acknowledged before `time`."""
+    shared: Shared
+
+
+class Begin(Struct, frozen=True):
+    backup: BackupId
+    settings: Settings
+
+
+class Finish(Struct, frozen=True):
+    backup: BackupId
+    shared: Shared
+
+
+def flags_of(settings: Settings) -> str:
+    """The flags that create a cluster with these settings."""
+    return (
+        f"--partitions {settings.partitions} --lateness {format_duration(settings.lateness_ms)} "
+        f"--ahead {format_duration(settings.ahead_ms)} --dedup-window {format_duration(settings.dedup_window_ms)} "
+        f"--retention {format_duration(settings.retention_ms)}"
+    )
+
+
+def file_parameter(ref: FileRef) -> str:
+    return encode(msgspec.msgpack.encode(ref))
+
+
+def parse_file(text: str) -> FileRef:
+    try:
+        return msgspec.msgpack.decode(decode(text), type=FileRef)
+    except (ValueError, msgspec.DecodeError):
+        raise Invalid("file does not describe a stored file; use `kestrel backup` and `kestrel restore`") from None
+
+
+def parse_number(text: str, name: str, below: int) -> int:
+    if not (text.isascii() and text.isdecimal() and len(text) <= 18 and int(text) < below):
+        raise Invalid(f"{name} must be a whole number below {below}")
+    return int(text)
