@@ -9,7 +9,8 @@ from typing import Any, TypeVar
 
 import psutil
 
-from kestrel import billing, limits, serving
+from kestrel import billing, dashboard, limits, serving
+from kestrel.backup import service as backup
 from kestrel.control import api as control_api
 from kestrel.control.agent import Control, run_control
 from kestrel.control.config import NodeConfig, Role
@@ -62,7 +63,7 @@ class Node:
         self.control = Control(self)
         self.api = Api() if Role.GATEWAY in config.roles else None
         self.network.handle(Task, partial(run_task, self))
-        for area in serving, billing, epochs, control_api:
+        for area in serving, billing, epochs, control_api, dashboard, backup:
             area.install(self)
 
     @property

@@ -1,0 +1,54 @@
+"""Serves the two pages and their files. They hold no advertiser's data, and need no token."""
+
+import html
+from functools import cache, partial
+from pathlib import Path
+
+from xxhash import xxh3_64_hexdigest
+
+from kestrel.dashboard.gateways import Gateways
+from kestrel.errors import NotFound
+from kestrel.gateway.api import Access, Api
+from kestrel.gateway.http import Request, Response
+
+STATIC = Path(__file__).with_name("static")
+_TYPES = {".js": "text/javascript", ".css": "text/css", ".svg": "image/svg+xml", ".txt": "text/plain"}
+_POLICY = (
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; base-uri 'none'; form-action 'none'; "
+    "frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'; connect-src 'self'"
+)
+
+
+def install(api: Api, gateways: Gateways) -> None:
+    api.route("GET", "/", partial(_page, gateways, "advertiser.html"), Access.PUBLIC)
+    api.route("GET", "/admin", partial(_page, gateways, "admin.html"), Access.PUBLIC)
+    api.route("GET", "/static/{folder}/{name}", _file, Access.PUBLIC)
+
+
+async def _page(gateways: Gateways, name: str, request: Request) -> Response:
+    fallbacks = " ".join(await gateways.fallbacks(request.headers.get("host", "")))
+    body = _read(STATIC / name).replace(b"{gateways}", html.escape(fallbacks).encode())
+    headers = {"Content-Security-Policy": f"{_POLICY} {fallbacks}".strip(), "Referrer-Policy": "no-referrer"}
+    return Response(body, 200, "text/html; charset=utf-8", headers)
+
+
+async def _file(request: Request) -> Response:
+    path = _served().get((request.params["folder"], request.params["name"]))
+    if path is None:
+        raise NotFound(f"the dashboard has no file {request.path[:200]}")
+    body, content_type = _read(path), f"{_TYPES[path.suffix]}; charset=utf-8"
+    headers = {"ETag": f'"{xxh3_64_hexdigest(body)}"', "Cache-Control": "no-cache"}
+    if headers["ETag"] in request.headers.get("if-none-match", ""):
+        return Response(b"", 304, content_type, headers)
+    return Response(body, 200, content_type, headers)
+
+
+@cache
+def _served() -> dict[tuple[str, str], Path]:
+    """A request only ever picks from this table, so it can't name a path of its own."""
+    return {(path.parent.name, path.name): path for path in STATIC.glob("*/*") if path.suffix in _TYPES}
+
+
+@cache
+def _read(path: Path) -> bytes:
+    return path.read_bytes()

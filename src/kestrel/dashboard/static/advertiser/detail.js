@@ -1,0 +1,21 @@
+// The panel that describes one window.
+
+import { badge, byId, element, fact, fill, foreign } from "../shared/dom.js";
+
+export function showDetail(window, totals, { measures, reasons, times, step }) {
+  if (!window) return ["detail-title", "detail-figures", "detail-history"].forEach((id) => fill(byId(id)));
+  const { start, end, kind, version, epoch, epochs = [epoch] } = window;
+  const title = step === "day" ? times.weekday(start) : `${times.dayAndMinute(start)}–${times.minute(end)}`;
+  const note = reasons.noteOf(epoch);
+  fill(byId("detail-title"), element("h3", {}, title), badge(kind, kind));
+  fill(
+    byId("detail-figures"),
+    measures.map((measure) => fact(measure.title, measure.show(measure.value(totals)))),
+  );
+  fill(
+    byId("detail-history"),
+    fact("Version", String(version)),
+    fact(epochs.length > 1 ? "Epochs" : "Epoch", epochs.join(", "), note && [": ", foreign(note)]),
+    fact("Last change", reasons.explain(window)),
+  );
+}

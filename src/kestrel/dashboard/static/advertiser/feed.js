@@ -1,0 +1,68 @@
+// Keeps answers coming for one range: a stream for minutes, and repeated snapshots for hours and days.
+
+import { backOff, pauseAfter, sleep } from "../shared/pace.js";
+import { STEP_MS, roundDown } from "./ranges.js";
+
+const POLL_MS = 1500;
+const STALE_PATIENCE_MS = 5000;
+
+/** Versions and causes are those of the whole window, so asking for one campaign gives them without the bulk. */
+export const LABELS_ONLY = { campaign: "-" };
+
+/** Calls `onAnswer(answer, {whole, dueMs})` and `onError(error)` until `signal` aborts, or the cursor is refused. */
+export async function follow(account, range, signal, { onAnswer, onError }) {
+  const source = range.step === "minute" ? minutes : rollUps;
+  for (let failures = 0; ; await backOff(failures)) {
+    try {
+      let freshAt = performance.now();
+      for await (const [answer, manner] of source(account, range, signal)) {
+        signal.throwIfAborted();
+        failures = 0;
+        if (account.cursor.advance(answer.cursor)) onAnswer(answer, manner);
+        else if (manner.whole) break;
+        if (!answer.stale) freshAt = performance.now();
+        if (performance.now() - freshAt > STALE_PATIENCE_MS) {
+          // This gateway may be the one that is cut off from the leader.
+          account.api.leave(account.api.gateway);
+          break;
+        }
+      }
+    } catch (error) {
+      if (signal.aborted) return;
+      onError(error);
+      if (error.cursorRefused) return;
+      failures++;
+    }
+  }
+}
+
+async function* minutes({ api, advertiser, cursor }, range, signal) {
+  let whole = true;
+  for await (const answer of api.stream("/v1/counts/stream", { advertiser, after: cursor.after }, signal)) {
+    yield [answer, { whole, dueMs: 0 }];
+    whole = false;
+  }
+}
+
+/** Each answer holds the whole range. Adding a fresh end to an older start could show half of a replay. */
+async function* rollUps({ api, advertiser, cursor, times }, range, signal) {
+  const read = (query) => api.get("/v1/counts", { advertiser, after: cursor.after, ...query }, { signal });
+  // A minute that never expires gives the cluster's time and floor, so the browser's clock plays no part.
+  let answer = await read({ from: "2200-01-01T00:00:00Z", to: "2200-01-01T00:01:00Z", ...LABELS_ONLY });
+  for (;;) {
+    const began = performance.now();
+    const bounds = around(range, Date.parse(answer.as_of), Date.parse(answer.floor));
+    answer = await read({ ...bounds, step: range.step, tz: times.zone });
+    const took = performance.now() - began;
+    const pause = pauseAfter(took, POLL_MS);
+    yield [answer, { whole: true, dueMs: pause + took }];
+    await sleep(pause);
+  }
+}
+
+/** Overshoots at both ends, and leaves the zone's calendar to the server. The ledger drops the clipped windows. */
+function around({ step, windows }, now, floor) {
+  const hour = roundDown(now, "hour");
+  const from = Math.max(hour - windows * STEP_MS[step] - STEP_MS.hour, floor + STEP_MS.minute);
+  return { from, to: hour + STEP_MS[step] + 3 * STEP_MS.hour };
+}

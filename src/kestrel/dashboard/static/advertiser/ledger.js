@@ -1,0 +1,99 @@
+// The windows of the range on screen, with running totals. An update costs only as much as the windows that changed.
+
+import { STEP_MS } from "./ranges.js";
+
+export const COUNTS = ["impressions", "clicks", "invalid_impressions", "invalid_clicks"];
+
+const zero = () => ({ impressions: 0, clicks: 0, invalid_impressions: 0, invalid_clicks: 0 });
+
+function add(sum, counts, sign = 1) {
+  for (const name of COUNTS) sum[name] += sign * counts[name];
+}
+
+export class Ledger {
+  #range;
+  #price;
+  #windows = new Map();
+  #campaigns = new Map();
+
+  /** Oldest first. Each is as the API gave it, with times in milliseconds, `campaigns` as a Map, and a `total`. */
+  windows = [];
+  /** The newest answer, without its windows. */
+  snapshot = null;
+
+  /** `price(campaign, counts)` gives an amount, or null. */
+  constructor(range, price) {
+    this.#range = range;
+    this.#price = price;
+  }
+
+  /** A `whole` answer replaces all windows. Returns whether anything but the time has changed. */
+  apply({ windows, ...snapshot }, whole) {
+    const now = Date.parse(snapshot.as_of);
+    const given = windows.map((each) => ({ ...each, start: Date.parse(each.start), end: Date.parse(each.end) }));
+    const due = given.filter(({ start, campaigns }) => start <= now || Object.keys(campaigns).length);
+    for (const window of due) this.#put(window);
+
+    const starts = whole ? due.map(({ start }) => start) : [...this.#windows.keys()].sort((a, b) => a - b);
+    const ahead = starts.filter((start) => start > now).length;
+    const kept = new Set(starts.slice(-this.#range.windows - ahead));
+    for (const start of this.#windows.keys()) if (!kept.has(start)) this.#drop(start);
+    this.windows = [...kept].map((start) => this.#windows.get(start));
+
+    const changed = whole || due.length > 0 || snapshot.exact_until !== this.snapshot.exact_until;
+    this.snapshot = snapshot;
+    return changed;
+  }
+
+  /** Whether retention has cut off the start of the range. */
+  get clipped() {
+    return this.windows[0].start - Date.parse(this.snapshot.floor) <= STEP_MS.minute;
+  }
+
+  /** One row for each campaign with any traffic in the range. */
+  get campaigns() {
+    return Array.from(this.#campaigns, ([campaign, counts]) => this.#row(campaign, counts));
+  }
+
+  /** The counts and spend of one window or the whole range, for one campaign or all. */
+  totals(campaign, window) {
+    if (campaign != null) return this.#row(campaign, (window?.campaigns ?? this.#campaigns).get(campaign) ?? zero());
+    return window ? window.total : this.#sum(this.#campaigns);
+  }
+
+  #row(campaign, counts) {
+    return { campaign, ...counts, spend: this.#price(campaign, counts) };
+  }
+
+  #sum(campaigns) {
+    const sum = { ...zero(), spend: this.#price("", zero()) };
+    for (const [campaign, counts] of campaigns) {
+      add(sum, counts);
+      if (sum.spend != null) sum.spend += this.#price(campaign, counts);
+    }
+    return sum;
+  }
+
+  #put(window) {
+    const old = this.#windows.get(window.start);
+    if (old?.end === window.end && old.version >= window.version) return;
+    if (old) this.#drop(old.start);
+    const campaigns = new Map(Object.entries(window.campaigns));
+    this.#windows.set(window.start, { ...window, campaigns, total: this.#sum(campaigns) });
+    this.#tally(campaigns, 1);
+  }
+
+  #drop(start) {
+    this.#tally(this.#windows.get(start).campaigns, -1);
+    this.#windows.delete(start);
+  }
+
+  #tally(campaigns, sign) {
+    for (const [campaign, counts] of campaigns) {
+      if (!this.#campaigns.has(campaign)) this.#campaigns.set(campaign, zero());
+      const sum = this.#campaigns.get(campaign);
+      add(sum, counts, sign);
+      if (!COUNTS.some((name) => sum[name])) this.#campaigns.delete(campaign);
+    }
+  }
+}

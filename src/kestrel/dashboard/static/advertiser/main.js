@@ -1,0 +1,91 @@
+// Starts the advertisers' page, and connects the feed to the views.
+
+import { button, byId, fill, foreign } from "../shared/dom.js";
+import { Freshness } from "../shared/freshness.js";
+import { repeat, sleep, throttled } from "../shared/pace.js";
+import { amendFragment, fragment, signIn } from "../shared/session.js";
+import { Account } from "./account.js";
+import { follow } from "./feed.js";
+import { Invoices } from "./invoices.js";
+import { Ledger } from "./ledger.js";
+import { RANGES } from "./ranges.js";
+import { Traffic } from "./traffic.js";
+
+const DRAW_MS = 200;
+const RATES_MS = 60_000;
+const RATES_WAIT_MS = 500;
+
+const account = await signIn(Account.admit);
+const freshness = new Freshness(account.times);
+const traffic = new Traffic(account, freshness);
+const invoices = new Invoices(account);
+const rangeButtons = RANGES.map((each) => button(each.title, () => chooseRange(each)));
+const draw = throttled(DRAW_MS, () => traffic.show(range, ledger));
+
+let range = RANGES.find(({ id }) => id === fragment().get("range")) ?? RANGES[0];
+let ledger = null;
+let feed = null;
+
+function chooseRange(chosen) {
+  range = chosen;
+  amendFragment({ range: range.id });
+  startAfresh();
+}
+
+function startAfresh() {
+  RANGES.forEach((each, index) => (rangeButtons[index].ariaPressed = each === range));
+  byId("restored").hidden = true;
+  ledger = null;
+  freshness.reset();
+  traffic.show(range, ledger);
+  connect();
+}
+
+/** A hidden tab lets go of its stream, because a browser opens only six connections to a gateway. */
+function connect() {
+  feed?.abort();
+  feed = new AbortController();
+  if (!document.hidden) follow(account, range, feed.signal, { onAnswer, onError });
+}
+
+function onAnswer(answer, { whole, dueMs }) {
+  ledger ??= new Ledger(range, account.price);
+  if (ledger.apply(answer, whole)) draw();
+  freshness.heard({ asOf: answer.as_of, ageMs: answer.age_ms, stale: answer.stale, dueMs });
+}
+
+function onError(error) {
+  freshness.failed(error);
+  byId("restored").hidden = !error.cursorRefused;
+}
+
+function chooseView(view) {
+  for (const name of ["traffic", "invoices"]) {
+    byId(name).hidden = name !== view;
+    byId(`show-${name}`).ariaCurrent = name === view ? "page" : null;
+  }
+  amendFragment({ view: view === "traffic" ? null : view });
+  if (view === "invoices") invoices.refresh();
+}
+
+/** Prices and the zone shape every figure, so new rates start the view afresh. Counts don't wait long for them. */
+function followRates() {
+  const read = async () => {
+    if ((await account.readRates()) && feed) startAfresh();
+  };
+  return new Promise((resolve) => {
+    repeat(RATES_MS, () => read().then(resolve), resolve);
+    sleep(RATES_WAIT_MS).then(resolve);
+  });
+}
+
+document.title = `${account.advertiser} · Kestrel`;
+fill(byId("who"), foreign(account.advertiser));
+fill(byId("ranges"), rangeButtons);
+byId("show-traffic").onclick = () => chooseView("traffic");
+byId("show-invoices").onclick = () => chooseView("invoices");
+byId("start-again").onclick = () => (account.cursor.discard(), startAfresh());
+await followRates();
+document.addEventListener("visibilitychange", connect);
+chooseView(fragment().get("view") === "invoices" ? "invoices" : "traffic");
+startAfresh();

@@ -1,0 +1,143 @@
+// The traffic view: holds what the reader has chosen, and draws the ledger accordingly.
+
+import { button, byId, element, fill, foreign } from "../shared/dom.js";
+import { NONE, plural } from "../shared/format.js";
+import { amendFragment, fragment } from "../shared/session.js";
+import { Table } from "../shared/table.js";
+import { Chart } from "./chart.js";
+import { saveCounts } from "./csv.js";
+import { showDetail } from "./detail.js";
+import { measuresFor } from "./measures.js";
+import { Reasons } from "./reasons.js";
+
+export class Traffic {
+  #account;
+  #measures;
+  #measure;
+  #tiles;
+  #chart;
+  #table;
+  #reasons;
+  #range = null;
+  #ledger = null;
+  #campaign = null;
+  #pinned = null;
+  #hovered = null;
+
+  constructor(account, freshness) {
+    this.#account = account;
+    this.#measures = measuresFor(account);
+    this.#measure = this.#measures.find(({ id }) => id === fragment().get("show")) ?? this.#measures[0];
+    this.#reasons = new Reasons(account, () => this.#drawWindows());
+    this.#tiles = this.#measures.map((measure) => button("", () => this.#choose(measure), { id: `tile-${measure.id}` }));
+    fill(byId("tiles"), this.#tiles);
+    this.#chart = new Chart(byId("chart"), account.times, (window, pin) => this.#point(window?.start ?? null, pin));
+    this.#table = new Table(byId("campaigns"), {
+      label: "Campaigns",
+      key: (row) => row.campaign,
+      search: byId("search"),
+      sortBy: 1,
+      empty: "No campaign has had traffic in this range.",
+      columns: [
+        { title: "Campaign", kind: "name", value: (row) => row.campaign, show: (name) => this.#campaignLink(name) },
+        ...this.#measures.map(({ title, value, show }) => ({ title, kind: "number", value, show })),
+      ],
+    });
+    byId("all-campaigns").onclick = () => (this.#narrow(null), byId("chart").focus());
+    const save = (name, lines) => saveCounts(name, lines, account, this.#ledger.snapshot, freshness.stale);
+    byId("save-windows").onclick = () => save("windows", this.#windowLines());
+    byId("save-campaigns").onclick = () => save("campaigns", this.#campaignLines());
+  }
+
+  /** `ledger` is null until the range's first answer. */
+  show(range, ledger) {
+    if (range !== this.#range) this.#pinned = this.#hovered = null;
+    this.#range = range;
+    this.#ledger = ledger;
+    this.#draw();
+  }
+
+  #choose(measure) {
+    this.#measure = measure;
+    amendFragment({ show: measure.id });
+    this.#draw();
+  }
+
+  #narrow(campaign) {
+    this.#campaign = campaign;
+    this.#draw();
+    byId("chart-card").scrollIntoView({ block: "nearest" });
+  }
+
+  #point(start, pin) {
+    if (!pin && start === this.#hovered) return;
+    this.#hovered = pin ? null : start;
+    if (pin) this.#pinned = start;
+    this.#drawWindows();
+  }
+
+  #campaignLink(name) {
+    return button(foreign(name), () => this.#narrow(name === this.#campaign ? null : name), { class: "link" });
+  }
+
+  #draw() {
+    const ledger = this.#ledger;
+    const totals = ledger?.totals(this.#campaign);
+    this.#measures.forEach((measure, index) => {
+      this.#tiles[index].ariaPressed = measure === this.#measure;
+      fill(
+        this.#tiles[index],
+        element("span", {}, measure.title),
+        element("strong", {}, totals ? measure.show(measure.value(totals)) : NONE),
+        element("small", {}, measure.note(totals)),
+      );
+    });
+    const campaigns = ledger?.campaigns ?? null;
+    this.#table.show(campaigns);
+    fill(byId("campaign-count"), campaigns && plural(campaigns.length, "campaign"));
+    fill(byId("coverage"), ledger && this.#coverage());
+    const only = this.#campaign != null;
+    fill(byId("chart-title"), `${this.#measure.title} by ${this.#range.step}`, only && [": ", foreign(this.#campaign)]);
+    byId("all-campaigns").hidden = !only;
+    byId("save-windows").disabled = byId("save-campaigns").disabled = !ledger;
+    this.#drawWindows();
+  }
+
+  #coverage() {
+    const { times } = this.#account;
+    const { windows, snapshot, clipped } = this.#ledger;
+    const since = `Since ${times.dayAndMinute(windows[0].start)} (${times.zone})`;
+    const exact = `Exact before ${times.dayAndMinute(snapshot.exact_until)}, and provisional from then on.`;
+    return `${since}${clipped ? "; earlier counts have expired" : ""}. ${exact}`;
+  }
+
+  #drawWindows() {
+    const { step } = this.#range;
+    const context = { measures: this.#measures, reasons: this.#reasons, times: this.#account.times, step };
+    if (!this.#ledger) {
+      this.#chart.show(null);
+      return showDetail(null, null, context);
+    }
+    const { windows } = this.#ledger;
+    const totals = windows.map((window) => this.#ledger.totals(this.#campaign, window));
+    const pointed = windows.findIndex(({ start }) => start === (this.#hovered ?? this.#pinned));
+    const selected = pointed < 0 ? windows.length - 1 : pointed;
+    const values = totals.map(this.#measure.value);
+    this.#chart.show({ windows, values, measure: this.#measure, step, selected });
+    showDetail(windows[selected], totals[selected], context);
+    const spoken = `${byId("detail-title").innerText}, ${this.#measure.show(values[selected])}`;
+    Object.assign(byId("chart"), { ariaValueMax: windows.length, ariaValueNow: selected + 1, ariaValueText: spoken });
+  }
+
+  #windowLines() {
+    return this.#ledger.windows.map((window) => [this.#ledger.totals(this.#campaign, window), window]);
+  }
+
+  #campaignLines() {
+    const { windows } = this.#ledger;
+    const highest = (field) => Math.max(...windows.map((window) => window[field]));
+    const { end, kind } = windows.at(-1);
+    const span = { start: windows[0].start, end, kind, version: highest("version"), epoch: highest("epoch") };
+    return this.#table.matching.map((row) => [row, span]);
+  }
+}

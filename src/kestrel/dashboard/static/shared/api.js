@@ -1,0 +1,139 @@
+// Requests to the cluster, through whichever gateway answers. The token goes only into the Authorization header.
+
+const FIRST_PATIENCE_MS = 5000;
+const MOST_PATIENCE_MS = 80_000;
+const SILENCE_MS = 4000;
+
+/** The cluster's answer to a request that failed. */
+export class Problem extends Error {
+  constructor({ status, type, detail }) {
+    super(detail);
+    this.status = status;
+    this.cursorRefused = type === "/problems/cursor-ahead-of-the-log";
+    this.passing = !this.cursorRefused && (status === 429 || status >= 500);
+  }
+}
+
+export class NoAnswer extends Error {
+  passing = true;
+
+  constructor() {
+    super("no gateway answers");
+  }
+}
+
+export class Api {
+  #token;
+  #gateways = [location.origin, ...document.querySelector("meta[name=gateways]").content.split(" ").filter(Boolean)];
+  #patience = new Map();
+
+  /** Called with the problem when the cluster stops accepting the token. */
+  onUnauthorized = () => {};
+
+  constructor(token) {
+    this.#token = token;
+  }
+
+  get gateway() {
+    return this.#gateways[0];
+  }
+
+  /** Moves on to the next gateway, unless another request has already done so. */
+  leave(gateway) {
+    if (gateway === this.gateway) this.#gateways.push(this.#gateways.shift());
+  }
+
+  /** Tries up to three gateways. */
+  async get(path, query = {}, options = {}) {
+    for (let left = Math.min(3, this.#gateways.length) - 1; ; left--) {
+      try {
+        return await this.#whole("GET", `${path}?${parameters(query)}`, options);
+      } catch (error) {
+        if (!(error instanceof NoAnswer && left)) throw error;
+      }
+    }
+  }
+
+  /** Is never repeated: without an answer, it may still have taken effect. */
+  post(path, body) {
+    return this.#whole("POST", path, { body: JSON.stringify(body), patience: 30_000 });
+  }
+
+  /** Yields the data of server-sent events. It ends only by throwing. */
+  async *stream(path, query, signal) {
+    const gateway = this.gateway;
+    let pieces = [];
+    let failed = false;
+    for await (const text of this.#exchange("GET", `${path}?${parameters(query)}`, { signal })) {
+      const ends = text.split("\n");
+      const unfinished = ends.pop();
+      for (const end of ends) {
+        const line = pieces.join("") + end;
+        pieces = [];
+        failed ||= line === "event: error";
+        if (!line.startsWith("data: ")) continue;
+        const data = JSON.parse(line.slice("data: ".length));
+        if (failed) throw this.#problem(gateway, data);
+        yield data;
+      }
+      pieces.push(unfinished);
+    }
+    this.leave(gateway);
+    throw new NoAnswer();
+  }
+
+  async #whole(method, target, options) {
+    const pieces = [];
+    for await (const text of this.#exchange(method, target, options)) pieces.push(text);
+    return JSON.parse(pieces.join(""));
+  }
+
+  /** Yields the body as it arrives. A gateway that hangs counts as dead, but a slow query gets longer each time. */
+  async *#exchange(method, target, { body, signal, patience }) {
+    const gateway = this.gateway;
+    const path = target.split("?")[0];
+    const allowed = patience ?? this.#patience.get(path) ?? FIRST_PATIENCE_MS;
+    const began = performance.now();
+    const connection = new AbortController();
+    const cut = () => connection.abort();
+    const within = (ms, promise) => {
+      const timer = setTimeout(cut, ms);
+      return promise.finally(() => clearTimeout(timer));
+    };
+    signal?.throwIfAborted();
+    signal?.addEventListener("abort", cut);
+    try {
+      const headers = { Authorization: `Bearer ${this.#token}`, ...(body && { "Content-Type": "application/json" }) };
+      const request = { method, headers, body, signal: connection.signal, credentials: "omit", redirect: "error" };
+      const response = await within(allowed, fetch(gateway + target, request));
+      this.#patience.set(path, Math.max(FIRST_PATIENCE_MS, 2 * (performance.now() - began)));
+      if (!response.ok) throw this.#problem(gateway, await within(SILENCE_MS, problemOf(response)));
+      const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+      for (let read; !(read = await within(SILENCE_MS, reader.read())).done; ) yield read.value;
+    } catch (error) {
+      signal?.throwIfAborted();
+      if (error instanceof Problem) throw error;
+      if (connection.signal.aborted) this.#patience.set(path, Math.min(2 * allowed, MOST_PATIENCE_MS));
+      this.leave(gateway);
+      throw new NoAnswer();
+    } finally {
+      signal?.removeEventListener("abort", cut);
+      cut();
+    }
+  }
+
+  #problem(gateway, document) {
+    const problem = new Problem(document);
+    if (problem.passing) this.leave(gateway);
+    if (problem.status === 401) this.onUnauthorized(problem);
+    return problem;
+  }
+}
+
+const parameters = (query) => new URLSearchParams(Object.entries(query).filter(([, value]) => value != null));
+
+/** A proxy's error page is not a problem document. */
+async function problemOf(response) {
+  const document = await response.json().catch(() => null);
+  return { detail: `the gateway answered with status ${response.status}`, ...document, status: response.status };
+}

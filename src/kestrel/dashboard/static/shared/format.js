@@ -1,0 +1,56 @@
+// Numbers and times as people read them, in the browser's language.
+
+export const NONE = "–";
+
+const numbers = (options) => {
+  const { format } = new Intl.NumberFormat(undefined, options);
+  return (value) => (value == null ? NONE : format(value));
+};
+
+export const count = numbers({ maximumFractionDigits: 0 });
+export const signed = numbers({ signDisplay: "exceptZero" });
+export const compact = numbers({ notation: "compact", maximumSignificantDigits: 3 });
+export const percent = numbers({ style: "percent", minimumFractionDigits: 2, maximumFractionDigits: 2 });
+export const shortPercent = numbers({ style: "percent", maximumFractionDigits: 2 });
+
+/** Takes decimal text as well as numbers, and keeps all its digits. */
+export const moneyIn = (currency, options) => numbers({ style: "currency", currency, ...options });
+
+export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1) + (/[.?!]$/.test(text) ? "" : ".");
+
+export function duration(ms) {
+  if (ms < 1000) return `${Math.round(ms)} ms`;
+  if (ms < 120e3) return `${Math.floor(ms / 1000)} s`;
+  if (ms < 7200e3) return `${Math.floor(ms / 60e3)} min`;
+  return ms < 172800e3 ? `${Math.floor(ms / 3600e3)} h` : `${Math.floor(ms / 86400e3)} days`;
+}
+
+export function bytes(number) {
+  const power = Math.min(5, Math.floor(Math.log2(Math.max(number, 1)) / 10));
+  const scaled = number / 1024 ** power;
+  return `${scaled.toFixed(power && scaled < 10 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
+}
+
+/** Formats RFC 3339 text or epoch milliseconds in a time zone. Throws a RangeError if the browser lacks the zone. */
+export function timesIn(timeZone) {
+  const style = (options, locale) => {
+    const { format } = new Intl.DateTimeFormat(locale, { timeZone, hourCycle: "h23", ...options });
+    return (time) => format(new Date(time));
+  };
+  const clock = { hour: "2-digit", minute: "2-digit" };
+  const date = { month: "short", day: "numeric" };
+  const sortable = style({ dateStyle: "short", timeStyle: "medium" }, "sv-SE");
+  return {
+    zone: timeZone,
+    second: style({ ...clock, second: "2-digit" }),
+    minute: style(clock),
+    day: style(date),
+    weekday: style({ weekday: "short", ...date }),
+    dayAndMinute: style({ ...date, ...clock }),
+    full: style({ year: "numeric", ...date, ...clock }),
+    /** What the zone's clocks show, as if it were UTC. */
+    wall: (time) => Date.parse(`${sortable(time).replace(" ", "T")}Z`),
+  };
+}

@@ -1,0 +1,82 @@
+// Says how old the figures on screen are. It ages them by itself, so silence can't pass for quiet.
+
+import { NoAnswer } from "./api.js";
+import { byId, fill } from "./dom.js";
+import { duration, sentence } from "./format.js";
+
+const STALE_AFTER_MS = 3000;
+
+export class Freshness {
+  #times;
+  #last = null;
+  #error = null;
+
+  constructor(times) {
+    this.#times = times;
+    setInterval(() => this.#render(), 250);
+    this.#render();
+  }
+
+  /** `ageMs` is null if unknown. `dueMs` is how long the next answer may take, by design. */
+  heard({ asOf, ageMs, stale, dueMs }) {
+    const known = ageMs ?? (asOf === this.#last?.asOf ? this.#age() : null);
+    this.#last = { asOf, ageMs: known, stale, dueMs, ticks: performance.now(), wall: Date.now() };
+    this.#error = null;
+    this.#render();
+  }
+
+  failed(error) {
+    this.#error = error;
+    this.#render();
+  }
+
+  /** The screen is empty again. */
+  reset() {
+    this.#last = this.#error = null;
+    this.#render();
+  }
+
+  get stale() {
+    const last = this.#last;
+    return Boolean(this.#error || (last && (last.stale || this.#age() > STALE_AFTER_MS + last.dueMs)));
+  }
+
+  /** The steady clock stops while a laptop sleeps, and the wall clock can be set back. */
+  #silence() {
+    return Math.max(performance.now() - this.#last.ticks, Date.now() - this.#last.wall);
+  }
+
+  #age() {
+    return this.#last.ageMs == null ? null : this.#last.ageMs + this.#silence();
+  }
+
+  #asOf() {
+    const age = this.#age();
+    const time = this.#times[age > 12 * 3600e3 ? "full" : "second"](this.#last.asOf);
+    if (age == null) return `as of ${time}, at least ${duration(Math.max(STALE_AFTER_MS, this.#silence()))} behind`;
+    return this.stale || age > STALE_AFTER_MS ? `as of ${time}, ${duration(age)} behind` : `as of ${time}`;
+  }
+
+  /** The state, its name, and the advice. */
+  #verdict() {
+    const [last, error] = [this.#last, this.#error];
+    const shown = last ? "What you see is the last that was received; traffic may well be flowing. " : "";
+    if (error?.cursorRefused) return ["stopped", "Stopped", ""];
+    if (error instanceof NoAnswer) return ["offline", "Connection lost", `${shown}Reconnecting…`];
+    if (error) return ["stale", last ? "Not live" : "No figures", `${sentence(error.message)} Trying again…`];
+    if (!last) return ["loading", "Loading", ""];
+    return this.stale ? ["stale", "Not live", `${shown}Waiting for newer figures…`] : ["live", "Live", ""];
+  }
+
+  #render() {
+    const [state, name, advice] = this.#verdict();
+    const asOf = this.#last ? this.#asOf() : "";
+    document.body.dataset.freshness = state;
+    fill(byId("pulse-state"), name);
+    fill(byId("pulse-time"), asOf);
+    byId("banner").hidden = !advice;
+    fill(byId("banner-state"), advice && name);
+    fill(byId("banner-time"), asOf && sentence(asOf));
+    fill(byId("banner-advice"), advice);
+  }
+}

@@ -1,0 +1,51 @@
+// When to ask again.
+
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** With jitter, so that the pages of a dead gateway don't all reach the next one together. */
+export const backOff = (failures) => sleep(Math.min(100 * 2 ** failures, 2500) * (0.5 + Math.random()));
+
+/** Costly answers are asked for less often. */
+export const pauseAfter = (tookMs, leastMs) => Math.max(leastMs, 3 * tookMs);
+
+export async function untilVisible() {
+  while (document.hidden) {
+    await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+  }
+}
+
+/** Runs `work` again and again, while the tab is in view. Returns a way to run it at once. */
+export function repeat(leastMs, work, onError) {
+  let hurry;
+  (async () => {
+    for (;;) {
+      const hurried = new Promise((resolve) => (hurry = resolve));
+      const began = performance.now();
+      const pause = await work().then(
+        () => pauseAfter(performance.now() - began, leastMs),
+        (error) => (onError(error), Math.min(leastMs, 2000)),
+      );
+      await Promise.race([sleep(pause), hurried]);
+      await untilVisible();
+    }
+  })();
+  return () => hurry();
+}
+
+/** Runs `work` at once, and then no more often than every `leastMs`. The last call is never lost. */
+export function throttled(leastMs, work) {
+  let resting = false;
+  let owed = false;
+  return function run() {
+    owed = resting;
+    if (resting) return;
+    resting = true;
+    const began = performance.now();
+    setTimeout(async () => {
+      await sleep(pauseAfter(performance.now() - began, leastMs));
+      resting = false;
+      if (owed) run();
+    });
+    work();
+  };
+}

@@ -1,0 +1,78 @@
+// Signing in, by a link's fragment or by the form. The token lasts as long as the tab.
+
+import { Api } from "./api.js";
+import { byId, fill } from "./dom.js";
+import { sentence } from "./format.js";
+import { tabStorage } from "./storage.js";
+
+const KEY = `session:${location.pathname}`;
+const NOTICE = "notice";
+
+export const fragment = () => new URLSearchParams(location.hash.slice(1));
+
+/** Sets or removes parameters of the fragment, and leaves the old address out of the tab's history. */
+export function amendFragment(changes) {
+  const parameters = fragment();
+  for (const [name, value] of Object.entries(changes)) {
+    if (value == null) parameters.delete(name);
+    else parameters.set(name, value);
+  }
+  history.replaceState(null, "", `${location.pathname}#${parameters}`.replace(/#$/, ""));
+}
+
+/** Resolves to what `admit(api, claims, advertiser)` returns. If that throws, the form shows why. */
+export async function signIn(admit) {
+  takeLink();
+  addEventListener("hashchange", () => (takeLink(), location.reload()));
+  let message = tabStorage.get(NOTICE) ?? "";
+  tabStorage.remove(NOTICE);
+  for (let given = linked ?? tabStorage.get(KEY); ; given = await ask(message, given)) {
+    if (!given) continue;
+    try {
+      if (!/^[!-~]+$/.test(given.token)) throw new Error("that is not a token; it begins with kst1");
+      const api = new Api(given.token);
+      const admitted = await admit(api, await api.get("/v1/token"), given.advertiser);
+      api.onUnauthorized = (problem) => signOut(sentence(problem.message));
+      tabStorage.set(KEY, given);
+      byId("sign-out").onclick = () => signOut("");
+      document.body.dataset.state = "signed-in";
+      return admitted;
+    } catch (error) {
+      if (!error.passing) tabStorage.remove(KEY);
+      message = sentence(error.message);
+    }
+  }
+}
+
+let linked = null;
+
+function takeLink() {
+  const link = fragment();
+  const token = link.get("token") ?? (link.has("advertiser") ? tabStorage.get(KEY)?.token : null);
+  amendFragment({ token: null, advertiser: null });
+  if (token == null) return;
+  linked = { token, advertiser: link.get("advertiser") };
+  tabStorage.set(KEY, linked);
+}
+
+function ask(message, earlier) {
+  const form = byId("sign-in");
+  const { token, advertiser } = form.elements;
+  document.body.dataset.state = "signed-out";
+  fill(byId("sign-in-error"), message);
+  token.value = earlier?.token ?? "";
+  token.focus();
+  return new Promise((resolve) => {
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      resolve({ token: token.value.trim(), advertiser: advertiser?.value || null });
+      token.value = "";
+    };
+  });
+}
+
+function signOut(notice) {
+  tabStorage.remove(KEY);
+  tabStorage.set(NOTICE, notice);
+  location.reload();
+}
