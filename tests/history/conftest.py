@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from kestrel.history import block, compaction, layout, merge, replay, restore, series, step, tally
+from kestrel.history import block, compaction, layout, merge, replay, restore, series, sharing, step, tally
 from kestrel.storage import disk
 from kestrel.storage.shelf import Shelf
 from tests.history.world import World
@@ -25,7 +25,7 @@ def world(tmp_path: Path) -> World:
 def tiny_sizes(monkeypatch: pytest.MonkeyPatch) -> None:
     """So that a few hundred events meet every boundary that millions do."""
     for module, name, value in [
-        (block, "BUSY_DAY_ROWS", 12),
+        (sharing, "BUSY_DAY_ROWS", 12),
         (block, "PAGE_KEYS", 3),
         (block, "PAGE_ROWS", 7),
         (block, "ROLL_UP_GAIN", 1),

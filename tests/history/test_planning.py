@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from kestrel import limits
 from kestrel.counting.epoch import Rules
 from kestrel.errors import Invalid
-from kestrel.history import block
+from kestrel.history import sharing
 from kestrel.history.compaction import plan_compaction
 from kestrel.history.replay import TASK_RECORDS, plan_tasks
 from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS, Settings
@@ -122,8 +122,8 @@ def test_expired_records_are_not_carried_into_merged_files(world: World) -> None
     assert {file.start for file in world.files("block")} == {MIDNIGHT - 50}
 
 
-def test_quiet_days_share_blocks_and_busy_ones_do_not(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(block, "BUSY_DAY_ROWS", 10)
+def test_quiet_days_share_files_and_busy_ones_do_not(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(sharing, "BUSY_DAY_ROWS", 10)
     days = range(MIDNIGHT - 70 * DAY_MINUTES, MIDNIGHT - DAY_MINUTES, DAY_MINUTES)
     world.send(*(event(str(n), days[40] + n) for n in range(10)))
     for day in days:
@@ -135,6 +135,7 @@ def test_quiet_days_share_blocks_and_busy_ones_do_not(world: World, monkeypatch:
     world.compact()
     assert (days[40], days[40] + 701) in {(file.start, file.end) for file in world.files("block")}
     assert len(world.files("block")) <= 4
+    assert len(world.files("archive")) <= 11
     world.check(list(days), [day + 345 for day in days], [days[3] + 700, days[3] + 701])
     world.replay(Rules(), days[5])
     assert len([file for file in world.files("block") if file.epoch == 2]) <= 5

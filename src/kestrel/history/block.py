@@ -30,10 +30,6 @@ ROLL_UPS = (15, 60, DAY_MINUTES)
 ROLL_UP_GAIN = 3
 """A roll-up is stored only if it has this many times fewer rows than the next finer section."""
 
-BUSY_DAY_ROWS = 2**16
-PERIOD_MINUTES = 32 * DAY_MINUTES
-"""A day with `BUSY_DAY_ROWS` rows has blocks to itself. Quieter days share theirs within a period of this length."""
-
 Kind = Literal["counts", "marks"]
 """Counts are the four counts of a campaign. Marks are the (version, through) of an advertiser's last amendment."""
 COMBINE: dict[Kind, np.ufunc] = {"counts": np.add, "marks": np.maximum}

@@ -8,8 +8,8 @@ import pyarrow as pa
 from msgspec import Struct
 
 from kestrel.counting.definition import id_keys
-from kestrel.history import block, index
-from kestrel.history.block import COMBINE, PERIOD_MINUTES, Kind, read_pages, write_block
+from kestrel.history import index
+from kestrel.history.block import COMBINE, Kind, read_pages, write_block
 from kestrel.history.epochs import governed
 from kestrel.history.layout import write_archive
 from kestrel.history.merge import merge_pages
@@ -17,8 +17,9 @@ from kestrel.history.minutes import Minutes
 from kestrel.history.records import CARRIED, Piece, Records
 from kestrel.history.scan import Reading, Selection
 from kestrel.history.series import Series, sort_order
+from kestrel.history.sharing import ARCHIVE_PERIOD, BLOCK_PERIOD, pools
 from kestrel.history.splice import splice
-from kestrel.settings import DAY_MINUTES, END_OF_TIME
+from kestrel.settings import END_OF_TIME
 from kestrel.storage.shelf import Shelf, partition_of_file
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Rewrite
@@ -53,52 +54,34 @@ class _Tiers(Struct, frozen=True):
 
 
 _ARCHIVES = _Tiers(fan=16, least_rows=2048, most_rows=32_000_000, most_bytes=2**30)
+_SHARED_ARCHIVES = _Tiers(fan=8, least_rows=2048, most_rows=2_000_000, most_bytes=2**28)
 _BLOCKS = _Tiers(fan=4, least_rows=1024, most_rows=128_000_000, most_bytes=2**30)
 _SHARED_BLOCKS = _Tiers(fan=4, least_rows=1024, most_rows=2_000_000, most_bytes=2**30)
 
 
 class Job(Struct, frozen=True):
     files: tuple[FileRef, ...]
-    """Blocks of one epoch, or archives of one day with their indexes."""
+    """Blocks of one epoch, or archives with their indexes."""
     start: int
     end: int
     """Nothing outside these minutes will be read again."""
 
 
 def plan_compaction(timeline: Timeline) -> Job | None:
-    archives: dict[int, list[FileRef]] = defaultdict(list)
-    for file in timeline.select("archive"):
-        archives[file.start // DAY_MINUTES].append(file)
     quiet_since = timeline.span_of(timeline.exact_until - QUIET_MINUTES) if timeline.spans else None
     quiet = quiet_since.version if quiet_since and quiet_since.start <= timeline.exact_until - QUIET_MINUTES else 0
 
-    # The newest days come first: most files arrive there, and most reads go there.
-    for (_, epoch, shared), files in sorted(_block_pools(timeline).items(), reverse=True):
+    blocks = (file for file in timeline.select("block") if not _is_staged(timeline, file))
+    for shared, files in pools(blocks, BLOCK_PERIOD, timeline.exact_until):
         tiers = _SHARED_BLOCKS if shared else _BLOCKS
-        start, end = governed(timeline.schedule, epoch, timeline.floor, END_OF_TIME)
+        start, end = governed(timeline.schedule, files[0].epoch, timeline.floor, END_OF_TIME)
         if chosen := [file for file in files if not file.overlaps(start, end)] or _choose(files, tiers, quiet):
             return Job(tuple(chosen), start, end)
-    for _, files in sorted(archives.items(), reverse=True):
-        if chosen := _choose(files, _ARCHIVES, quiet):
+    for shared, files in pools(timeline.select("archive"), ARCHIVE_PERIOD, timeline.exact_until):
+        if chosen := _choose(files, _SHARED_ARCHIVES if shared else _ARCHIVES, quiet):
             indexes = [timeline.files[index.index_name(file.name)] for file in chosen]
             return Job((*chosen, *indexes), timeline.floor - timeline.settings.dedup_minutes, END_OF_TIME)
     return None
-
-
-def _block_pools(timeline: Timeline) -> dict[tuple[int, int, bool], list[FileRef]]:
-    """The blocks that may be merged with each other: by first minute, epoch, and whether several days share them."""
-    pools: dict[tuple[int, int, bool], list[FileRef]] = defaultdict(list)
-    for file in timeline.select("block"):
-        if not _is_staged(timeline, file):
-            shared = file.start // DAY_MINUTES != (file.end - 1) // DAY_MINUTES
-            pools[file.start - file.start % (PERIOD_MINUTES if shared else DAY_MINUTES), file.epoch, shared].append(
-                file
-            )
-    for (start, epoch, shared), files in list(pools.items()):
-        over = start + DAY_MINUTES <= timeline.exact_until
-        if over and not shared and sum(file.rows for file in files) < block.BUSY_DAY_ROWS:
-            pools[start - start % PERIOD_MINUTES, epoch, True] += pools.pop((start, epoch, shared))
-    return pools
 
 
 def _is_staged(timeline: Timeline, file: FileRef) -> bool:

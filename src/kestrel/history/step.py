@@ -19,6 +19,7 @@ from kestrel.history.layout import write_archive
 from kestrel.history.records import Piece, Records
 from kestrel.history.restore import restore_fold
 from kestrel.history.series import group_rows
+from kestrel.history.sharing import ARCHIVE_PERIOD, file_edges
 from kestrel.history.tail import Batch, gather
 from kestrel.history.tally import write_blocks
 from kestrel.settings import DAY_MINUTES, Settings
@@ -134,10 +135,12 @@ def _fold_log(step: Step, state: _Rolling) -> tuple[list[Piece], int, int]:
 
 
 def _archive(shelf: Shelf, step: Step, records: Records, late: NDArray[np.bool_]) -> list[FileRef]:
-    """One file for each day. Late records get their own, so that the large files cover few minutes."""
+    """Late records get files of their own, so that the large files cover few minutes."""
     files: list[FileRef] = []
     minute = records.minute
-    for place, rows in group_rows(minute // DAY_MINUTES * 2 + late):
+    places = minute // DAY_MINUTES * 2
+    places[late] = file_edges(minute[late], ARCHIVE_PERIOD).searchsorted(minute[late], "right") * 2 + 1
+    for place, rows in group_rows(places):
         minutes = minute.take(rows)
         versions = {epoch.definition for *_, epoch in reigns(step.schedule, int(minutes.min()), int(minutes.max()) + 1)}
         definition = versions.pop() if len(versions) == 1 else 0

@@ -11,12 +11,11 @@ from kestrel.counting.definition import COUNT_NAMES, Counter
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.text import Mask
 from kestrel.counting.versions import definition_of
-from kestrel.history import block
-from kestrel.history.block import COMBINE, PERIOD_MINUTES, Kind, write_block
+from kestrel.history.block import COMBINE, Kind, write_block
 from kestrel.history.epochs import reigns
 from kestrel.history.scan import Part, Selection
 from kestrel.history.series import Integers, Series, distinct, group_rows
-from kestrel.settings import DAY_MINUTES
+from kestrel.history.sharing import BLOCK_PERIOD, file_edges
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
 
@@ -77,7 +76,8 @@ def write_blocks(
     contents: dict[Kind, Series] = {"counts": Series.from_table(counts, COUNT_NAMES, COMBINE["counts"])}
     if marks is not None:
         contents["marks"] = Series.from_table(marks, ("version", "through"), COMBINE["marks"])
-    edges = _block_edges(np.concatenate([series.minute for series in contents.values()]), schedule)
+    edges = file_edges(np.concatenate([series.minute for series in contents.values()]), BLOCK_PERIOD)
+    edges = distinct(np.append(edges, [first for first, _ in schedule]))
     blocks: dict[int, dict[Kind, list[Series]]] = defaultdict(dict)
     for kind, series in contents.items():
         for place, rows in group_rows(edges.searchsorted(series.minute, "right") - 1):
@@ -87,11 +87,3 @@ def write_blocks(
         ((_, _, epoch),) = reigns(schedule, start, start + 1)
         files += write_block(shelf, partition, epoch.number, pieces)
     return tuple(files)
-
-
-def _block_edges(minutes: Integers, schedule: Schedule) -> Integers:
-    """The minutes at which one block must end and another begin."""
-    rows = np.bincount(minutes // DAY_MINUTES)
-    periods = rows.nonzero()[0] * DAY_MINUTES // PERIOD_MINUTES * PERIOD_MINUTES
-    busy = (rows >= block.BUSY_DAY_ROWS).nonzero()[0] * DAY_MINUTES
-    return distinct(np.concatenate([periods, busy, busy + DAY_MINUTES, [first for first, _ in schedule]]))
