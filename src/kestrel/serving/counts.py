@@ -82,8 +82,7 @@ async def _get(node: Node, request: Request) -> Response:
 
     counts, began = await source.ask(node, read, Counts, after)
     mark = counts.watermark
-    if after is not None and after > mark.position:
-        raise source.CursorAhead(after, mark.position)
+    source.check_cursor(read.partition, after, mark)
     age_ms = mark.age_after(time.monotonic() - began)
     if stale := render.is_stale(age_ms):
         metrics.STALE_ANSWERS.inc()

@@ -79,6 +79,7 @@ class Polls:
         self._watchers: dict[int, _Watcher] = {}
 
     async def poll(self, poll: Poll) -> Update:
+        source.check_open(self._node)
         partition = self._node.leading(poll.partition)
         changes, timeline = self._changes(partition), partition.timeline
         outcomes: list[Outcome] = []

@@ -83,6 +83,8 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
     floor: int
     age_ms: float | None
     """At most this old when it was taken. None if the replica can't tell."""
+    lost: tuple[tuple[int, int], ...] = ()
+    """`Timeline.lost`: the positions between each pair belong to a history that this log does not continue."""
 
     def age_after(self, seconds: float) -> int | None:
         return None if self.age_ms is None else int(self.age_ms + seconds * 1000) + 1

@@ -38,10 +38,10 @@ class Leaderless(Unavailable):
 class CursorAhead(Unavailable):
     title = "Cursor ahead of the log"
 
-    def __init__(self, cursor: int, position: int) -> None:
+    def __init__(self, cursor: int) -> None:
         super().__init__(
-            f"cursor {cursor} lies beyond this advertiser's log, which ends at {position}. It came from another "
-            "advertiser or cluster, or the cluster was restored from a backup: discard it and what it showed, "
+            f"cursor {cursor} is not in this advertiser's log. It came from another advertiser or cluster, or the "
+            "cluster was restored from a backup or lost records: discard it and what it showed, "
             "then ask again without `after`"
         )
 
@@ -64,6 +64,24 @@ def parse_cursor(text: str | None) -> int | None:
     return None if text is None else int(text)
 
 
+def is_lost(cursor: int, mark: Watermark) -> bool:
+    return any(after < cursor < before for after, before in mark.lost)
+
+
+def check_cursor(partition: int, cursor: int | None, mark: Watermark) -> None:
+    """Raises unless an answer from `mark` continues what the reader has seen."""
+    if cursor is not None and cursor > mark.position and mark.age_ms is None:
+        raise unanswered(partition, cursor)
+    if cursor is not None and (cursor > mark.position or is_lost(cursor, mark)):
+        raise CursorAhead(cursor)
+
+
+def check_open(node: Node) -> None:
+    """Until a restore has finished, a partition may be empty, and its zeros would be wrong."""
+    if node.closed:
+        raise Unavailable(node.closed)
+
+
 def install(node: Node) -> None:
     async def confirm(request: Confirm) -> bool:
         await confirmed(node, request.partition)
@@ -84,6 +102,7 @@ async def confirmed(node: Node, number: int) -> Partition:
 
 async def partition_for(node: Node, read: Read, end: int) -> Partition:
     """The local replica, if it may answer `read` for the minutes before `end`."""
+    check_open(node)
     if read.at_least is None:
         return await confirmed(node, read.partition)
     partition = node.partitions.get(read.partition)
@@ -103,7 +122,9 @@ def fold_of(partition: Partition) -> Fold:
 def watermark(partition: Partition, read: Read | None = None) -> Watermark:
     timeline = partition.timeline
     age_ms = partition.age_ms() if partition.leading and (read is None or read.at_least is None) else None
-    return Watermark(timeline.position, timeline.time, timeline.exact_until, timeline.floor, age_ms)
+    return Watermark(
+        timeline.position, timeline.time, timeline.exact_until, timeline.floor, age_ms, tuple(timeline.lost)
+    )
 
 
 async def ask(node: Node, read: Read, reply_type: type[T], after: int | None) -> tuple[T, float]:

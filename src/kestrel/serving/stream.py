@@ -61,10 +61,7 @@ class Stream:
 
     def check_start(self, partition: int, mark: Watermark) -> None:
         """Raises unless `mark` can be this stream's first snapshot."""
-        if self.after is not None and self.after > mark.position:
-            if mark.age_ms is None:
-                raise source.unanswered(partition, self.after)
-            raise source.CursorAhead(self.after, mark.position)
+        source.check_cursor(partition, self.after, mark)
         if self.start == LAST_HOUR:
             self.start = last_hour(mark.time, mark.floor)
         check_kept(mark.floor, self.start)
@@ -90,7 +87,11 @@ def deliver(groups: Groups, update: Update, began: float) -> tuple[list[Stream],
     moment, position = Moment(update.watermark, began), update.watermark.position
     served: list[Stream] = []
     left: list[Stream] = []
-    for streams, outcome in zip(groups.values(), update.outcomes, strict=True):
+    for (want, streams), outcome in zip(groups.items(), update.outcomes, strict=True):
+        if update.watermark.lost and source.is_lost(want.since, update.watermark):
+            for stream in streams:
+                stream.fail(source.CursorAhead(want.since))
+            continue
         if outcome is None:
             left += streams
             continue
