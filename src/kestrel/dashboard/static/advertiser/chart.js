@@ -81,14 +81,15 @@ export class Chart {
       axes: [
         {
           ...axis,
-          size: 28,
+          size: 30,
+          gap: 9,
           grid: { show: false },
           splits: () => this.#ticks(),
           values: (_, indexes) => indexes.map((index) => this.#label(index)),
         },
         {
           ...axis,
-          size: 54,
+          size: 46,
           space: 44,
           grid: { stroke: () => this.#colour("line"), width: 1 },
           incrs: () => (this.#view?.measure.whole ? WHOLE_TICKS : FINE_TICKS),

@@ -5,6 +5,8 @@ import { STEP_MS, roundDown } from "./ranges.js";
 
 const POLL_MS = 1500;
 const STALE_PATIENCE_MS = 5000;
+const REFUSED_MS = 15_000;
+const EXPIRED = 410;
 
 /** Versions and causes are those of the whole window, so asking for one campaign gives them without the bulk. */
 export const LABELS_ONLY = { campaign: "-" };
@@ -32,6 +34,8 @@ export async function follow(account, range, signal, { onAnswer, onError }) {
       onError(error);
       if (error.cursorRefused) return;
       failures++;
+      // Such as an answer that is too large. Finding that out may have cost the cluster much.
+      if (!error.passing && error.status !== EXPIRED) await sleep(REFUSED_MS);
     }
   }
 }

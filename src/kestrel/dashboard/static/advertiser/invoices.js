@@ -67,7 +67,7 @@ export class Invoices {
     fill(
       byId("invoice-facts"),
       fact("Total", element("strong", { id: "invoice-total" }, money(invoice.total))),
-      fact("Period", this.#period(invoice)),
+      fact(`Period (${this.#account.times.zone})`, this.#period(invoice)),
       fact("Rates", `${price(rates.cpm)} for 1,000 impressions, ${price(rates.cpc)} a click${exceptions}`),
     );
     const campaign = { title: "Campaign", kind: "name", value: (line) => line.campaign, show: foreign };

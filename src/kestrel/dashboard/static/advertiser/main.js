@@ -1,7 +1,7 @@
 // Starts the advertisers' page, and connects the feed to the views.
 
 import { button, byId, fill, foreign } from "../shared/dom.js";
-import { Freshness } from "../shared/freshness.js";
+import { Freshness, now } from "../shared/freshness.js";
 import { repeat, sleep, throttled } from "../shared/pace.js";
 import { amendFragment, fragment, signIn } from "../shared/session.js";
 import { Account } from "./account.js";
@@ -20,11 +20,12 @@ const freshness = new Freshness(account.times);
 const traffic = new Traffic(account, freshness);
 const invoices = new Invoices(account);
 const rangeButtons = RANGES.map((each) => button(each.title, () => chooseRange(each)));
-const draw = throttled(DRAW_MS, () => traffic.show(range, ledger));
+const drawSoon = throttled(DRAW_MS, draw);
 
 let range = RANGES.find(({ id }) => id === fragment().get("range")) ?? RANGES[0];
 let ledger = null;
 let feed = null;
+let undrawn = null;
 
 function chooseRange(chosen) {
   range = chosen;
@@ -35,7 +36,7 @@ function chooseRange(chosen) {
 function startAfresh() {
   RANGES.forEach((each, index) => (rangeButtons[index].ariaPressed = each === range));
   byId("restored").hidden = true;
-  ledger = null;
+  ledger = undrawn = null;
   freshness.reset();
   traffic.show(range, ledger);
   connect();
@@ -50,11 +51,21 @@ function connect() {
 
 function onAnswer(answer, { whole, dueMs }) {
   ledger ??= new Ledger(range, account.price);
-  if (ledger.apply(answer, whole)) draw();
-  freshness.heard({ asOf: answer.as_of, ageMs: answer.age_ms, stale: answer.stale, dueMs });
+  const changed = ledger.apply(answer, whole) || undrawn?.changed;
+  undrawn = { changed, asOf: answer.as_of, ageMs: answer.age_ms, stale: answer.stale, dueMs, at: now() };
+  drawSoon();
+}
+
+/** The time on screen moves on together with the figures, never before them. */
+function draw() {
+  if (!undrawn) return;
+  if (undrawn.changed) traffic.show(range, ledger);
+  freshness.heard(undrawn);
+  undrawn = null;
 }
 
 function onError(error) {
+  draw();
   freshness.failed(error);
   byId("restored").hidden = !error.cursorRefused;
 }
@@ -74,7 +85,7 @@ function followRates() {
     if ((await account.readRates()) && feed) startAfresh();
   };
   return new Promise((resolve) => {
-    repeat(RATES_MS, () => read().then(resolve), resolve);
+    repeat(() => RATES_MS, () => read().then(resolve), resolve);
     sleep(RATES_WAIT_MS).then(resolve);
   });
 }

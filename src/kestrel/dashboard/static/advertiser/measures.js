@@ -1,6 +1,6 @@
 // The five figures that the page shows, each worked out from four counts and a price.
 
-import { compact, count, percent, shortPercent } from "../shared/format.js";
+import { compact, count, percent, plural, shortPercent } from "../shared/format.js";
 
 export const clickRate = ({ impressions, clicks }) => (impressions ? clicks / impressions : null);
 
@@ -8,8 +8,8 @@ export function measuresFor(account) {
   const noRates = () => (account.rates === null ? "no rates are set" : "waiting for the rates");
   const counted = { show: count, tick: compact, whole: true };
   return [
-    { id: "impressions", title: "Impressions", ...counted, value: (row) => row.impressions, note: () => "valid" },
-    { id: "clicks", title: "Clicks", ...counted, value: (row) => row.clicks, note: () => "valid" },
+    { id: "impressions", title: "Impressions", ...counted, value: (row) => row.impressions, note: () => "billable" },
+    { id: "clicks", title: "Clicks", ...counted, value: (row) => row.clicks, note: () => "billable" },
     {
       id: "rate",
       title: "Click rate",
@@ -23,7 +23,7 @@ export function measuresFor(account) {
       title: "Filtered",
       ...counted,
       value: (row) => row.invalid_impressions + row.invalid_clicks,
-      note: (row) => (row ? `${count(row.invalid_clicks)} are clicks; not billed` : "not billed"),
+      note: (row) => (row?.invalid_clicks ? `not billed; ${plural(row.invalid_clicks, "click")}` : "not billed"),
     },
     {
       id: "spend",

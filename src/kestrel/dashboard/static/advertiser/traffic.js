@@ -44,9 +44,12 @@ export class Traffic {
       ],
     });
     byId("all-campaigns").onclick = () => (this.#narrow(null), byId("chart").focus());
-    const save = (name, lines) => saveCounts(name, lines, account, this.#ledger.snapshot, freshness.stale);
-    byId("save-windows").onclick = () => save("windows", this.#windowLines());
-    byId("save-campaigns").onclick = () => save("campaigns", this.#campaignLines());
+    const save = (name, lines) => {
+      this.#draw(); // The ledger can be a moment ahead of the screen.
+      saveCounts(name, lines(), account, this.#ledger.snapshot, freshness.stale);
+    };
+    byId("save-windows").onclick = () => save("windows", () => this.#windowLines());
+    byId("save-campaigns").onclick = () => save("campaigns", () => this.#campaignLines());
   }
 
   /** `ledger` is null until the range's first answer. */

@@ -18,9 +18,15 @@ export function fill(parent, ...children) {
   wanted.forEach((node, index) => {
     const old = parent.childNodes[index];
     if (!old) parent.append(node);
-    else if (!old.isEqualNode(node)) old.replaceWith(node);
+    else if (!old.isEqualNode(node)) replace(old, node);
   });
   while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
+}
+
+function replace(old, node) {
+  const focused = old === document.activeElement;
+  old.replaceWith(node);
+  if (focused) node.focus?.({ preventScroll: true });
 }
 
 /** A name that somebody else chose. It can't change the direction of the text around it. */

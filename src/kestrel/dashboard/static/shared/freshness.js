@@ -5,6 +5,10 @@ import { byId, fill } from "./dom.js";
 import { duration, sentence } from "./format.js";
 
 const STALE_AFTER_MS = 3000;
+const FAILOVER_MS = 1500;
+
+/** By two clocks: the steady one stops while a laptop sleeps, and the wall clock can be set back. */
+export const now = () => ({ steady: performance.now(), wall: Date.now() });
 
 export class Freshness {
   #times;
@@ -17,10 +21,10 @@ export class Freshness {
     this.#render();
   }
 
-  /** `ageMs` is null if unknown. `dueMs` is how long the next answer may take, by design. */
-  heard({ asOf, ageMs, stale, dueMs }) {
+  /** `ageMs` is the age at `at`, or null if unknown. `dueMs` is how long the next answer may take, by design. */
+  heard({ asOf, ageMs, stale, dueMs, at }) {
     const known = ageMs ?? (asOf === this.#last?.asOf ? this.#age() : null);
-    this.#last = { asOf, ageMs: known, stale, dueMs, ticks: performance.now(), wall: Date.now() };
+    this.#last = { asOf, ageMs: known, stale, dueMs, at };
     this.#error = null;
     this.#render();
   }
@@ -38,12 +42,17 @@ export class Freshness {
 
   get stale() {
     const last = this.#last;
-    return Boolean(this.#error || (last && (last.stale || this.#age() > STALE_AFTER_MS + last.dueMs)));
+    return Boolean(this.#trouble || (last && (last.stale || this.#age() > STALE_AFTER_MS + last.dueMs)));
   }
 
-  /** The steady clock stops while a laptop sleeps, and the wall clock can be set back. */
+  /** A quick change of gateway is not worth an alarm. */
+  get #trouble() {
+    const bridged = this.#error?.passing && this.#last && this.#silence() < FAILOVER_MS;
+    return bridged ? null : this.#error;
+  }
+
   #silence() {
-    return Math.max(performance.now() - this.#last.ticks, Date.now() - this.#last.wall);
+    return Math.max(performance.now() - this.#last.at.steady, Date.now() - this.#last.at.wall);
   }
 
   #age() {
@@ -59,7 +68,7 @@ export class Freshness {
 
   /** The state, its name, and the advice. */
   #verdict() {
-    const [last, error] = [this.#last, this.#error];
+    const [last, error] = [this.#last, this.#trouble];
     const shown = last ? "What you see is the last that was received; traffic may well be flowing. " : "";
     if (error?.cursorRefused) return ["stopped", "Stopped", ""];
     if (error instanceof NoAnswer) return ["offline", "Connection lost", `${shown}Reconnecting…`];

@@ -1,5 +1,7 @@
 // When to ask again.
 
+const RETRY_MS = 2000;
+
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** With jitter, so that the pages of a dead gateway don't all reach the next one together. */
@@ -8,13 +10,13 @@ export const backOff = (failures) => sleep(Math.min(100 * 2 ** failures, 2500) *
 /** Costly answers are asked for less often. */
 export const pauseAfter = (tookMs, leastMs) => Math.max(leastMs, 3 * tookMs);
 
-export async function untilVisible() {
+async function untilVisible() {
   while (document.hidden) {
     await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
   }
 }
 
-/** Runs `work` again and again, while the tab is in view. Returns a way to run it at once. */
+/** Runs `work` at least `leastMs()` apart, while the tab is in view. Returns a way to run it at once. */
 export function repeat(leastMs, work, onError) {
   let hurry;
   (async () => {
@@ -22,8 +24,8 @@ export function repeat(leastMs, work, onError) {
       const hurried = new Promise((resolve) => (hurry = resolve));
       const began = performance.now();
       const pause = await work().then(
-        () => pauseAfter(performance.now() - began, leastMs),
-        (error) => (onError(error), Math.min(leastMs, 2000)),
+        () => pauseAfter(performance.now() - began, leastMs()),
+        (error) => (onError(error), RETRY_MS),
       );
       await Promise.race([sleep(pause), hurried]);
       await untilVisible();

@@ -1,0 +1,68 @@
+// Starts the operators' page, and keeps each part of it up to date.
+
+import { byId, fill } from "../shared/dom.js";
+import { count, sentence, timesIn } from "../shared/format.js";
+import { Freshness, now } from "../shared/freshness.js";
+import { pauseAfter, repeat } from "../shared/pace.js";
+import { signIn } from "../shared/session.js";
+import { nodeTable } from "./nodes.js";
+import { ordersThrough } from "./orders.js";
+import { showOverview } from "./overview.js";
+import { partitionTable } from "./partitions.js";
+import { Refusals } from "./refusals.js";
+import { Replays } from "./replays.js";
+
+const POLL_MS = 2000;
+/** For the answers that grow with the cluster: every node's status, and the refusals of many gateways. */
+const WIDE_POLL_MS = 5000;
+
+const api = await signIn((api, { kind }) => {
+  if (kind !== "admin") throw new Error(`this page needs an admin's token, and this is an ${kind} token`);
+  return api;
+});
+const times = timesIn("UTC");
+const freshness = new Freshness(times);
+const order = ordersThrough(api, () => (hurryStatus(), hurryReplays()));
+const partitions = partitionTable();
+const nodes = nodeTable(order);
+const replays = new Replays(api, order, times);
+const refusals = new Refusals();
+const searchNodes = byId("search-nodes");
+const allNodes = byId("all-nodes");
+let listAll = false;
+
+async function readStatus() {
+  const at = now();
+  const status = await api.get("/v1/status", { nodes: listAll ? "all" : null });
+  const took = performance.now() - at.steady;
+  showOverview(status, times);
+  partitions.show(status.partitions);
+  nodes.show(status.nodes);
+  const unlisted = status.nodes.length < status.summary.nodes;
+  const listed = `The ${count(status.nodes.length)} that most need attention, of ${count(status.summary.nodes)}`;
+  fill(byId("nodes-note"), unlisted && listed);
+  allNodes.hidden = !unlisted;
+  freshness.heard({ asOf: status.time, ageMs: 0, stale: false, dueMs: pauseAfter(took, statusMs()) + took, at });
+}
+
+const statusMs = () => (listAll ? WIDE_POLL_MS : POLL_MS);
+
+/** A part that can't be read keeps what it showed, and says so. */
+function watch(name, path, leastMs, part) {
+  const warning = byId(`${name}-error`);
+  const read = async () => (part.show(await api.get(path)), fill(warning));
+  return repeat(() => leastMs, read, (error) => fill(warning, sentence(`not up to date: ${error.message}`)));
+}
+
+const hurryStatus = repeat(statusMs, readStatus, (error) => freshness.failed(error));
+const hurryReplays = watch("replays", "/v1/epochs", POLL_MS, replays);
+watch("refusals", "/v1/refusals", WIDE_POLL_MS, refusals);
+
+function showAllNodes() {
+  if (allNodes.hidden || listAll) return;
+  listAll = true;
+  hurryStatus();
+}
+
+allNodes.onclick = showAllNodes;
+searchNodes.addEventListener("input", showAllNodes);

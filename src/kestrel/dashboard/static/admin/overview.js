@@ -1,0 +1,48 @@
+// The cluster at a glance: its totals, what is wrong, and what it is busy with.
+
+import { badge, byId, element, fill } from "../shared/dom.js";
+import { NONE, count, duration, plural, sentence } from "../shared/format.js";
+
+const TONES = {
+  good: ["healthy", "up", "active", "leader", "standby", "follower"],
+  warn: ["degraded", "warning", "forming", "starting", "draining", "joining", "unknown", "paused", "staged"],
+  bad: ["unavailable", "critical", "down", "gone", "failed"],
+};
+const WORK_LISTED = 6;
+
+export const toneOf = (state) => Object.keys(TONES).find((tone) => TONES[tone].includes(state)) ?? "";
+export const stateBadge = (state) => badge(state, toneOf(state));
+
+/** For sorting: the worst first. */
+export const urgency = (state) => ["bad", "warn", "", "good"].indexOf(toneOf(state));
+
+export function showOverview({ state, summary, coordinator, problems, background }, times) {
+  const { nodes, nodes_up, partitions, partitions_available: served, missing_copies } = summary;
+  const tile = (title, value, note, tone) =>
+    element("div", {}, element("span", {}, title), element("strong", { class: tone }, value), element("small", {}, note));
+  const exact = summary.exact_until && `exact before ${times.minute(summary.exact_until)} UTC`;
+  fill(
+    byId("summary"),
+    tile("Cluster", state, coordinator ? `coordinated by ${coordinator}` : "no coordinator", toneOf(state)),
+    tile("Nodes up", share(nodes_up, nodes), `on ${plural(summary.machines, "machine")}`, nodes_up < nodes && "warn"),
+    tile("Partitions", share(served, partitions), "available", served < partitions && "bad"),
+    tile("Events a second", served ? count(summary.events_per_s) : NONE, `${count(summary.pending_events)} pending`),
+    tile("Highest lag", served ? duration(summary.lag_ms) : NONE, exact),
+    tile("Missing copies", count(missing_copies), "of logs and files", missing_copies > 0 && "warn"),
+  );
+
+  const unlisted = summary.problems - problems.length;
+  byId("problems-card").hidden = !problems.length;
+  fill(byId("problems"), problems.map(problemLine), unlisted > 0 && element("li", {}, `And ${count(unlisted)} more.`));
+
+  const work = background.slice(0, WORK_LISTED).map(({ partition, what }) => `partition ${partition} (${what})`);
+  const more = background.length > WORK_LISTED ? ` and ${count(background.length - WORK_LISTED)} more` : "";
+  fill(byId("background"), `Background work: ${work.join(", ") || "none"}${more}.`);
+}
+
+const share = (part, whole) => `${count(part)} / ${count(whole)}`;
+
+function problemLine({ severity, subject, what, action }) {
+  const advice = action && element("p", { class: "muted" }, sentence(action));
+  return element("li", {}, stateBadge(severity), element("div", {}, element("b", {}, subject), `: ${what}`, advice));
+}

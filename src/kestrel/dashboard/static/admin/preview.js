@@ -1,0 +1,51 @@
+// What a staged epoch would change, in counts and money.
+
+import { byId, fact, fill, foreign } from "../shared/dom.js";
+import { NONE, count, moneyIn, sentence, signed } from "../shared/format.js";
+import { Table, numeric } from "../shared/table.js";
+
+const PATIENCE_MS = 600_000;
+
+const change = (amount, currency) => (currency ? moneyIn(currency, { signDisplay: "exceptZero" })(amount) : NONE);
+
+export async function showPreview(api, epoch) {
+  const dialog = byId("preview");
+  const wanted = new AbortController();
+  dialog.onclose = () => wanted.abort();
+  byId("close-preview").onclick = () => dialog.close();
+  fill(byId("preview-title"), `What epoch ${epoch} would change`);
+  fill(byId("preview-note"), "Comparing the staged counts with the current ones…");
+  fill(byId("preview-total"));
+  fill(byId("preview-advertisers"));
+  dialog.showModal();
+  try {
+    show(await api.get(`/v1/epochs/${epoch}/preview`, {}, { signal: wanted.signal, patience: PATIENCE_MS }));
+  } catch (error) {
+    if (!wanted.signal.aborted) fill(byId("preview-note"), sentence(error.message));
+  }
+}
+
+function show({ total, advertisers, advertisers_affected: affected }) {
+  const money = Object.entries(total.money).map(([currency, amount]) => change(amount, currency));
+  const listed = affected > advertisers.length ? ` The ${advertisers.length} most affected are listed.` : "";
+  fill(byId("preview-note"), `Changes to billable counts, at today's rates.${listed}`);
+  fill(
+    byId("preview-total"),
+    fact("Advertisers", count(affected)),
+    fact("Impressions", signed(total.impressions)),
+    fact("Clicks", signed(total.clicks)),
+    fact("Money", money.join(", ") || NONE),
+  );
+  new Table(byId("preview-advertisers"), {
+    label: "Advertisers affected",
+    key: (row) => row.advertiser,
+    pageSize: 10,
+    empty: "No count would change.",
+    columns: [
+      { title: "Advertiser", kind: "name", value: (row) => row.advertiser, show: foreign },
+      numeric("Impressions", "impressions", signed),
+      numeric("Clicks", "clicks", signed),
+      numeric("Amount", "amount", (amount, { currency }) => change(amount, currency)),
+    ],
+  }).show(advertisers);
+}
