@@ -52,6 +52,8 @@ class Node:
         self.full = ""
         """Why this node takes no events at all, if so."""
         self.fitness = Fitness.FIT
+        self.closed = ""
+        """Why the cluster takes no events and gives no answers: a restore is unfinished."""
         self.network = Network(config.name, config.secret, view.resolve, config.tls)
         self.replication = Replication(self)
         self.partitions = self.replication.partitions
