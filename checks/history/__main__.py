@@ -45,6 +45,7 @@ def _arguments() -> argparse.Namespace:
     add("--zones", type=int, default=0)
     add("--etcd", action="store_true", help="start and fail a real etcd")
     add("--port", type=int, default=14000, help=f"the first of {PORTS} (default 14000)")
+    add("--keep", action="store_true", help="keep the cluster's folder, also if the run passes")
     add("--faults", help=f"'none', or some of {','.join(NODE_FAULTS + ZONE_FAULTS + ETCD_FAULTS)}")
     options = parser.parse_args()
     possible = NODE_FAULTS + ZONE_FAULTS * (options.zones >= 3) + ETCD_FAULTS * options.etcd
@@ -93,7 +94,7 @@ def main() -> int:
             return 1
         record.save(options.record or folder / "history.record")
         findings = check(record)
-        if findings.violations:
+        if findings.violations or options.keep:
             say(f"kept {folder}")
         else:
             shutil.rmtree(folder)

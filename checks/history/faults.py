@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
 from .gateways import Gateways
-from .local import MOST_NODES, Local, Node, Process
+from .local import GONE_AFTER_S, MOST_NODES, Local, Node, Process
 from .operators import Operators
 from .record import MINUTE, Fault, Record, now
 from .run import say
@@ -17,7 +17,7 @@ from .run import say
 NODE_FAULTS = [
     *("kill", "bounce", "kill-two", "kill-all", "pause", "pause-two", "pause-in-turn", "empty", "kill-all-empty-one"),
     *("roll-back", "flip-bits", "tear", "lose-file", "rot", "rolling-restart", "add-and-drain", "replace"),
-    "storm",
+    *("storm", "lose-machine", "long-pause"),
 ]
 ZONE_FAULTS = ["lose-zone"]
 ETCD_FAULTS = ["etcd-kill", "etcd-pause", "etcd-outage", "etcd-outage-and-kill"]
@@ -34,6 +34,7 @@ class Faults:
         self._record, self._gateways, self._operators = record, gateways, operators
         self._draw = random.Random(f"faults {record.seed}")
         self._harmed: set[str] = set()
+        self._leaders: set[str] = set()
         self._fault = Fault("", 0)
 
     async def run(self) -> None:
@@ -42,6 +43,7 @@ class Faults:
         while self._kinds and now() < self._record.ended - 3000:
             deck = deck or random.Random(self._draw.random()).sample(self._kinds, len(self._kinds))
             kind = deck.pop()
+            await self._find_leaders()
             aim = await self._aim()
             self._fault = fault = Fault(f"{kind}{aim}:", now())
             self._record.faults.append(fault)
@@ -57,6 +59,11 @@ class Faults:
                 return
             fault.recovered = now()
             say(f"{fault.what}; recovered {(fault.recovered - fault.ended) / 1000:.1f} s after its end")
+
+    async def _find_leaders(self) -> None:
+        reply = await self._gateways.request("GET", "/v1/status", seconds=2)
+        if reply.status == 200:
+            self._leaders = {each["leader"] for each in reply.json()["partitions"]}
 
     async def _aim(self) -> str:
         """Waits for a closing, which is also when epochs switch, or for an operator's call."""
@@ -89,7 +96,11 @@ class Faults:
         self._fault.what += f" {text}"
 
     def _nodes(self, count: int) -> list[Node]:
-        nodes = self._draw.sample(self._cluster.nodes, count)
+        """Usually leaders: a node that has just come back may lead nothing."""
+        nodes = self._draw.sample(self._cluster.nodes, len(self._cluster.nodes))
+        if self._draw.random() < 0.8:
+            nodes.sort(key=lambda node: node.name not in self._leaders)
+        del nodes[count:]
         self._note(" ".join(node.name for node in nodes))
         return nodes
 
@@ -234,6 +245,20 @@ class Faults:
             self._note(f"by {self._cluster.add(old).name}")
             await self._cluster.command("cluster", "remove", old.name)
 
+    async def lose_machine(self) -> None:
+        """The copies must be rebuilt with no operator."""
+        if self._cluster.made < MOST_NODES:
+            [old] = self._nodes(1)
+            await self._cluster.retire(old, signal.SIGKILL)
+            self._note(f"for {self._cluster.add(old).name}")
+
+    async def long_pause(self) -> None:
+        """The node wakes after it was given up."""
+        [node] = self._nodes(1)
+        node.send(signal.SIGSTOP)
+        await asyncio.sleep(GONE_AFTER_S + self._draw.uniform(0, 6))
+        node.send(signal.SIGCONT)
+
     async def lose_zone(self) -> None:
         """Its machines come back with empty disks."""
         zone = self._draw.choice(self._cluster.nodes).flag("--zone")
@@ -253,7 +278,10 @@ class Faults:
         await self._freeze(self._draw.sample(self._cluster.etcd, self._draw.randint(1, 2)))
 
     async def etcd_outage(self) -> None:
-        await self._down(self._cluster.etcd)
+        await asyncio.gather(*(member.end() for member in self._cluster.etcd))
+        await asyncio.sleep(self._draw.choice([5, GONE_AFTER_S + 5]))
+        for member in self._cluster.etcd:
+            member.start()
 
     async def etcd_outage_and_kill(self) -> None:
         await self._down([*self._cluster.etcd, *self._nodes(1)])

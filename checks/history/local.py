@@ -14,6 +14,7 @@ KESTREL = [sys.executable, "-m", "kestrel"]
 PORTS = 200
 MOST_NODES = 18
 """Each takes ten ports; etcd has the rest."""
+GONE_AFTER_S = 20
 COUNTING = ["--lateness", "3s", "--ahead", "2s", "--dedup-window", "2m"]
 
 
@@ -83,7 +84,8 @@ class Local:
         logs = self.folder / "logs"
         logs.mkdir(parents=True)
         command = [*KESTREL, "up", "--dir", str(self.folder), "--port", str(self._port), "--nodes", str(nodes)]
-        command += ["--no-restart", *COUNTING, *(["--zones", str(zones)] if zones else [])]
+        command += ["--no-restart", "--gone-after", f"{GONE_AFTER_S}s", *COUNTING]
+        command += ["--zones", str(zones)] if zones else []
         if etcd:
             command += ["--etcd", ",".join(self._start_etcd())]
         self._up = Process("up", command, logs / "up.log")

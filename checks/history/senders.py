@@ -3,6 +3,7 @@
 import asyncio
 import gzip
 import random
+from collections import deque
 
 from msgspec import DecodeError, json
 
@@ -12,7 +13,9 @@ from .record import NOT_SENT, Column, Outcomes, Post, Record, now
 
 _REQUESTS_PER_S = 50
 _MOST_IN_FLIGHT = 600
-_BACKLOG_S = 8
+_BACKLOG_S = 20
+_SEND_AGAIN = 0.02
+"""The share of bodies that are sent again whole, whatever the answer."""
 _GIVE_UP = 0.1
 """Some events are never resent. Only they can show that `refused` wrote nothing, and that doubt does no harm."""
 
@@ -23,43 +26,49 @@ class Senders:
         self._workload = Workload(record)
         self._draw = random.Random(f"senders {record.seed}")
         self._tasks: set[asyncio.Task[None]] = set()
-        self._backlog = 0
+        self._backlog: deque[int] = deque(maxlen=_BACKLOG_S * rate)
         self.receipts: list[str] = []
 
     async def run(self) -> None:
         last = now()
         while now() < self._record.ended:
             await asyncio.sleep(1 / _REQUESTS_PER_S)
-            size = int(min(now() - last, 200) * self._rate / 1000)
-            if not size:
-                continue
-            last = now()
-            if len(self._tasks) < _MOST_IN_FLIGHT and self._backlog < _BACKLOG_S * self._rate:
-                task = asyncio.create_task(self._deliver(self._workload.batch(size, int(last))))
-                self._tasks.add(task)
-                task.add_done_callback(self._tasks.discard)
+            if size := int(min(now() - last, 200) * self._rate / 1000):
+                last = now()
+                if len(self._tasks) < _MOST_IN_FLIGHT:
+                    self._start(self._workload.batch(size, int(last)))
+                    self._resend(size)
 
     async def drain(self) -> None:
-        await asyncio.gather(*self._tasks)
+        try:
+            while self._tasks or self._backlog:
+                await asyncio.sleep(1 / _REQUESTS_PER_S)
+                self._resend(1 + self._rate // _REQUESTS_PER_S)
+        finally:
+            for task in self._tasks:
+                task.cancel()
+
+    def _resend(self, size: int) -> None:
+        if self._backlog and len(self._tasks) < _MOST_IN_FLIGHT:
+            self._start([self._backlog.popleft() for _ in range(min(2 * size, len(self._backlog)))])
+
+    def _start(self, serials: list[int]) -> None:
+        task = asyncio.create_task(self._deliver(serials))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
 
     async def _deliver(self, serials: list[int]) -> None:
-        pause = 0.1
-        while serials:
-            held = len(serials)
-            self._backlog += held
-            post = await self._post(serials)
-            if (outcomes := post.outcomes) is not None:
-                if outcomes.receipt:
-                    self.receipts.append(outcomes.receipt)
-                if self._draw.random() > 0.02:
-                    serials = [serials[index] for index in outcomes.refused + outcomes.unconfirmed if index < held]
-            if post.status != NOT_SENT and self._draw.random() < _GIVE_UP:
-                serials = serials[: len(serials) // 2]
-            self._backlog += len(serials) - held
-            if serials:
-                await asyncio.sleep(self._draw.uniform(pause, 2 * pause))
-                pause = min(2 * pause, 1)
-            self._backlog -= len(serials)
+        post = await self._post(serials)
+        if (outcomes := post.outcomes) is not None:
+            if outcomes.receipt:
+                self.receipts.append(outcomes.receipt)
+            if self._draw.random() > _SEND_AGAIN:
+                serials = [serials[index] for index in outcomes.refused + outcomes.unconfirmed if index < len(serials)]
+        if post.status != NOT_SENT and self._draw.random() < _GIVE_UP:
+            serials = serials[: len(serials) // 2]
+        if serials:
+            await asyncio.sleep(self._draw.uniform(0.1, 0.6))
+            self._backlog.extend(serials)
 
     async def _post(self, serials: list[int]) -> Post:
         lines, form = self._workload.lines(serials), self._draw.random()
