@@ -1,0 +1,115 @@
+"""The operators' page."""
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.dashboard.pages import PHONE, QUICK, column, events, fits_the_screen, minutes_ago, press, save, set_rates
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(*QUICK)
+
+
+@pytest.fixture
+def page(cluster, visit):
+    return visit(cluster, "/admin", token=cluster.admin_token)
+
+
+def test_a_replay_is_staged_previewed_paused_cancelled_and_activated(cluster, page):
+    set_rates(cluster, "a1", cpc="0.50")
+    save(cluster, events(6, "a1", type="click", time=minutes_ago(30), publisher="bot"))
+    newest, dialog = page.locator("#replays tbody tr").first, page.get_by_role("dialog")
+
+    def stage(rules):
+        dialog.get_by_label("Rules").fill(rules)
+        press(dialog, "Stage the replay")
+
+    def epoch(number):
+        return cluster.get(f"/v1/epochs/{number}").json()
+
+    press(page, "New replay")
+    dialog.get_by_label("Note").fill("<b>first</b> try")
+    stage("{")
+    expect(dialog.get_by_role("alert")).to_contain_text("not JSON")
+    stage('{"block_ips": ["nonsense"]}')
+    expect(dialog.get_by_role("alert")).to_contain_text("nonsense")
+    stage('{"block_publishers": ["bot"]}')
+    expect(newest.locator("td")).to_contain_text(["2", "staged", "<b>first</b> try", "6 of 6 events"])
+    expect(page.locator("#new-replay")).to_be_disabled()
+
+    press(newest, "Preview")
+    expect(dialog.locator("tbody td")).to_have_text(["a1", "0", "-6", "-$3.00"])
+    page.keyboard.press("Escape")
+    newest.get_by_role("button", name="Pause").press("Enter")
+    expect(newest.get_by_role("button", name="Resume")).to_be_focused()
+    assert epoch(2)["state"] == "paused"
+    page.keyboard.press("Enter")
+    expect(newest).to_contain_text("staged")
+    press(newest, "Activate")
+    press(dialog, "Go back")
+    press(newest, "Cancel")
+    press(dialog, "Cancel the epoch")
+    expect(newest).to_contain_text("cancelled")
+    assert not epoch(2)["activated"]
+
+    press(page, "New replay")
+    stage('{"block_publishers": ["bot"]}')
+    press(newest, "Activate")
+    press(dialog, "Activate")
+    expect(newest.get_by_role("button", name="Cancel")).to_have_count(0)
+    assert epoch(3)["activated"]
+
+
+def test_rejections_are_added_up_over_the_gateways(cluster, page):
+    for node in 1, 2:
+        assert cluster.send(events(4, "a1", type="hover"), node=node).status == 422
+    cells = page.locator("#refusals tr", has_text="rejected").locator("td")
+    expect(cells.nth(3)).to_have_text("8")
+    expect(cells.nth(4)).to_have_text("2")
+    expect(page.locator("#refusals-note")).to_contain_text("3 of 3 gateways")
+
+
+def test_thousands_of_nodes_fit_on_a_phone(cluster, visit):
+    """The status is a real one, multiplied."""
+    status = cluster.status()
+    node, partition = status["nodes"][0], status["partitions"][0]
+    nodes = [node | {"name": f"n{number}", "state": "up" if number != 77 else "down"} for number in range(5000)]
+    status["summary"] |= {"nodes": 5000, "nodes_up": 4999, "partitions": 1024, "partitions_available": 1024}
+    status["partitions"] = [partition | {"partition": number, "state": "healthy"} for number in range(1024)]
+    status["partitions"][900]["state"] = "degraded"
+
+    def answer(route):
+        route.fulfill(json=status | {"nodes": nodes if "nodes=all" in route.request.url else nodes[:100]})
+
+    page = visit(cluster, "/admin", options=PHONE, token=cluster.admin_token)
+    page.route("**/v1/status*", answer)
+    expect(page.locator("#nodes-note")).to_have_text("The 100 that most need attention, of 5,000")
+    expect(column(page, "nodes").first).to_have_text("n77")
+    expect(column(page, "partitions").first).to_have_text("900")
+    page.get_by_label("Search nodes").fill("n4321")
+    expect(column(page, "nodes")).to_have_text(["n4321"])
+    assert page.locator("tr").count() < 40
+    assert fits_the_screen(page)
+
+
+def test_the_page_reports_its_own_gateways_death_and_still_takes_orders(cluster, page):
+    expect(page.locator("#summary")).to_contain_text("3 / 3")
+    cluster.kill(0)
+    expect(page.locator("#nodes tbody tr").first.locator("td")).to_contain_text(["n0", "down"])
+    expect(page.locator("#problems")).to_contain_text("n0")
+    expect(page.locator("#summary strong").last).not_to_have_text("0")
+    row = page.locator("#nodes tr", has_text="n2")
+    press(row, "Drain")
+    press(page.get_by_role("dialog"), "Drain")
+    press(row, "Undrain")
+    expect(row.locator(".badge")).to_have_text("up")
+
+    cluster.kill(1, 2)
+    expect(page.locator("#banner")).to_contain_text("Connection lost")
+    press(row, "Drain")
+    press(page.get_by_role("dialog"), "Drain")
+    expect(page.locator("#failure")).to_contain_text("may or may not have taken effect")
+    cluster.restart(0, 1, 2)
+    expect(page.locator("#banner")).to_be_hidden()
+    cluster.wait_healthy()
