@@ -1,0 +1,50 @@
+"""This version opens the data folders and backups of every earlier one. `write_folder.py` writes them."""
+
+import json
+import tarfile
+
+import pytest
+
+from tests.backup import story
+from tests.cluster import Cluster, wait_until
+from tests.compatibility.write_folder import FOLDERS, answers
+from tests.serving.reading import ok, save
+
+ARCHIVES = sorted(FOLDERS.glob("*.tar.xz"))
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
+def expected(request, tmp_path):
+    with tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path, filter="data")
+    return json.loads((tmp_path / "expected.json").read_text())
+
+
+def check(cluster, expected, source):
+    span = expected["start"], expected["end"]
+    story.reach(cluster, 3, "staged")
+    assert answers(cluster, *span) == expected[source]
+    invoice = ok(cluster.get(f"/v1/invoices/{expected['invoice']['id']}"))
+    assert invoice.items() >= expected["invoice"].items()
+    story.check_books(cluster, invoice, *span)
+    assert wait_until(lambda: ok(cluster.get("/v1/epochs/3/preview")))["total"]["impressions"] > 0
+    # Only the old indexes can tell that these were counted before.
+    save(cluster, story.history(expected["start"]))
+    assert story.counts(cluster, *span) == expected[source]["hours"]
+
+
+def test_there_is_a_folder():
+    assert ARCHIVES
+
+
+def test_a_data_folder_opens_with_the_same_answers(expected, tmp_path):
+    with Cluster(tmp_path / "data") as cluster:
+        check(cluster, expected, "data")
+        save(cluster, expected["tail"])
+        assert story.counts(cluster, expected["start"], expected["end"]) == expected["data"]["hours"]
+
+
+def test_a_backup_restores_with_the_same_answers(expected, tmp_path, start_cluster):
+    cluster = start_cluster(*story.FLAGS, "--retention", "36500d")
+    story.run(cluster, "restore", tmp_path / "backup")
+    check(cluster, expected, "backup")
