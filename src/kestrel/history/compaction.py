@@ -74,7 +74,7 @@ def plan_compaction(timeline: Timeline) -> Job | None:
     blocks = (file for file in timeline.select("block") if not _is_staged(timeline, file))
     for shared, files in pools(blocks, BLOCK_PERIOD, timeline.exact_until):
         tiers = _SHARED_BLOCKS if shared else _BLOCKS
-        start, end = governed(timeline.schedule, files[0].epoch, timeline.floor, END_OF_TIME)
+        start, end = governed(timeline.schedule, files[0].epoch, timeline.kept, END_OF_TIME)
         if chosen := [file for file in files if not file.overlaps(start, end)] or _choose(files, tiers, quiet):
             return Job(tuple(chosen), start, end)
     for shared, files in pools(timeline.select("archive"), ARCHIVE_PERIOD, timeline.exact_until):

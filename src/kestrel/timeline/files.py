@@ -8,8 +8,8 @@ from msgspec import Struct
 class FileRef(Struct, frozen=True, array_like=True, gc=False):
     name: str
     """Unique for ever, and a relative path: `<partition>/<anything>`."""
-    kind: Literal["archive", "index", "block", "incoming"]
-    """Raw records as Parquet; a look-up aid for the archive with the same stem; counts; or not yet restored."""
+    kind: Literal["archive", "index", "block", "books", "incoming"]
+    """Raw records as Parquet; a look-up aid for the archive with the same stem; counts; invoices; not yet restored."""
     size: int
     checksum: bytes
     rows: int

@@ -85,6 +85,16 @@ class Book(_Record, frozen=True):
     seen: int
     key: str
     value: bytes
+    start: int | None = None
+    """The first minute that an invoice bills. It must not have expired."""
+
+
+class Filed(Rewrite, frozen=True):
+    """Entries of the books moved into files, with the final counts of the billed periods that end by `settled`."""
+
+    keys: dict[str, list[str]]
+    settled: int
+    kept: int
 
 
 class Receive(_Record, frozen=True):
@@ -102,9 +112,8 @@ class Restore(_Record, frozen=True):
     state: bytes
 
 
-Record = (
-    Receive | Restore | Cutover | BeginEpoch | Staged | Activate | Switch | Cancel | Rewrite | Placed | Expire | Book
-)
+_EpochRecord = BeginEpoch | Staged | Activate | Switch | Cancel
+Record = Receive | Restore | Cutover | _EpochRecord | Rewrite | Placed | Expire | Book | Filed
 
 encode_record = msgspec.msgpack.Encoder().encode
 decode_record = msgspec.msgpack.Decoder(Record).decode

@@ -61,6 +61,10 @@ class Timeline(Struct):
     time: int = 0
     floor: int = 0
     """Minutes before this have expired."""
+    kept: int = 0
+    """Blocks and the schedule reach back to here: below the floor, while billed periods there lack a final count."""
+    settled: int = 0
+    """The books hold the final counts of the billed periods that end by this minute."""
     exact_until: int = 0
     closings: list[Closing] = []
     """Windows that have closed and are not yet exact."""
@@ -90,7 +94,7 @@ class Timeline(Struct):
         return timeline
 
     def snapshot(self) -> Snapshot:
-        return Snapshot(self.archived, self.archived_time, msgspec.msgpack.encode(self))
+        return Snapshot(self.archived, self.archived_time, msgspec.msgpack.encode(self), self.position)
 
     @property
     def closed_until(self) -> int:
@@ -124,6 +128,8 @@ class Timeline(Struct):
             self.floor = max(0, (entry.time - self.settings.retention_ms) // MINUTE_MS)
         if entry.count > 1 and not entry.events and not entry.payload:
             self.lost.append((entry.position - 1, entry.last))
+            # The checkpoint may have been ahead of the log that survived, and a step can only end where an entry does.
+            self.closings = [Closing(each.until, min(each.through, entry.position - 1)) for each in self.closings]
         self.position, self.time = entry.last, entry.time
         if entry.events or not entry.payload:
             return None
@@ -136,6 +142,8 @@ class Timeline(Struct):
                 return self._cut_over(record)
             case records.BeginEpoch():
                 return self._begin(record)
+            case records.Filed():
+                return self._file(record)
             case records.Rewrite():
                 return self._rewrite(record)
             case records.Placed():
@@ -244,11 +252,14 @@ class Timeline(Struct):
         if not self.floor < floor <= self.expirable():
             return False
         self.floor = floor
+        if not self.books:
+            self.kept = floor
         # Records just below the floor still decide which ones above it are duplicates.
         old = [file for file in self.files.values() if file.end + self.settings.dedup_minutes <= floor]
+        old = [file for file in old if file.kind != "block" or file.end <= self.kept]
         self._drop([file for file in old if file.kind != "incoming"])
         self.spans = [span for span in self.spans if span.end > floor]
-        while len(self.schedule) > 1 and self.schedule[1][0] <= floor:
+        while len(self.schedule) > 1 and self.schedule[1][0] <= self.kept:
             self.schedule[:2] = [(0, self.schedule[1][1])]
         return True
 
@@ -258,11 +269,25 @@ class Timeline(Struct):
 
     def _book(self, record: records.Book) -> bool:
         books = self.books.get(record.advertiser, Books())
-        if books.version != record.seen:
+        if books.version != record.seen or (record.start is not None and record.start < self.floor):
             return False
         books.version = self.position
         books.entries[record.key] = record.value
         self.books[record.advertiser] = books
+        return True
+
+    def _file(self, record: records.Filed) -> bool:
+        """An invoice that was booked meanwhile begins at `record.settled` or later, so `kept` doesn't pass it."""
+        if not self.kept <= record.kept <= record.settled or not self.settled <= record.settled <= self.floor:
+            return False
+        if not self.files.keys() >= set(record.removed):
+            return False
+        self._drop([self.files[name] for name in record.removed])
+        self._add(record.added)
+        for advertiser, keys in record.keys.items():
+            books, filed = self.books[advertiser], set(keys)
+            books.entries = {key: value for key, value in books.entries.items() if key not in filed}
+        self.settled, self.kept = record.settled, record.kept
         return True
 
     def _take_backup(self, backup: "Timeline") -> bool:
@@ -275,7 +300,8 @@ class Timeline(Struct):
         backup.files = {name: replace(file, holders=self.files[name].holders) for name, file in backup.files.items()}
         backup.lost.append((backup.archived, self.position))
         backup.position = backup.archived = self.position
-        backup.time, backup.closings = self.time, []
+        backup.time = backup.archived_time = self.time
+        backup.closings = []
         for name in self.__struct_fields__:
             setattr(self, name, getattr(backup, name))
         return True
