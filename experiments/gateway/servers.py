@@ -17,6 +17,7 @@ import uvloop
 from aiohttp import web
 
 from kestrel.gateway.api import Access, Api, Sender
+from kestrel.gateway.beat import Beat
 from kestrel.gateway.dispatch import Dispatcher
 from kestrel.gateway.http import Request, Response
 from kestrel.gateway.ingest import Ingest
@@ -82,7 +83,7 @@ async def on_aiohttp(ingest, port):
 
 async def main(args):
     leaders, settings = InstantLeaders(), Settings()
-    ingest = Ingest(settings, Dispatcher(leaders, leaders, settings.partitions), Receipts(SECRET, leaders))
+    ingest = Ingest(settings, Dispatcher(leaders, leaders, settings.partitions), Receipts(SECRET, leaders), Beat())
     ingest = Acknowledge() if args.bare else ingest
     listing = {"gateways": [f"http://127.0.0.1:{args.port}"], "nodes": [{"pid": os.getpid()}]}
     (args.dir / "cluster.json").write_text(json.dumps(listing | {"admin_token": Tokens(SECRET).mint(Kind.ADMIN)}))

@@ -14,6 +14,7 @@ from typing import Any
 import uvloop
 
 from kestrel.gateway.api import Api
+from kestrel.gateway.beat import Beat
 from kestrel.gateway.server import Server
 from kestrel.gateway.tokens import Kind, Tokens
 
@@ -113,10 +114,13 @@ class Running:
 
 @contextlib.contextmanager
 def running(
-    api: Api, *jobs: Callable[[], Coroutine[Any, Any, None]], tls: ssl.SSLContext | None = None
+    api: Api,
+    *jobs: Callable[[], Coroutine[Any, Any, None]],
+    tls: ssl.SSLContext | None = None,
+    beat: Beat | None = None,
 ) -> Iterator[Running]:
     api.tokens = TOKENS
-    server = Server(api, tls)
+    server = Server(api, tls, beat)
     loop = uvloop.new_event_loop()
     errors: list[dict[str, Any]] = []
     loop.set_exception_handler(lambda _, context: errors.append(context))

@@ -10,6 +10,7 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.decode import partition_of
 from kestrel.errors import NotLeader, Unconfirmed, Unreachable
 from kestrel.gateway.api import Access, Api
+from kestrel.gateway.beat import Beat
 from kestrel.gateway.dispatch import Dispatcher
 from kestrel.gateway.ingest import Ingest
 from kestrel.gateway.leaders import AskRoute, KnownRoute, Leaders
@@ -53,7 +54,8 @@ class Stage:
         self.leaders = Leaders(self, self)
         self.dispatcher = Dispatcher(self.leaders, self, PARTITIONS)
         receipts = Receipts(SECRET, self.leaders)
-        self.ingest = Ingest(self.settings, self.dispatcher, receipts)
+        self.name, self.beat = "gateway", Beat()
+        self.ingest = Ingest(self.settings, self.dispatcher, receipts, self.beat)
         self.api = Api()
         self.api.route_direct("POST", "/v1/events", self.ingest, Access.INGEST)
         self.api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)

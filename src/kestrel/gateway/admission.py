@@ -67,6 +67,11 @@ class Admission:
         self._period_s = 0.0
         self._period_bytes = 0
 
+    @property
+    def is_calm(self) -> bool:
+        """Nothing has been held back lately."""
+        return self._budget >= _LARGEST_BUDGET
+
     def is_modest(self, sender: Sender) -> bool:
         return self._origins.is_modest(sender.origin) or self._connections.is_modest(sender.connection)
 

@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 _FRAMING_ALLOWANCE = limits.HEADER_BYTES
+_PARKED_BODY_BYTES = 64 * limits.KIB
+"""A larger body may not fit in the socket's buffer while it waits for the beat."""
 
 
 class Connection(asyncio.Protocol):
@@ -56,7 +58,7 @@ class Connection(asyncio.Protocol):
         self.out: Responder
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.out = Responder(self._server, cast(asyncio.Transport, transport))
+        self.out = Responder(self._server, cast(asyncio.Transport, transport), self.data_received)
         self._client = Sender((transport.get_extra_info("peername") or ("",))[0], id(self))
         self._server.connections.add(self)
         if not self._server.has_room():
@@ -91,6 +93,12 @@ class Connection(asyncio.Protocol):
             self._recover(error, data)
         if self._started_at is not None or self._target:
             self._check_unfinished()
+            can_wait = False
+        else:
+            head = self._repeatable
+            can_wait = self._server.beat.kept and head is not None and head.length <= _PARKED_BODY_BYTES
+        if can_wait != self.out.parked:
+            self.out.park() if can_wait else self.out.unpark()
 
     def on_headers_complete(self) -> None:
         parser, head = self._parser, self._repeatable

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from kestrel import limits
 from kestrel.errors import KestrelError, NotLeader, Overloaded, Unreachable
 from kestrel.gateway.batch import Batch, Parcel
+from kestrel.gateway.beat import SubmitOnBeat
 from kestrel.gateway.lane import Lane
 from kestrel.gateway.leaders import DOUBT_AFTER_S, RETRY_S, Leaders
 from kestrel.net.rpc import Network
@@ -25,6 +26,7 @@ class _Flight:
     leader: str
     parcels: list[Parcel]
     sent_at: float
+    on_beat: bool
     recalled: set[Parcel] = field(default_factory=set)
 
 
@@ -78,7 +80,7 @@ class Dispatcher:
                 parcel.batch.settle(parcel, _REFUSED, "lane_full")
                 self._touched[parcel.batch] = None
 
-    def pump(self) -> int:
+    def pump(self, on_beat: bool = False) -> int:
         """Sends what can be sent, and answers the requests that are complete. Returns the number of destinations."""
         now = time.monotonic()
         loads: dict[tuple[str, int | None], list[Parcel]] = {}
@@ -95,7 +97,7 @@ class Dispatcher:
                 loads.setdefault((leader, partition if now < lane.alone_until else None), []).extend(lane.take_off())
         for (leader, _), load in loads.items():
             for parcels in _split(load):
-                flight = _Flight(leader, parcels, now)
+                flight = _Flight(leader, parcels, now, on_beat)
                 self._flights[flight] = asyncio.create_task(self._fly(flight))
         touched, self._touched = self._touched, {}
         for batch in touched:
@@ -152,7 +154,8 @@ class Dispatcher:
 
     async def _submit(self, flight: _Flight) -> list[Result]:
         chunks = (parcel.chunk for parcel in flight.parcels)
-        submit = Submit([Part(c.partition, c.rows, c.count, c.min_time, c.max_time) for c in chunks])
+        parts = [Part(c.partition, c.rows, c.count, c.min_time, c.max_time) for c in chunks]
+        submit = SubmitOnBeat(parts, self._network.name) if flight.on_beat else Submit(parts)
         try:
             return (await self._network.call(flight.leader, submit, Submitted, 2 * limits.INGEST_DEADLINE_S)).results
         except (Unreachable, NotLeader):

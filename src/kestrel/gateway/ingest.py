@@ -10,6 +10,7 @@ from kestrel.errors import Overloaded
 from kestrel.gateway.admission import Admission
 from kestrel.gateway.api import Exchange, Sender
 from kestrel.gateway.batch import Answer, Batch, Parcel, Ticket
+from kestrel.gateway.beat import BEAT_S, Beat, until_next
 from kestrel.gateway.dispatch import Dispatcher
 from kestrel.gateway.http import JSON, NDJSON, Request, Response, UnsupportedType
 from kestrel.gateway.large import LargeBodies
@@ -39,7 +40,8 @@ class _Gathering:
 
 
 class Ingest:
-    def __init__(self, settings: Settings, dispatcher: Dispatcher, receipts: Receipts) -> None:
+    def __init__(self, settings: Settings, dispatcher: Dispatcher, receipts: Receipts, beat: Beat) -> None:
+        self._beat = beat
         self._settings = settings
         self._dispatcher = dispatcher
         self._receipts = receipts
@@ -85,6 +87,8 @@ class Ingest:
                 now = time.monotonic()
                 metrics.LOOP_LAG_SECONDS.observe(max(0.0, now - before - _TICK_S))
                 self._admission.tick(now - before, self._dispatcher.take_excess())
+                if not self._admission.is_calm:
+                    self._beat.requests, self._beat.kept = 0, False  # Its budget is for an even flow.
                 self._lanes_are_full = self._dispatcher.was_full_lately
                 self._dispatcher.watch()
         finally:
@@ -96,15 +100,22 @@ class Ingest:
     def _plan_flush(self) -> None:
         """A lone sender never waits. The more requests shared the last flush, the longer the next waits for more."""
         self._first_at = time.monotonic()
-        company = self._last_requests - 1 if self._dispatcher.idle else self._last_requests + 1
         loop = asyncio.get_running_loop()
+        if self._beat.kept or self._beat.has_parked:
+            self._flush_timer = loop.call_later(until_next(BEAT_S), self._flush_on_beat)
+            return
+        company = self._last_requests - 1 if self._dispatcher.idle else self._last_requests + 1
         if company > 0:
             full = min(_LONGEST_DELAY_S, max(_FULL_DELAY_S, self._last_messages * _DELAY_PER_LEADER_S))
             self._flush_timer = loop.call_later(min(full, company * _DELAY_PER_REQUEST_S), self._flush)
         else:
             self._flush_timer = loop.call_soon(self._flush)
 
-    def _flush(self) -> None:
+    def _flush_on_beat(self) -> None:
+        self._beat.collect()
+        self._flush(on_beat=True)
+
+    def _flush(self, on_beat: bool = False) -> None:
         if self._flush_timer is not None:
             self._flush_timer.cancel()
         self._flush_timer = None
@@ -117,7 +128,10 @@ class Ingest:
                 batch = Batch(tickets, chunks, self._settings, self._receipts.issue, self._first_at)
                 batch.answer()  # Some requests may hold no valid event.
                 self._dispatcher.offer([Parcel(batch, chunk) for chunk in chunks], gathering is self._favoured)
-        self._last_messages = self._dispatcher.pump()
+        self._last_messages = self._dispatcher.pump(on_beat)
+        self._beat.requests += self._last_requests
+        if self._beat.kept or self._beat.has_parked:
+            self._plan_flush()
 
 
 @lru_cache(maxsize=64)

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
+import os
 import time
 from collections import deque
 from collections.abc import AsyncGenerator, Callable
@@ -25,6 +26,7 @@ log = logging.getLogger(__name__)
 
 _LINGER_S = 5.0
 """Closing a socket that has unread input resets it, and the client may lose the answer. So input is drained first."""
+_PARKED_READ_BYTES = 96 * limits.KIB
 
 
 class Turn:
@@ -51,9 +53,14 @@ class Turn:
 class Responder:
     """Direct requests run as they arrive. Any other waits until all before it are answered, and sees their effects."""
 
-    def __init__(self, server: Server, transport: asyncio.Transport) -> None:
+    def __init__(self, server: Server, transport: asyncio.Transport, receive: Callable[[bytes], None]) -> None:
         self._server = server
         self._transport = transport
+        self._receive: Callable[[bytes], None] | None = receive
+        self._descriptor = -1
+        self._read_by_loop = True
+        self.parked = False
+        """It is read on the beat, and not by the event loop."""
         self._turns: deque[Turn] = deque()
         self._task: asyncio.Task[None] | None = None
         self._read_only = False
@@ -287,10 +294,43 @@ class Responder:
         self._steer_reading()
 
     def _steer_reading(self) -> None:
-        read = not (self._holding_back or self._resting)
-        if read != self.reading and not self._transport.is_closing() and not self._client_finished:
-            self._transport.resume_reading() if read else self._transport.pause_reading()
-        self.reading = read
+        self.reading = not (self._holding_back or self._resting)
+        if not self.reading:
+            self._leave_beat()
+        by_loop = self.reading and not self.parked
+        if by_loop != self._read_by_loop and not self._transport.is_closing() and not self._client_finished:
+            self._transport.resume_reading() if by_loop else self._transport.pause_reading()
+        self._read_by_loop = by_loop
+
+    def park(self) -> None:
+        if self.reading and self._server.tls is None and not (self.closing or self._transport.is_closing()):
+            self._descriptor = self._transport.get_extra_info("socket").fileno()
+            with contextlib.suppress(OSError):
+                self._server.beat.park(self._descriptor, self._read_parked)
+                self.parked = True
+            self._steer_reading()
+
+    def unpark(self) -> None:
+        self._leave_beat()
+        self._steer_reading()
+
+    def _leave_beat(self) -> None:
+        if self.parked:
+            self.parked = False
+            self._server.beat.unpark(self._descriptor, self._read_parked)
+
+    def _read_parked(self) -> None:
+        """Anything but plain input, such as its end or an error, is left for the event loop to find."""
+        try:
+            data = (
+                b"" if self.closing or self._transport.is_closing() else os.read(self._descriptor, _PARKED_READ_BYTES)
+            )
+        except OSError:
+            data = b""
+        if data and self._receive is not None:
+            self._receive(data)
+        else:
+            self.unpark()
 
     def _linger(self) -> None:
         if self._lingering or self._transport.is_closing():
@@ -327,6 +367,8 @@ class Responder:
 
     def lost(self) -> None:
         self._gone = self.closing = True
+        self._leave_beat()
+        self._receive = None
         if self._feed is not None:
             self._feed.close()
         # A change runs to its end whether or not anyone hears the answer.

@@ -10,6 +10,7 @@ from typing import Any
 from kestrel import limits
 from kestrel.errors import Overloaded
 from kestrel.gateway.api import Api
+from kestrel.gateway.beat import Beat
 from kestrel.gateway.connection import Connection
 from kestrel.gateway.wire import Wire
 
@@ -29,10 +30,11 @@ def tls_context(cert: str, key: str) -> ssl.SSLContext:
 class Server:
     """Connections have no timers. One sweep a second checks all their deadlines."""
 
-    def __init__(self, api: Api, tls: ssl.SSLContext | None = None) -> None:
+    def __init__(self, api: Api, tls: ssl.SSLContext | None = None, beat: Beat | None = None) -> None:
         self.api = api
         self.tls = tls
         self.wire = Wire()
+        self.beat = beat or Beat()
         self.connections: set[Connection] = set()
         self.tasks: set[asyncio.Task[None]] = set()
         self.streams = 0
@@ -68,11 +70,13 @@ class Server:
                 connection.out.abort("shutdown")
             for task in self.tasks:
                 task.cancel()
+            self.beat.close()
             await asyncio.gather(*self.tasks, return_exceptions=True)
 
     async def sweep(self) -> None:
         self.now = time.monotonic()
         self.wire.next_second()
+        self.beat.review(len(self.connections) - self.streams, self.now)
         connections = list(self.connections)
         for start in range(0, len(connections), _SWEEP_SLICE):
             for connection in connections[start : start + _SWEEP_SLICE]:

@@ -49,7 +49,7 @@ class Front:
         view.on_change(self.server.enforce_revocations)
         issuing.install(api, api.tokens, view.revoke)
         receipts = Receipts(node.config.secret, node.leaders)
-        self._ingest = Ingest(view.settings, self._dispatcher, receipts)
+        self._ingest = Ingest(view.settings, self._dispatcher, receipts, self.server.beat)
         api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
         api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)
         api.route("GET", "/openapi.json", self._describe, Access.PUBLIC)

@@ -38,6 +38,11 @@ class Intake:
         """For how long the oldest entry has been on its way."""
         return now.monotonic - self._written[0].at if self._written else 0.0
 
+    async def settled(self, timeout: float) -> None:
+        """Waits, for at most `timeout`, until the events now on their way have been folded or turned away."""
+        if newest := self.queued or (self._written and self._written[-1].parts):
+            await asyncio.wait([newest[-1][1]], timeout=timeout)
+
     def add(self, part: Part, waiter: _Waiter) -> None:
         self.queued.append((part, waiter))
         self.bytes += len(part.rows)

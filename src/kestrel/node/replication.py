@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 
 from kestrel.errors import Conflict, Damaged, KestrelError
+from kestrel.gateway.beat import BEAT_S, SubmitOnBeat
 from kestrel.log.messages import Append, Canvass, Fence, Message, MetaRequest, SwapRoute
 from kestrel.log.route import Route
 from kestrel.node.partition import Partition
@@ -23,6 +24,8 @@ logger = logging.getLogger(__name__)
 
 GROUP_COMMIT_S = 0.02
 """Events that arrive within this time of a write wait for the next one. A lone sender never waits."""
+GATHER_S = 0.025
+"""The longest that a flush on the beat waits for those of the other gateways."""
 POLL_S = 0.05
 BUNDLE_BYTES = 4 << 20
 RETIRE_AFTER_S = 30.0
@@ -41,10 +44,14 @@ class Replication:
         self._last_write = 0.0
         self._gathered = self._unanswered = 0
         self._crowded = False
+        self._planned: tuple[float, asyncio.Handle] | None = None
+        self._on_beat: dict[str, float] = {}
+        """When each gateway that keeps the beat was last heard."""
         self._unwanted_since: dict[int, float] = {}
         self._asking: set[int] = set()
         node.network.listen(Bundle, self._receive)
         node.network.handle(Submit, self._submit)
+        node.network.handle(SubmitOnBeat, self._submit)
         node.network.handle(Archived, self._archived)
 
     async def run(self) -> None:
@@ -132,14 +139,25 @@ class Replication:
             for part in request.parts
         ]
         self._gathered += 1
-        if self._gathered == 1:
-            wait = self._last_write + GROUP_COMMIT_S - self.node.now().monotonic
-            self._loop.call_later(max(0.0, wait) if self._unanswered or self._crowded else 0.0, self._write)
+        self._plan_write(request.gateway if isinstance(request, SubmitOnBeat) else "")
         self._unanswered += 1
         try:
             return Submitted([await waiter if waiter else Result("not_leader") for waiter in waiters])
         finally:
             self._unanswered -= 1
+
+    def _plan_write(self, on_beat: str) -> None:
+        now = self.node.now().monotonic
+        if on_beat:
+            self._on_beat = {name: at for name, at in self._on_beat.items() if now - at < 2 * BEAT_S} | {on_beat: now}
+            due = now if min(self._on_beat.values()) > now - BEAT_S / 2 else now + GATHER_S
+        else:
+            due = self._last_write + GROUP_COMMIT_S if self._unanswered or self._crowded else now
+        if self._planned is not None:
+            if due >= self._planned[0]:
+                return
+            self._planned[1].cancel()
+        self._planned = due, self._loop.call_later(max(0.0, due - now), self._write)
 
     async def _archived(self, request: Archived) -> int:
         partition = self.node.leading(request.partition)
@@ -149,7 +167,7 @@ class Replication:
         return partition.timeline.archived
 
     def _write(self) -> None:
-        now = self.node.now()
+        now, self._planned = self.node.now(), None
         self._crowded, self._gathered, self._last_write = self._gathered > 1, 0, now.monotonic
         for partition in self.partitions.values():
             if partition.intake.queued:

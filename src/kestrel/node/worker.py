@@ -1,6 +1,8 @@
 """A node's background process: `python -m kestrel.node.worker LANE SHELF`. It runs the jobs sent on standard input."""
 
 import ctypes
+import gc
+import importlib
 import os
 import pickle
 import signal
@@ -20,7 +22,7 @@ from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
 
 LENGTH = struct.Struct("<Q")
-NICENESS = {"read": 0, "step": 5, "compact": 12, "audit": 15, "replay": 19}
+NICENESS = {"read": 0, "stream": 0, "step": 5, "compact": 12, "audit": 15, "replay": 19}
 PR_SET_PDEATHSIG = 1
 JOB_FAILED = "a background job failed"
 
@@ -45,6 +47,12 @@ class ColdShelf(Shelf):
                     disk.uncache(file.fileno())
             except FileNotFoundError:
                 continue
+
+
+def load_readers(shelf: Shelf) -> None:
+    """A first job, so that no reader waits for imports, or for a collection that walks through them."""
+    importlib.import_module("kestrel.serving.polls")
+    gc.freeze()
 
 
 def _take_lane(lane: str) -> None:

@@ -11,7 +11,7 @@ from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, Any, Literal, TypeVar, cast, get_args
 
 from kestrel.errors import KestrelError, Overloaded, Unavailable
-from kestrel.node.worker import LENGTH
+from kestrel.node.worker import LENGTH, load_readers
 from kestrel.storage.shelf import DamagedFile, MissingFiles
 
 if TYPE_CHECKING:
@@ -19,10 +19,12 @@ if TYPE_CHECKING:
     from kestrel.storage.files import Files
 
 T = TypeVar("T")
-Lane = Literal["read", "step", "compact", "audit", "replay"]
+Lane = Literal["read", "stream", "step", "compact", "audit", "replay"]
+"""Streams read in bursts, at each cutover. They have a lane of their own, so that queries don't wait behind them."""
 
 QUEUED_JOBS = 1024
 IDLE_EXIT_S = 180.0
+PREPARE_EVERY_S = 5.0
 FETCH_ROUNDS = 32
 
 
@@ -45,6 +47,9 @@ class _Worker:
         self.process: asyncio.subprocess.Process | None = None
         self.queued = 0
         self.used = 0.0
+        self.prepared = float("-inf")
+        self.warm = False
+        """Its process has started, and has finished a job."""
         self.turn = asyncio.Lock()
 
     async def run(self, job: bytes) -> Any:
@@ -63,6 +68,7 @@ class _Worker:
 
     async def start(self) -> asyncio.subprocess.Process:
         if self.process is None or self.process.returncode is not None:
+            self.warm = False
             command = (sys.executable, "-m", "kestrel.node.worker", self.lane, str(self.node.files.shelf.root))
             pipe = asyncio.subprocess.PIPE
             self.process = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe, limit=1 << 22)
@@ -72,7 +78,7 @@ class _Worker:
         if self.process:
             with contextlib.suppress(ProcessLookupError):
                 self.process.kill()
-        self.process = None
+        self.process, self.warm = None, False
 
     async def _exchange(self, job: bytes) -> tuple[bool, Any]:
         try:
@@ -84,6 +90,7 @@ class _Worker:
             ):
                 jobs.writelines((LENGTH.pack(len(job)), job))
                 (length,) = LENGTH.unpack(await replies.readexactly(LENGTH.size))
+                self.warm = True
                 return cast(tuple[bool, Any], pickle.loads(await replies.readexactly(length)))
         except (OSError, RuntimeError, asyncio.IncompleteReadError) as error:
             self.stop()
@@ -100,8 +107,23 @@ class Workers:
 
     async def run(self, lane: Lane, function: Callable[..., T], *arguments: Any) -> T:
         """Calls `function(shelf, *arguments)` in the lane's process. The arguments are copied before this yields."""
+        if lane == "stream" and not self._lanes[lane].warm:
+            lane = "read"
         job = pickle.dumps((function, arguments), protocol=5)
         return cast(T, await with_files(self.node.files, lambda: self._lanes[lane].run(job)))
+
+    def prepare(self, lane: Lane) -> None:
+        """Starts the lane's process ahead of need, and keeps it for as long as this is called now and then."""
+        worker, now = self._lanes[lane], time.monotonic()
+        if worker.warm:
+            worker.used = now
+        elif now > worker.prepared + PREPARE_EVERY_S:
+            worker.prepared = now
+            self.node.spawn(self._load_readers(worker))
+
+    async def _load_readers(self, worker: _Worker) -> None:
+        with contextlib.suppress(KestrelError):
+            await worker.run(pickle.dumps((load_readers, ())))
 
     def notify(self, lane: Lane, function: Callable[..., None], *arguments: Any) -> None:
         """Tells the lane's process something, if it is running, and doesn't wait."""
@@ -117,14 +139,10 @@ class Workers:
         """A leader keeps its reader, which a dashboard would otherwise wait for. Other idle processes end."""
         try:
             while True:
-                leads = any(partition.leading for partition in self.node.partitions.values())
-                for lane, worker in self._lanes.items():
-                    if worker.turn.locked():
-                        continue
-                    if lane == "read" and leads:
-                        async with worker.turn:
-                            await worker.start()
-                    elif time.monotonic() - worker.used > IDLE_EXIT_S:
+                if any(partition.leading for partition in self.node.partitions.values()):
+                    self.prepare("read")
+                for worker in self._lanes.values():
+                    if not worker.turn.locked() and time.monotonic() - worker.used > IDLE_EXIT_S:
                         worker.stop()
                 await asyncio.sleep(5)
         finally:

@@ -6,7 +6,8 @@ changes. They only narrow the search, and a new leader does without them.
 
 from collections import deque
 from collections.abc import Iterable
-from functools import cache
+from itertools import groupby, takewhile
+from operator import itemgetter
 
 from msgspec import Struct
 
@@ -22,8 +23,11 @@ LAST_HOUR = -1
 """A `Want.start` that the replica resolves, because the gateway's clock may be wrong."""
 
 Range = tuple[int, int]
+Changed = tuple[int, frozenset[str]]
+"""A minute, and advertisers whose counts in it have changed."""
 
 _NOTED_CUTOVERS = 16
+_NOTED_MS = 5000
 
 
 class Want(Struct, frozen=True, array_like=True, gc=False):
@@ -55,12 +59,9 @@ class Notes:
     def __init__(self, fold: Fold, position: int) -> None:
         fold.changed()
         self.fold = fold
-        self._folded_from = self._newer_from = self._amended_from = position
-        # For each advertiser, its minutes and the positions by which they last changed, oldest change first.
-        # Two generations, so that forgetting takes no search.
-        self._newer: dict[str, dict[int, int]] = {}
-        self._older: dict[str, dict[int, int]] = {}
-        self._minute = 0
+        self._folded_from = self._amended_from = position
+        self._folded: deque[tuple[int, int, list[Changed]]] = deque()
+        """What had changed by each position, and the log time there."""
         self._amendments: deque[tuple[int, dict[str, Range]]] = deque()
 
     def observe(self, record: Record, position: int) -> None:
@@ -70,30 +71,19 @@ class Notes:
                 self._amended_from = self._amendments.popleft()[0]
 
     def catch_up(self, timeline: Timeline) -> None:
-        position, newer = timeline.position, self._newer
-        for advertiser, minute in self.fold.changed():
-            if (minutes := newer.get(advertiser)) is None:
-                newer[advertiser] = {minute: position}
-            else:
-                minutes.pop(minute, None)
-                minutes[minute] = position
-        if self._minute != timeline.time // MINUTE_MS:
-            self._minute = timeline.time // MINUTE_MS
-            self._older, self._newer = newer, {}
-            self._folded_from, self._newer_from = self._newer_from, position
+        # Most advertisers have no stream, so no Python code runs for each.
+        by_minute = groupby(self.fold.changed(), itemgetter(1))
+        if changed := [(minute, frozenset(map(itemgetter(0), windows))) for minute, windows in by_minute]:
+            self._folded.append((timeline.position, timeline.time, changed))
+            while self._folded[0][1] < timeline.time - _NOTED_MS:
+                self._folded_from = self._folded.popleft()[0]
 
-    def folded(self, advertiser: str, since: int) -> list[int] | None:
-        """The advertiser's minutes whose provisional counts may have changed. None if the notes begin too late."""
+    def folded(self, since: int) -> list[Changed] | None:
+        """The provisional counts that may have changed. None if the notes begin too late."""
         if since < self._folded_from:
             return None
-        changed = []
-        for generation in (self._newer,) if since >= self._newer_from else (self._newer, self._older):
-            if minutes := generation.get(advertiser):
-                for minute in reversed(minutes):
-                    if minutes[minute] <= since:
-                        break
-                    changed.append(minute)
-        return changed
+        recent = takewhile(lambda note: note[0] > since, reversed(self._folded))
+        return [each for _, _, changed in recent for each in changed]
 
     def amended(self, since: int) -> list[dict[str, Range]] | None:
         if since < self._amended_from:
@@ -104,6 +94,7 @@ class Notes:
 class _Since(Struct, frozen=True):
     """What has happened to everyone since one position."""
 
+    folded: list[Changed] | None
     amended: list[dict[str, Range]]
     doubtful: list[Range]
     """Exact minutes that may hold events which a stream at that position lacks, whoever its advertiser is."""
@@ -119,8 +110,8 @@ class Changes:
         self._present_end = present_end(timeline.time)
         self._oldest = max(timeline.floor, self._present_end - limits.WINDOWS_IN_ANSWER)
         self._open = range(timeline.closed_until, timeline.settings.first_unreached(timeline.time))
-        self._since = cache(self._find_since)
-        self._opening = cache(lambda minute: label_minute(timeline, minute).opening())
+        self._known: dict[tuple[int, int], _Since] = {}
+        self._openings: dict[int, bytes] = {}
 
     def lacking(self, want: Want) -> list[Range]:
         """Exact minutes in which the stream may lack events. It must get them before its `as_of` moves on."""
@@ -138,9 +129,10 @@ class Changes:
     def provisional(self, want: Want) -> bytes:
         """The provisional windows that have changed, as JSON without brackets."""
         advertiser, start, since = want.advertiser, self._start(want), self._since(want.since, want.time)
-        minutes = self._notes.folded(advertiser, want.since) if self._notes else None
-        if minutes is None:
+        if since.folded is None:
             minutes = [*_from(start, self._open)]
+        else:
+            minutes = [minute for minute, advertisers in since.folded if advertiser in advertisers]
         if since.closed or since.unlisted:
             minutes += [*_from(start, since.closed), *_from(start, since.unlisted)]
         if len(minutes) > 1:
@@ -159,6 +151,17 @@ class Changes:
             return last_hour(self._timeline.time, self._timeline.floor)
         return max(want.start, self._oldest)
 
+    # Not `functools.cache`: around a method it makes a cycle, and every poll's notes would wait for the collector.
+    def _opening(self, minute: int) -> bytes:
+        if minute not in self._openings:
+            self._openings[minute] = label_minute(self._timeline, minute).opening()
+        return self._openings[minute]
+
+    def _since(self, position: int, time: int) -> _Since:
+        if (since := self._known.get((position, time))) is None:
+            since = self._known[position, time] = self._find_since(position, time)
+        return since
+
     def _find_since(self, position: int, time: int) -> _Since:
         timeline = self._timeline
         was_closed = timeline.settings.closed_until(time)
@@ -168,6 +171,7 @@ class Changes:
             blocks = visible_blocks(timeline, self._oldest, timeline.exact_until)
             doubtful += [(block.start, block.end) for block in blocks if block.version > position]
         return _Since(
+            self._notes.folded(position) if self._notes else None,
             amended or [],
             _union(doubtful, self._oldest, timeline.exact_until),
             closed=_from(was_closed, range(timeline.exact_until, timeline.closed_until)),

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import time
 from itertools import islice
 from typing import TYPE_CHECKING
@@ -16,6 +17,7 @@ from typing import TYPE_CHECKING
 from kestrel.counting.decode import partition_of
 from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.gateway.api import Access
+from kestrel.gateway.beat import BEAT_S, until_next
 from kestrel.gateway.http import Feed, Request
 from kestrel.serving import source
 from kestrel.serving.calendar import check_range
@@ -28,7 +30,7 @@ from kestrel.serving.stream import Groups, Stream, deliver
 if TYPE_CHECKING:
     from kestrel.node.node import Node
 
-POLL_S = 0.15
+POLL_S = 2 * BEAT_S
 """Most of a stream's delay, and the price of its messages. `journal/streams.md` has the trade-off."""
 LOOP_SHARE = 0.3
 """Polls slow down, as far as the pace of heartbeats, rather than take more than this of a gateway's time."""
@@ -36,6 +38,7 @@ HEARTBEAT_S = 0.7
 SWEEP_S = 0.15
 """A silent stream gets a message after `HEARTBEAT_S`, plus this much at most."""
 _RETRY_S = 0.05
+_AFTER_FLUSH_S = 0.002
 _BATCH_STREAMS = 500
 _CUTOVER_BATCH, _SWITCH_BATCH = 48, 12
 """Streams miss the polls while their batch is being read, so those that could go on are taken a few at a time."""
@@ -61,6 +64,11 @@ class Pace:
     @property
     def interval_s(self) -> float:
         return min(max(POLL_S, sum(self._round_s.values()) / LOOP_SHARE), HEARTBEAT_S - SWEEP_S)
+
+    def wait_s(self, round_s: float) -> float:
+        """From the end of a round that took so long until the next, which begins just after a flush."""
+        interval = math.ceil(self.interval_s / BEAT_S - 0.01) * BEAT_S
+        return until_next(interval if round_s < interval - BEAT_S / 4 else BEAT_S, _AFTER_FLUSH_S)
 
 
 class Channel:
@@ -106,7 +114,7 @@ class Channel:
             if groups:
                 with contextlib.suppress(KestrelError):  # The heartbeats tell readers how long this goes on.
                     await self._poll_once(groups, began)
-            await asyncio.sleep(max(began + self._pace.interval_s - time.monotonic(), _RETRY_S))
+            await asyncio.sleep(self._pace.wait_s(time.monotonic() - began))
 
     async def _poll_once(self, groups: Groups, began: float) -> None:
         poll = Poll(self._partition, list(groups))

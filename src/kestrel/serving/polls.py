@@ -29,6 +29,8 @@ EXACT_WINDOWS = 2000
 REPLY_BYTES = 2 * limits.MIB
 
 STREAM_MESSAGE_BYTES = 128 * limits.MIB
+COMMIT_WAIT_S = 0.08
+"""A poll follows its gateway's flush, and waits for those events rather than leave them to the next poll."""
 
 
 class Poll(Struct, frozen=True):
@@ -80,6 +82,8 @@ class Polls:
 
     async def poll(self, poll: Poll) -> Update:
         source.check_open(self._node)
+        self._node.workers.prepare("stream")
+        await self._node.leading(poll.partition).intake.settled(COMMIT_WAIT_S)
         partition = self._node.leading(poll.partition)
         changes, timeline = self._changes(partition), partition.timeline
         outcomes: list[Outcome] = []
@@ -111,7 +115,7 @@ class Polls:
             start, end = min(start for start, _ in ranges), max(end for _, end in ranges)
             blocks = visible_blocks(timeline, start, end)
             job = (read_backlogs, outline(timeline, start, end), blocks, backlogs)
-            outcomes = await read_files(self._node, partition, "read", blocks, *job)
+            outcomes = await read_files(self._node, partition, "stream", blocks, *job)
         return Update(mark, outcomes + [None] * (len(request.wants) - len(outcomes)))
 
     def _changes(self, partition: Partition) -> Changes:

@@ -1,0 +1,80 @@
+"""A busy cluster works in bursts, on a beat that every node takes from its wall clock.
+
+Most of an event's cost is its share of a wake-up, a message and a sync. When all gateways flush at the same moment,
+each leader writes, replicates and folds once for all of them. Clocks that disagree only lose that saving.
+"""
+
+import contextlib
+import select
+import time
+from collections.abc import Callable
+
+from kestrel.node.submit import Submit
+
+BEAT_S = 0.075
+_TIMER_ERROR_S = 0.005
+_FEWEST_REQUESTS = 24
+"""In one beat. Fewer don't save enough to be worth the wait."""
+_MOST_OF_CONNECTIONS = 0.75
+"""Senders that all wait for their answers before they send again would be slowed by the beat."""
+
+
+class SubmitOnBeat(Submit):
+    """A leader waits for one of these from each gateway that has been sending them."""
+
+    gateway: str
+
+
+def until_next(period_s: float, offset_s: float = 0.0) -> float:
+    """Seconds until the wall clock is next `offset_s` past a multiple of the period. A timer may fire early."""
+    return (offset_s - time.time() - _TIMER_ERROR_S) % period_s + _TIMER_ERROR_S
+
+
+class Beat:
+    """Whether one gateway keeps the beat, and the connections that it then reads only once in each.
+
+    Their requests would wait for the flush anyway. Left in the kernel until then, they don't wake the process.
+    """
+
+    def __init__(self) -> None:
+        self.kept = False
+        self.requests = 0
+        """Since the last review."""
+        self._reviewed_at = time.monotonic()
+        self._poller = select.epoll()
+        self._parked: dict[int, Callable[[], None]] = {}
+
+    def review(self, connections: int, now: float) -> None:
+        """`connections` are those that may be sending events."""
+        in_one_beat = self.requests * BEAT_S / max(BEAT_S, now - self._reviewed_at)
+        self.kept = _FEWEST_REQUESTS <= in_one_beat <= _MOST_OF_CONNECTIONS * connections
+        self.requests, self._reviewed_at = 0, now
+
+    @property
+    def has_parked(self) -> bool:
+        return bool(self._parked)
+
+    def park(self, descriptor: int, read: Callable[[], None]) -> None:
+        self._poller.register(descriptor, select.EPOLLIN)
+        self._parked[descriptor] = read
+
+    def unpark(self, descriptor: int, read: Callable[[], None]) -> None:
+        # A connection hears of its end after its socket was closed, when another may already have the number.
+        if self._parked.get(descriptor) == read:
+            del self._parked[descriptor]
+            with contextlib.suppress(OSError):
+                self._poller.unregister(descriptor)
+
+    def collect(self) -> None:
+        """Reads each parked connection that has input. Once the beat is no longer kept, they all leave."""
+        if self.kept:
+            ready = [descriptor for descriptor, _ in self._poller.poll(0, len(self._parked) + 1)]
+        else:
+            ready = list(self._parked)
+        for descriptor in ready:
+            if read := self._parked.get(descriptor):
+                read()
+
+    def close(self) -> None:
+        self._parked.clear()
+        self._poller.close()

@@ -1,0 +1,101 @@
+"""Connections that are read on the beat behave like any other."""
+
+import socket
+import struct
+
+import pytest
+
+from kestrel.gateway import beat
+from kestrel.gateway.beat import BEAT_S, Beat, until_next
+from tests.gateway.harness import eventually, request, running
+from tests.gateway.stage import Stage, event, ndjson
+
+
+@pytest.fixture
+def stage(monkeypatch):
+    monkeypatch.setattr(Beat, "review", lambda *_: None)
+    stage = Stage()
+    stage.beat.kept = True
+    # A slow test machine must not end the beat as an overload would.
+    monkeypatch.setattr(type(stage.ingest._admission), "is_calm", True)
+    return stage
+
+
+@pytest.fixture
+def web(stage):
+    with running(stage.api, stage.ingest.run, beat=stage.beat) as handle:
+        yield handle
+
+
+@pytest.fixture
+def parked(web, stage):
+    client = web.connect()
+    assert client.call("POST", "/v1/events", ndjson(event("first"))).status == 200
+    eventually(lambda: stage.beat.has_parked)
+    return client
+
+
+def post(*ids):
+    return request("POST", "/v1/events", ndjson(*map(event, ids)))
+
+
+def test_requests_are_saved_in_order_whatever_their_size(parked, stage):
+    sizes = [1, 3, 5000, 2, 40_000, 1]
+    bodies = [[f"{number}-{index}" for index in range(size)] for number, size in enumerate(sizes)]
+    for ids in bodies:
+        assert parked.send(post(*ids)).read().json["saved"] == len(ids)
+    assert stage.written[0] == ["first", *(name for ids in bodies for name in ids)]
+
+
+def test_a_deep_pipeline_is_answered(parked):
+    parked.send(b"".join(post(number) for number in range(200)))
+    assert [parked.read().status for _ in range(200)] == [200] * 200
+
+
+def test_a_request_in_two_pieces_is_answered(parked, stage):
+    whole = post("split")
+    parked.send(whole[:-9])
+    eventually(lambda: not stage.beat.has_parked)
+    assert parked.send(whole[-9:]).read().json["saved"] == 1
+
+
+def test_another_kind_of_request_ends_the_wait_for_the_beat(parked, stage):
+    assert parked.call("GET", "/v1/nothing").status == 404
+    assert not stage.beat.has_parked
+
+
+def test_a_client_that_closes_its_side_still_gets_its_answer(parked):
+    parked.send(post("last")).socket.shutdown(socket.SHUT_WR)
+    assert parked.read().json["saved"] == 1
+    assert parked.is_ended()
+
+
+@pytest.mark.parametrize("reset", [False, True])
+def test_a_client_that_leaves_is_forgotten(web, parked, stage, reset):
+    parked.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
+    parked.close()
+    eventually(lambda: not web.server.connections and not stage.beat.has_parked)
+
+
+def test_silent_connections_return_to_the_loop_when_the_beat_ends(web, parked, stage):
+    web.do(lambda: setattr(stage.beat, "kept", False))
+    eventually(lambda: not stage.beat.has_parked)
+    assert parked.send(post("later")).read().json["saved"] == 1
+
+
+@pytest.mark.parametrize(
+    ("requests_per_s", "connections", "kept"), [(2000, 500, True), (50, 500, False), (100 / BEAT_S, 100, False)]
+)
+def test_only_a_crowd_that_does_not_wait_for_answers_keeps_the_beat(requests_per_s, connections, kept):
+    gateway = Beat()
+    gateway.review(connections, 100.0)
+    gateway.requests = round(requests_per_s)
+    gateway.review(connections, 101.0)
+    gateway.close()
+    assert gateway.kept == kept
+
+
+@pytest.mark.parametrize(("now", "wait"), [(10.25, 0.75), (10.999, 1.001), (11.001, 0.999)])
+def test_a_timer_that_fires_early_does_not_repeat_the_beat(monkeypatch, now, wait):
+    monkeypatch.setattr(beat.time, "time", lambda: now)
+    assert until_next(1.0) == pytest.approx(wait)
