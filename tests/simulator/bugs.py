@@ -54,7 +54,7 @@ def a_cutover_that_overlaps_the_next():
         def __init__(self, settings):
             super().__init__(settings)
             table = self.table
-            self.table = lambda start, end: table(start, end + 1)
+            self.table = lambda start, end, **options: table(start, end + 1, **options)
 
     return patch("kestrel.history.step.Fold", Overlapping)
 

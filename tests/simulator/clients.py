@@ -61,20 +61,34 @@ class Sender:
 
     async def send(self, events):
         """Returns once all of them are saved."""
+        chunks = self._route(events)
+        await asyncio.gather(*(self._deliver(chunk, [events[i] for i in chunk.ordinals]) for chunk in chunks))
+
+    async def offer(self, event):
+        """The first result that any node gives."""
+        return await self._submit(*self._route([event]))
+
+    def _route(self, events):
         router = Router(self.world.settings.partitions)
         router.add("\n".join(map(json.dumps, events)).encode(), False)
-        await asyncio.gather(*(self._deliver(chunk, [events[i] for i in chunk.ordinals]) for chunk in router.drain()))
+        return router.drain()
+
+    async def _submit(self, chunk):
+        submit = Submit([Part(chunk.partition, chunk.rows, chunk.count, chunk.min_time, chunk.max_time)])
+        return (await self._insist(chunk.partition, submit)).results[0]
 
     async def _deliver(self, chunk, events):
         world, number = self.world, chunk.partition
-        submit = Submit([Part(number, chunk.rows, chunk.count, chunk.min_time, chunk.max_time)])
         while True:
-            result = (await self._insist(number, submit)).results[0]
+            result = await self._submit(chunk)
             outcomes = list(result.outcomes or bytes(chunk.count))
             if result.status == "done" and Outcome.REFUSED not in outcomes:
                 break
             await asyncio.sleep(world.random.uniform(0.2, 2))
-        require(max(outcomes) <= Outcome.PENDING, "P5: a good event was rejected", events, outcomes)
+        oldest = world.true_ms() - world.settings.retention_ms
+        kept = [i for i, event in enumerate(events) if outcomes[i] != Outcome.TOO_OLD or event["time"] >= oldest]
+        events, outcomes = [events[i] for i in kept], [outcomes[i] for i in kept]
+        require(max(outcomes, default=0) <= Outcome.PENDING, "P5: a good event was rejected", events, outcomes)
         for event in events:
             world.oracle.acknowledged(number, event, result.position)
         world.oracle.saved[number] += [e for e, outcome in zip(events, outcomes, strict=True) if not outcome]
@@ -117,7 +131,8 @@ class Reader:
     async def read(self, advertiser, confirmed, node=None):
         world, oracle = self.world, self.world.oracle
         number = partition_of(advertiser, world.settings.partitions)
-        edges = list(range(world.start_ms // 60_000 - HISTORY_MINUTES, world.true_ms() // 60_000 + 2))
+        start = max(world.start_ms // 60_000 - HISTORY_MINUTES, world.oldest_minute())
+        edges = list(range(start, world.true_ms() // 60_000 + 2))
         at_least = None if confirmed else self.cursors[advertiser]
         request = ReadCounts(Query(advertiser, None, edges), False, partition=number, at_least=at_least)
         asked = SimpleNamespace(

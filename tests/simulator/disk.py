@@ -9,11 +9,11 @@ from tests.simulator.oracle import Broken
 class Image:
     """One partition's log as plain data."""
 
-    def __init__(self, term=0, snapshot=None, entries=()):
-        self.term, self.snapshot, self.entries = term, snapshot, list(entries)
+    def __init__(self, term=0, snapshot=None, entries=(), damaged=False):
+        self.term, self.snapshot, self.entries, self.damaged = term, snapshot, list(entries), damaged
 
     def copy(self):
-        return Image(self.term, self.snapshot, self.entries)
+        return Image(self.term, self.snapshot, self.entries, self.damaged)
 
     @property
     def base(self):
@@ -28,15 +28,22 @@ class Image:
         self.entries.append(entry)
 
     def adopt(self, term, keep):
+        self.damaged &= term <= self.term
         self.term, self.entries = term, [entry for entry in self.entries if entry.last <= keep]
         assert self.last == keep
 
+    def damage(self, intact):
+        self.entries, self.damaged = self.entries[:intact], True
+
+    def mend(self):
+        self.damaged = False
+
     def checkpoint(self, snapshot):
-        self.snapshot = Snapshot(snapshot.base, snapshot.time, bytes(snapshot.state))
+        self.snapshot = Snapshot(snapshot.base, snapshot.time, bytes(snapshot.state), snapshot.reach)
         self.entries = [entry for entry in self.entries if entry.last > snapshot.base]
 
     def drop(self):
-        self.term, self.snapshot, self.entries = 0, None, []
+        self.term, self.snapshot, self.entries, self.damaged = 0, None, [], False
 
 
 class Disk:
@@ -54,13 +61,13 @@ class Disk:
 
 
 class Log:
-    damaged = False
-
     def __init__(self, wal, partition):
         self.wal, self.partition = wal, partition
         self.durable = wal.disk.image(partition)
         self.memory = self.durable.copy()
 
+    damaged = property(lambda self: self.memory.damaged)
+    unarchived_bytes = property(lambda self: sum(len(entry.payload) + 72 for entry in self.memory.entries))
     term = property(lambda self: self.memory.term)
     base = property(lambda self: self.memory.base)
     last = property(lambda self: self.memory.last)
@@ -80,8 +87,17 @@ class Log:
     def checkpoint(self, snapshot):
         self.change("checkpoint", snapshot)
 
+    def mend(self):
+        self.change("mend")
+
+    def rot(self, intact):
+        """All but the first `intact` entries are gone, from the disk too."""
+        self.change("damage", intact)
+        self.wal.persist(len(self.wal.unsynced))
+
     def cut_damaged(self):
-        raise Broken("P1: a job found a gap in a log that no fault has damaged")
+        if not self.damaged and not self.wal.world.routes[self.partition].loss:
+            raise Broken("P1: a job found a gap in a log that no fault has damaged")
 
     def snapshot(self):
         return self.memory.snapshot
@@ -107,6 +123,7 @@ class Wal:
         self.unsynced = []
         self._logs = {}
         self._syncing = False
+        self._persisted = 0
 
     def log(self, partition):
         if partition not in self._logs:
@@ -123,18 +140,19 @@ class Wal:
         if self.unsynced and not self._syncing:
             self._syncing = True
             delay = self.world.random.uniform(0.2, 1.5) if self.disk.slow else self.world.random.expovariate(200)
-            asyncio.get_running_loop().call_later(delay, self._synced, len(self.unsynced))
+            asyncio.get_running_loop().call_later(delay, self._synced, self._persisted + len(self.unsynced))
 
     def persist(self, count):
         done, self.unsynced = self.unsynced[:count], self.unsynced[count:]
+        self._persisted += count
         for log, name, arguments in done:
             getattr(log.durable, name)(*arguments)
             if name == "append":
                 self.world.oracle.synced(self.process.name, log.partition, arguments[0])
 
-    def _synced(self, count):
+    def _synced(self, goal):
         if self.process.alive:
-            self.persist(count)
+            self.persist(max(0, goal - self._persisted))
             self._syncing = False
             self.on_synced()
             self.flush()

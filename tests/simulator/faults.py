@@ -1,6 +1,8 @@
-"""What goes wrong. Within the design's limits: one wrong clock, and one lost disk at a time; all else is free."""
+"""What goes wrong. Within the design's limits: one wrong clock, and one harmed disk at a time; all else is free."""
 
 import asyncio
+
+from kestrel.errors import Damaged
 
 
 class Faults:
@@ -14,6 +16,7 @@ class Faults:
         world, random = self.world, self.random
         kinds = [self.crash, self.power_cut, self.lose_disk, self.pause, self.isolate, self.cut, self.lossy]
         kinds += [self.slow_disk, self.meta_outage, self.skew, self.replan, self.strand_a_commit]
+        kinds += [self.damage_log, self.kill_workers]
         chosen = random.sample(kinds, random.randint(2, len(kinds)))
         gap = random.choice([1.0, 2.5, 6.0])
         async with asyncio.TaskGroup() as tasks:
@@ -52,6 +55,18 @@ class Faults:
             older = self.random.choice([{}, self._backups[name]])
             self.world.disks[name].images = {partition: image.copy() for partition, image in older.items()}
             await self.crash(name)
+
+    async def damage_log(self, name):
+        """The log is cut at a bad checksum, perhaps to before its checkpoint, and the replica rejoins."""
+        process = self.world.processes[name]
+        if self._lost_disk in (None, name) and process.partitions and process.alive and not process.paused:
+            self._lost_disk = name
+            partition = self.random.choice(list(process.partitions.values()))
+            partition.log.rot(self.random.randint(0, len(partition.log.memory.entries)))
+            process.context.run(process.replication.rejoin, partition, Damaged("a checksum failed"))
+
+    async def kill_workers(self, name):
+        self.world.processes[name].workers.die()
 
     async def strand_a_commit(self, _):
         """One follower falls behind; then the other loses its disk as the leader is cut off."""

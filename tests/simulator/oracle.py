@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import partition_of
 from kestrel.counting.epoch import Rules
+from kestrel.timeline.records import decode_record
 from kestrel.times import parse_minute
 
 SLACK_MS = 5
@@ -43,11 +44,26 @@ class Oracle:
         self._copies = defaultdict(set)
         self._last_provisional = {}
         self._by_version = {}
+        self._timelines = {}
+        self._ends = {}
 
     def synced(self, node, partition, entry):
         self._copies[partition, _key(entry)].add(node)
 
-    def applied(self, partition, entry):
+    def sealed(self, route, lossy):
+        """The metadata store has opened a new term. Only an operator's order may leave applied records behind."""
+        partition, end = route.partition, route.start - 1
+        if lossy:
+            self.entries[partition] = {at: key for at, key in self.entries[partition].items() if at <= end}
+            self.records[partition] = [record for record in self.records[partition] if record[0] <= end]
+            self.saved[partition], self._last_provisional, self._by_version = [], {}, {}
+        elif max(self.entries[partition], default=0) > end:
+            self.world.fail(Broken(f"P1: a term was sealed before a committed record: {route}"))
+        self._ends[partition, route.term - 1] = end
+
+    def applied(self, partition, term, entry):
+        end = self._ends.get((partition, term), entry.last)
+        require(entry.last <= end, "P1: a record was committed beyond its term's sealed end", term, entry)
         known = self.entries[partition].get(entry.position)
         if known is not None:
             require(known == _key(entry), "P1: replicas applied different entries", partition, entry.position)
@@ -58,6 +74,15 @@ class Oracle:
         if entry.events:
             for offset, event in enumerate(Columns.from_rows(entry.payload).to_arrow().to_pylist()):
                 self._record(partition, entry.position + offset, event, entry.time)
+
+    def reached(self, partition, entry, timeline):
+        """A replica has applied a control record. Returns whether it is the first."""
+        key, state = (partition, entry.position), timeline.snapshot().state
+        first = key not in self._timelines
+        require(self._timelines.setdefault(key, state) == state, "P2: two replicas' timelines differ", key)
+        require(timeline.floor <= max(0, self.world.oldest_minute()), "P1: counts expired early", timeline.floor)
+        self.seen[type(decode_record(entry.payload)).__name__] += first
+        return first
 
     def _record(self, partition, position, event, time):
         settings, minute = self.world.settings, event["time"] // 60_000

@@ -1,11 +1,13 @@
 """One run of a node: the production `Replication` and all that it starts, on simulated surroundings."""
 
 import asyncio
+import contextlib
 import contextvars
 from functools import partial
 
 from msgspec.structs import replace
 
+from kestrel.billing import clerk
 from kestrel.errors import KestrelError, Unavailable, Unconfirmed
 from kestrel.history.step import forget_partition
 from kestrel.log.messages import Fitness
@@ -15,12 +17,13 @@ from kestrel.node.replay import Task, run_task
 from kestrel.node.replication import Replication
 from kestrel.serving import counts
 from kestrel.storage.shelf import Shelf
+from kestrel.timeline.records import Placed
 from tests.simulator.disk import Wal
 from tests.simulator.loop import OWNER
 
 
 class Process:
-    full = ""
+    full = closed = ""
     fitness = property(lambda self: Fitness.AILING if self.wal.disk.slow else Fitness.FIT)
     api = None
     leading = Node.leading
@@ -39,6 +42,7 @@ class Process:
         self.wal = Wal(world, self, world.disks[name], self.replication.wake_all)
         self.network.handle(Task, partial(run_task, self))
         counts.install(self)
+        clerk.install(self)
         self.spawn(self.replication.run())
 
     def now(self):
@@ -63,13 +67,22 @@ class Process:
         self.world.loop.resume(self)
         for task in self._tasks:
             task.cancel()
-        for number in self.world.routes:
-            forget_partition(self.files.shelf, number)
+        self.workers.die()
 
     def _ended(self, task):
         del self._tasks[task]
         if not task.cancelled() and task.exception():
             self.fail(task.exception())
+
+
+async def keep(node, partition):
+    """Stands in for the keeper: it moves files about, so that replay tasks run on any node."""
+    random = node.world.random
+    while True:
+        await asyncio.sleep(random.uniform(2, 10))
+        holders = {name: tuple(random.sample(node.world.names, 3)) for name in partition.timeline.files}
+        with contextlib.suppress(KestrelError):
+            await partition.propose(Placed(holders))
 
 
 class Network:
@@ -165,12 +178,23 @@ class Background:
     def __init__(self, world, process):
         self.world, self.process = world, process
         self.shelf = Shelf(world.shelf_for(process.name))
+        self._deaths = 0
+
+    def die(self):
+        self._deaths += 1
+        for number in self.world.routes:
+            forget_partition(self.shelf, number)
 
     async def run(self, lane, function, *arguments):
         await asyncio.sleep(self.world.random.expovariate(100))
-        result = function(self.shelf, *arguments)
+        result, deaths = function(self.shelf, *arguments), self._deaths
         await asyncio.sleep(self.world.random.expovariate(100 if lane == "read" else 3))
+        if deaths != self._deaths:
+            raise Unavailable(f"the {lane} process ended")
         return result
+
+    async def fetch(self, refs):
+        raise Unavailable("no node has these files any more")
 
     def notify(self, lane, function, *arguments):
         if self.process.alive:

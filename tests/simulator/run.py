@@ -10,14 +10,19 @@ from unittest.mock import patch
 
 from kestrel.counting.decode import partition_of
 from kestrel.node.partition import Partition
+from kestrel.settings import Settings
+from tests.simulator.billing import Biller
 from tests.simulator.clients import ADVERTISERS, Reader, Sender, operate
 from tests.simulator.faults import Faults
 from tests.simulator.loop import VirtualLoop
 from tests.simulator.oracle import Broken, require
+from tests.simulator.process import keep
 from tests.simulator.world import World
 
 FAULTS_S = 85.0
 HEALED_S = 150.0
+RETENTION_MS = (Settings().retention_ms, 150_000)
+"""For even and for odd seeds."""
 
 
 def simulate(seed, story=None):
@@ -39,9 +44,14 @@ def _surroundings():
     names, apply = itertools.count(), Partition._apply_entry
 
     def observed(partition, entry):
+        world, timeline = partition.node.world, partition.timeline
         if partition.node.alive:
-            partition.node.world.oracle.applied(partition.number, entry)
+            world.oracle.applied(partition.number, partition.replica.route.term, entry)
+        is_record = entry.payload and not entry.events and entry.last > timeline.position
+        files = set(timeline.files) if is_record else set()
         apply(partition, entry)
+        if is_record and partition.node.alive and world.oracle.reached(partition.number, entry, timeline):
+            world.collect(files - timeline.files.keys())
 
     logging.disable(logging.ERROR)
     try:
@@ -51,7 +61,7 @@ def _surroundings():
             patch("time.time", lambda: 0.0),
             patch("os.fsync", lambda descriptor: None),
             patch("kestrel.history.step.read_located", iter),
-            patch("kestrel.node.duties.keep", lambda node, partition: asyncio.sleep(0)),
+            patch("kestrel.node.duties.keep", keep),
         ):
             yield
     finally:
@@ -60,7 +70,7 @@ def _surroundings():
 
 async def _supervise(seed, folder, tell):
     loop = asyncio.get_running_loop()
-    world = World(seed, loop, folder)
+    world = World(seed, loop, folder, RETENTION_MS[seed % 2 if tell is _story else 0])
     loop.set_exception_handler(lambda _, report: "handle" in report and world.fail(report["exception"]))
     story = asyncio.create_task(tell(world))
     try:
@@ -81,6 +91,8 @@ async def _story(world):
     async with asyncio.TaskGroup() as tasks:
         readers = [tasks.create_task(Reader(world).run()) for _ in range(2)]
         readers.append(tasks.create_task(Reader(world).chase_old_leaders()))
+        biller = Biller(world)
+        readers.append(tasks.create_task(biller.run()))
         sender = tasks.create_task(Sender(world).run(FAULTS_S))
         operator = tasks.create_task(operate(world))
         await Faults(world).run(FAULTS_S)
@@ -95,6 +107,7 @@ async def _story(world):
             require(await Reader(world).read(advertiser, True, leader), "a healed cluster did not answer")
         for reader in readers:
             reader.cancel()
+        await biller.verify()
 
 
 def _settled(world, epoch):

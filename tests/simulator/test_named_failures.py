@@ -23,9 +23,12 @@ class Scene:
     def leader(self):
         return self.world.processes[self.world.routes[self.number].leader]
 
-    async def send(self, *ids):
+    def event(self, name, time):
         fields = {"type": "impression", "advertiser": "acme", "campaign": "c1", "user": "u1", "publisher": "p1"}
-        await self.sender.send([{"id": name, "time": self.world.start_ms, **fields} for name in ids])
+        return {"id": name, "time": time, **fields}
+
+    async def send(self, *ids):
+        await self.sender.send([self.event(name, self.world.start_ms) for name in ids])
 
     async def until(self, time_ms):
         await asyncio.sleep((time_ms - self.world.true_ms()) / 1000)

@@ -14,9 +14,10 @@ START_MS = 1_800_057_600_000 - 60_000
 
 
 class World:
-    def __init__(self, seed, loop, folder):
+    def __init__(self, seed, loop, folder, retention_ms):
         self.random, self.loop, self.folder = random.Random(seed), loop, folder
-        self.settings = Settings(self.random.choice([1, 1, 2]), 3000, 3000, self.random.choice([0, 60_000, 120_000]))
+        partitions, dedup_ms = self.random.choice([1, 1, 2]), self.random.choice([0, 60_000, 120_000])
+        self.settings = Settings(partitions, 3000, 3000, dedup_ms, retention_ms)
         self.names = [f"n{index}" for index in range(self.random.choice([3, 3, 4, 5]))]
         self.start_ms = START_MS + self.random.randrange(40_000, 58_000)
         self.failure = loop.create_future()
@@ -49,6 +50,15 @@ class World:
             (self.folder / name).symlink_to("files")
         return self.folder / name
 
+    def collect(self, names):
+        """Garbage collection, far sooner than the real one, so that jobs and replicas that lag find files gone."""
+        for name in sorted(names):
+            self.later(self.random.uniform(0, 4), (self.folder / "files" / name).unlink)
+
+    def oldest_minute(self):
+        """No earlier minute is promised."""
+        return (self.true_ms() - self.settings.retention_ms) // 60_000
+
     def start(self, name):
         if not self.processes[name].alive:
             self.processes[name] = Process(self, name)
@@ -78,6 +88,8 @@ class World:
     def swap_route(self, old, new):
         if self.routes[old.partition] == old:
             self.routes[old.partition] = new
+            if new.term > old.term:
+                self.oracle.sealed(new, lossy=new.loss != old.loss)
             self.announce()
         return self.routes[old.partition]
 

@@ -7,11 +7,14 @@ from typing import TYPE_CHECKING
 from kestrel.log import timing
 from kestrel.log.messages import Ack, Agree, Append, Canvass, Fence, Fenced, Pull, ReadRoute, SwapRoute
 from kestrel.log.peer import Peer
-from kestrel.log.route import Route, Seat
+from kestrel.log.route import Loss, Route, Seat
 from kestrel.log.timing import Now
 
 if TYPE_CHECKING:
     from kestrel.log.replica import Replica
+
+LOST_POSITIONS = 2**44
+"""More than a partition writes in its life, since the disks that an operator trusts may be very old, or empty."""
 
 
 class Phase(Enum):
@@ -124,10 +127,16 @@ class Candidate:
                 )
         seats = self._seats()
         if log.synced == log.last and sum(bool(seat.incarnation) for seat in seats) >= 2:
-            route = replica.route
-            self._next = Route(route.partition, seats, route.term + 1, replica.node, log.last + 1, route.change + 1)
+            old = replica.route
+            loss = old.loss if covers(old, self._replies) else self._loss()
+            self._next = Route(old.partition, seats, old.term + 1, replica.node, log.last + 1, old.change + 1, loss)
             self._enter(Phase.SWAP, now)
             self._ask(now)
+
+    def _loss(self) -> Loss:
+        route, end = self.replica.route, self.log.last
+        used = max(end, route.start, route.loss.resume if route.loss else 0)
+        return Loss(route.term + 1, end, max(end, self.replica.checkpoint_reach), used + LOST_POSITIONS)
 
     def _seats(self) -> tuple[Seat, ...]:
         """This replica, then those that hold the whole log, then vacant seats; each on a machine of its own."""

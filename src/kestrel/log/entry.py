@@ -26,11 +26,12 @@ class Entry(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Snapshot(Struct, frozen=True, array_like=True):
-    """Stands in for the records up to `base`. The state may reflect later committed records too."""
+    """Stands in for the records up to `base`. The state reflects the committed records up to `reach`."""
 
     base: int
     time: int
     state: bytes
+    reach: int = 0
 
 
 class Log(Protocol):

@@ -197,9 +197,14 @@ class Leader:
     def _hand_over(self, seated: dict[str, Peer], current: list[Peer], now: Now) -> None:
         replica = self.replica
         wanted = replica.plan.nodes[:1] if replica.node in replica.plan.nodes else replica.plan.nodes
-        fitter = [node for node, peer in seated.items() if peer.fitness < replica.fitness]
-        for node in (*wanted, *fitter):
-            peer = seated.get(node)
-            if peer and peer.warm and peer.fitness <= replica.fitness and peer in current and len(seated) == 2:
-                self._successor, self._handing_over = node, now.monotonic
-                return
+        ready = {node: peer for node, peer in seated.items() if peer.warm and peer in current}
+        if not replica.warm and now.monotonic - self._began > timing.SILENCE:
+            # Nothing is served until the leader is warm, so any warm replica is better.
+            heirs = sorted(ready, key=lambda node: ready[node].fitness)
+        elif len(seated) == 2:
+            heirs = [node for node in wanted if node in ready and ready[node].fitness <= replica.fitness]
+            heirs += [node for node, peer in ready.items() if peer.fitness < replica.fitness]
+        else:
+            heirs = []
+        if heirs:
+            self._successor, self._handing_over = heirs[0], now.monotonic

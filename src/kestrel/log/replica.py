@@ -31,9 +31,6 @@ from kestrel.log.peer import read_after
 from kestrel.log.route import Plan, Route
 from kestrel.log.timing import Now
 
-LOST_POSITIONS = 2**32 - 1
-"""Skipped after an operator has trusted the disks, so that no position or version is used twice."""
-
 
 @dataclass(slots=True)
 class _Source:
@@ -60,6 +57,8 @@ class Replica:
         self.leader: Leader | None = None
         self.candidate: Candidate | None = None
         self.fenced = False
+        self.strayed = False
+        """It holds the effects of records that a `Loss` left behind. The host must start another run."""
         self.warm = False
         """Set by the host: the fast path has caught up."""
         self.fitness = Fitness.FIT
@@ -78,6 +77,11 @@ class Replica:
     @property
     def seated(self) -> bool:
         return any((seat.node, seat.incarnation) == (self.node, self.incarnation) for seat in self.route.seats)
+
+    @property
+    def checkpoint_reach(self) -> int:
+        snapshot = self.log.snapshot()
+        return snapshot.reach if snapshot else 0
 
     @property
     def should_fold(self) -> bool:
@@ -117,11 +121,11 @@ class Replica:
         self.leader, self.fenced, self._heard, self._leader_commit = None, False, now.monotonic, None
         self._sources.clear()
         self._adopt()
-        if route.leader == self.node and self.seated:
+        if route.leader == self.node and self.seated and not self.strayed:
             self.leader = Leader(self, now, candidate.peers if candidate else {})
             self._standbys = (self.node,)
-            skipped = LOST_POSITIONS if self.plan.trust_disks_in_term == old.term else 1
-            self.leader.append(now, self.leader.stamp(now), count=skipped)
+            skipped = route.loss.resume - self.log.last if route.loss else 0
+            self.leader.append(now, self.leader.stamp(now), count=max(1, skipped))
 
     def route_read(self, route: Route, now: Now) -> None:
         """The metadata store's answer to one of `meta_requests`. A request that fails needs no answer."""
@@ -138,7 +142,7 @@ class Replica:
             if not isinstance(message, Moved):
                 self.send(sender, Moved(self.route))
             return
-        if self.route.term < self.log.term:
+        if self.route.term != self.log.term:
             return
         match message:
             case Append():
@@ -174,8 +178,11 @@ class Replica:
 
     def _adopt(self) -> None:
         """Make the log a prefix of the route's term."""
-        log, route = self.log, self.route
-        if route.term > log.term:
+        log, route, loss = self.log, self.route, self.route.loss
+        if loss and log.last and log.term < loss.term:
+            beyond = self.commit > loss.end or max(loss.end, self.checkpoint_reach) != loss.reach
+            self.strayed = beyond or log.term + 1 < loss.term
+        if route.term > log.term and not self.strayed:
             shared = route.start - 1 if route.term == log.term + 1 else self.commit
             log.adopt(route.term, max(log.base, min(log.last, shared)))
         if route.term == log.term:

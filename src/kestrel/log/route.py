@@ -11,6 +11,19 @@ class Seat(Struct, frozen=True):
     """What the replica had synced when it was seated. A disk with less has gone back."""
 
 
+class Loss(Struct, frozen=True):
+    """A takeover that trusted the disks, and so may have left committed records behind."""
+
+    term: int
+    """The term that it opened."""
+    end: int
+    """Where it sealed the old log."""
+    reach: int
+    """How far the surviving state reflects the old log: to `end`, or further if its checkpoint was ahead."""
+    resume: int
+    """The positions up to here are skipped, so that none is used twice."""
+
+
 class Route(Struct, frozen=True):
     """The truth. Created as term 1 with three vacant seats; after that only replicas change it, by compare-and-swap."""
 
@@ -22,6 +35,8 @@ class Route(Struct, frozen=True):
     """The first position written in this term."""
     change: int = 0
     """Rises by one with every change of this record."""
+    loss: Loss | None = None
+    """The latest one. Later terms carry it along, for replicas that return."""
 
     @property
     def nodes(self) -> tuple[str, ...]:

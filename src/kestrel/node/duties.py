@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from kestrel.errors import Damaged, KestrelError
 from kestrel.history.compaction import compact, plan_compaction
 from kestrel.history.step import Step, forget_partition, run_step
-from kestrel.node.replay import follow_epochs
+from kestrel.node.replay import DUTY, follow_epochs
 from kestrel.settings import MINUTE_MS
 from kestrel.storage.keeper import keep
 from kestrel.timeline.files import FileRef
@@ -33,7 +33,7 @@ async def lead(node: Node, partition: Partition) -> None:
     try:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(_repeat(node, partition, "slow path", step, 0.1))
-            tasks.create_task(_repeat(node, partition, "replay", follow_epochs, 0.2))
+            tasks.create_task(_repeat(node, partition, DUTY, follow_epochs, 0.2))
             tasks.create_task(_repeat(node, partition, "compaction", compact_once, 2.0))
             tasks.create_task(_repeat(node, partition, "retention", expire, 1.0))
             tasks.create_task(keep(node, partition))

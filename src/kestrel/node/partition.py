@@ -12,9 +12,10 @@ import numpy as np
 
 from kestrel import metrics
 from kestrel.counting.fold import Fold
-from kestrel.errors import NotLeader, Unavailable, Unconfirmed
+from kestrel.errors import Damaged, NotLeader, Unavailable, Unconfirmed
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
+from kestrel.log.messages import Fitness
 from kestrel.log.replica import Replica
 from kestrel.log.route import Route
 from kestrel.log.timing import Now
@@ -25,7 +26,7 @@ from kestrel.node.rate import Rate
 from kestrel.node.submit import Part, Result
 from kestrel.node.warming import warm_up
 from kestrel.storage.wal import Located
-from kestrel.timeline.records import Cutover, Record, Restore, encode_record
+from kestrel.timeline.records import Record, Restore, encode_record
 from kestrel.timeline.state import State
 from kestrel.timeline.timeline import Timeline
 
@@ -37,6 +38,9 @@ logger = logging.getLogger(__name__)
 APPLY_BYTES = 1 << 20
 APPLY_SLICE_S = 0.01
 WARM_ON_DEMAND_S = 60.0
+CHECKPOINT_BYTES_PER_S = 256 << 10
+CHECKPOINT_GAIN = 8
+"""A large checkpoint is written no faster than that rate, unless the log has grown to this many times its size."""
 
 
 class Partition:
@@ -44,7 +48,12 @@ class Partition:
         self.node = node
         self.number = route.partition
         self.log = node.wal.log(self.number)
-        self.replica = Replica(node.name, secrets.token_hex(8), self.log, route, self.node.now(), node.view.machine_of)
+        self.replica = self._join(route)
+        if self.replica.strayed:
+            logger.warning("partition %d: dropping a checkpoint that `trust-disks` has left behind", self.number)
+            node.wal.drop(self.number)
+            self.log = node.wal.log(self.number)
+            self.replica = self._join(route)
         self.state = State(node.view.settings, self.log.snapshot())
         self.intake = Intake(node.view.settings)
         self.observers: list[Callable[[Record], None]] = []
@@ -58,7 +67,7 @@ class Partition:
         self._serving: Leader | None = None
         self._duties: asyncio.Task[None] | None = None
         self._warming: asyncio.Task[None] | None = None
-        self._wanted_warm_until = 0.0
+        self._wanted_warm_until = self._checkpointed = 0.0
         self._proposals: dict[int, asyncio.Future[bool]] = {}
         self._checks: list[tuple[float, int, asyncio.Future[None]]] = []
 
@@ -98,6 +107,8 @@ class Partition:
         waiter: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
         if not self.leading:
             waiter.set_result(Result("not_leader"))
+        elif self.node.closed:
+            waiter.set_result(Result("refused", reason=self.node.closed))
         elif (load := self.pressure()).level >= 1:
             waiter.set_result(Result("refused", reason=load.reason))
         else:
@@ -137,13 +148,20 @@ class Partition:
     def poll(self, now: Now) -> bool:
         """Act on whatever has changed. Returns whether committed entries are still waiting to be applied."""
         replica = self.replica
+        if replica.strayed:
+            raise Damaged("this replica has applied records that `trust-disks` has left behind")
         replica.poll(now)
         if self._serving and (self._serving is not replica.leader or self._serving.stalled):
             self._stop_serving()
         if self.log.base > self.state.position:
             self._restart_from_snapshot()
         behind = self._apply(now.monotonic + APPLY_SLICE_S)
-        self._manage_fold(now)
+        if self._warming and self._warming.done():
+            self._warming = None
+        # A fold that is warming up still needs the log that a checkpoint would drop.
+        if self.log.base < self.timeline.archived and not self._warming:
+            self._checkpoint(now)
+        self._manage_fold(now, behind)
         if self.log.damaged and replica.seated:
             self.log.mend()
         leader = replica.leader
@@ -156,6 +174,10 @@ class Partition:
     def close(self) -> None:
         self._stop_serving()
         self._stop_folding()
+
+    def _join(self, route: Route) -> Replica:
+        node = self.node
+        return Replica(node.name, secrets.token_hex(8), self.log, route, node.now(), node.view.machine_of)
 
     def _leader(self) -> Leader:
         if self._serving is None or not self.leading:
@@ -187,11 +209,8 @@ class Partition:
         else:
             for observer in list(self.observers):
                 observer(outcome)
-            # A fold that is warming up still needs the log that a checkpoint would drop.
             if isinstance(outcome, Restore):
                 self._stop_folding()
-            if isinstance(outcome, Cutover | Restore) and not self._warming:
-                self.log.checkpoint(self.timeline.snapshot())
         if self.state.differences > differences:
             metrics.PATH_DIFFERENCES.inc()
             logger.error("partition %d: fast and exact counts differ at position %d", self.number, entry.position)
@@ -208,19 +227,25 @@ class Partition:
                 waiter.set_result(None)
         self._checks = waiting
 
-    def _manage_fold(self, now: Now) -> None:
+    def _checkpoint(self, now: Now) -> None:
+        size = len(snapshot.state) if (snapshot := self.log.snapshot()) else 0
+        rested = now.monotonic - self._checkpointed >= size / CHECKPOINT_BYTES_PER_S
+        if rested or self.log.unarchived_bytes >= CHECKPOINT_GAIN * size:
+            self._checkpointed = now.monotonic
+            self.log.checkpoint(self.timeline.snapshot())
+
+    def _manage_fold(self, now: Now, behind: bool) -> None:
         replica, state = self.replica, self.state
-        if self._warming and self._warming.done():
-            self._warming = None
         if not state.fold:
             self._stop_serving()
         if replica.leader and not state.able:
             replica.fence()
         if not (state.able and (replica.should_fold or now.monotonic < self._wanted_warm_until)):
             self._stop_folding()
-        elif not state.fold and not self._warming and state.position >= self.timeline.position:
+        elif not state.fold and not self._warming and not behind and state.position >= self.timeline.position:
             self._warming = self.node.spawn(warm_up(self.node, self))
-        replica.warm, replica.eligible, replica.fitness = state.fold is not None, state.able, self.node.fitness
+        replica.warm, replica.eligible = state.fold is not None, state.able
+        replica.fitness = max(self.node.fitness, Fitness.FIT if state.able_to_replay else Fitness.AILING)
 
     def _restart_from_snapshot(self) -> None:
         self._stop_folding()

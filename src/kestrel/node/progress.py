@@ -10,7 +10,7 @@ from msgspec import Struct
 from kestrel.billing.money import current_rates, price_changes
 from kestrel.errors import Conflict
 from kestrel.history.replay import preview
-from kestrel.node.replay import caught_up
+from kestrel.node.replay import DUTY, caught_up
 from kestrel.node.worker import JOB_FAILED
 from kestrel.settings import MINUTE_MS
 from kestrel.timeline.files import FileRef
@@ -70,7 +70,7 @@ async def _progress(node: Node, request: AskProgress) -> Progress:
     staged = bool(replay.rounds) or not replay.gaps()
     total = replay.events if staged else max(replay.events, _events_to_replay(timeline, replay))
     switch_after = 0 if replay.governs is None else replay.governs * MINUTE_MS + timeline.settings.lateness_ms
-    cause = partition.trouble.get("replay", "")
+    cause = partition.trouble.get(DUTY, "")
     waiting, failure = ("", cause) if cause.startswith(JOB_FAILED) else (cause, "")
     return Progress(replay.events, total, staged, False, switch_after, waiting, failure)
 

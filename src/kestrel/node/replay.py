@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 from collections import Counter
 from collections.abc import AsyncIterator
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
+from kestrel.counting.definition import supports
 from kestrel.counting.epoch import Epoch
 from kestrel.errors import Conflict, Unavailable, Unconfirmed
 from kestrel.history.replay import count_range, plan_tasks
@@ -30,6 +32,9 @@ TASK_TIMEOUT_S = 60.0
 AVOID_S = 20.0
 CATCH_UP_ROUNDS = 5
 QUICK_ROUND_S = 2.0
+HELD_POSITIONS = 8_000_000
+"""The most that closing ever waits for. A replay that can't come this near to the archive's end keeps trying."""
+DUTY = "replay"
 
 
 class Task(Struct, frozen=True):
@@ -47,6 +52,8 @@ class Task(Struct, frozen=True):
 
 
 async def run_task(node: Node, task: Task, lane: Lane = "replay") -> Staged:
+    if not supports(task.epoch):
+        raise _lacking(node, task.epoch)
     if task.start >= task.governs:
         return Staged(task.epoch.number, task.after, task.through, task.start, task.end)
     scope = (task.after, task.through, task.start, min(task.end, task.governs))
@@ -72,6 +79,9 @@ async def follow_epochs(node: Node, partition: Partition) -> bool:
     if order.cancelled:
         return await partition.propose(Cancel(number))
     if order.activated and replay.governs is None:
+        # Were no replica able to count under the epoch, activating it would stop the partition.
+        if not partition.state.able_to_replay:
+            raise _lacking(node, replay.epoch)
         return await partition.propose(Activate(number))
     if order.paused or not replay.gaps():
         return False
@@ -89,17 +99,27 @@ async def follow_epochs(node: Node, partition: Partition) -> bool:
 async def caught_up(node: Node, partition: Partition, replay: Replay) -> AsyncIterator[None]:
     """Stage what was archived since the last round, and hold the slow path so that nothing more is."""
     async with partition.replaying:
-        for _ in range(CATCH_UP_ROUNDS):
+        for rounds in itertools.count(1):
             began = node.now().monotonic
             await _Round(node, partition, replay).run()
-            if node.now().monotonic - began < QUICK_ROUND_S:
-                break
-        if replay.done:
-            raise Conflict(f"epoch {replay.epoch.number} was changed while it was catching up; try again")
-        async with partition.stepping:
-            # Closing waits for this round, so it runs here, at closing's priority, and can't be paused.
-            await _Round(node, partition, replay).run(holding_steps=True)
-            yield
+            order = orders.known(node.view, replay.epoch.number)
+            if partition.timeline.replay is not replay or order is None or order.paused or order.cancelled:
+                raise Conflict(f"epoch {replay.epoch.number} was paused or ended while it was catching up")
+            if replay.done or (rounds < CATCH_UP_ROUNDS and node.now().monotonic - began >= QUICK_ROUND_S):
+                continue
+            async with partition.stepping:
+                if not replay.gaps() or partition.timeline.archived - replay.counted <= HELD_POSITIONS:
+                    # Closing waits for this round, so it runs here, at closing's priority, and can't be paused.
+                    await _Round(node, partition, replay).run(holding_steps=True)
+                    yield
+                    return
+
+
+def _lacking(node: Node, epoch: Epoch) -> Unavailable:
+    return Unavailable(
+        f"{node.name} lacks a counting definition or custom rule that epoch {epoch.number} names; "
+        "install it and restart the node"
+    )
 
 
 class _Round:
@@ -117,6 +137,8 @@ class _Round:
     async def run(self, holding_steps: bool = False) -> None:
         """Ends when the round is complete, or early when the order changes. Finished tasks are never repeated."""
         if (self.replay.rounds and self.after == self.through) or not self.replay.gaps():
+            return
+        if self._order is None or (self._order.paused and not holding_steps):
             return
         files = self._files(self.replay.start, self.replay.gaps()[-1][1])
         ranges = plan_tasks(files, self.replay.gaps(), self.after, self.through)[::-1]
@@ -151,6 +173,9 @@ class _Round:
         try:
             return await self.node.network.call(executor, task, Staged, self._timeout, bulk=True)
         except Unavailable as error:
+            if not self.partition.leading:
+                raise
+            self.partition.trouble[DUTY] = str(error)
             self._avoid_until[executor] = self.node.now().monotonic + AVOID_S
             if isinstance(error, Unconfirmed) and self.node.now().monotonic - began >= self._timeout:
                 self._timeout *= 2
@@ -182,3 +207,4 @@ class _Round:
     async def _publish(self, staged: Staged) -> None:
         if not await self.partition.propose(staged):
             raise Conflict(f"the replay of epoch {staged.epoch} moved on while a task ran; planning it again")
+        self.partition.trouble.pop(DUTY, None)

@@ -18,6 +18,8 @@ UNABLE = "this node lacks a counting definition or custom rule that an epoch nam
 def describe(partition: Partition) -> PartitionReport:
     replica, state, timeline, now = partition.replica, partition.state, partition.timeline, partition.node.now()
     alarms = [f"{duty} is waiting: {cause}" for duty, cause in partition.trouble.items()]
+    if state.able and not state.able_to_replay:
+        alarms.append(UNABLE)
     if state.differences:
         alarms.append(f"fast and exact counts differed {state.differences} times; exact counts stand. This is a bug")
     report = PartitionReport(

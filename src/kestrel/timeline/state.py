@@ -11,7 +11,7 @@ from kestrel.counting.definition import supports
 from kestrel.counting.fold import ECHOES_LATE, LATE, Fold
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.settings import MINUTE_MS, Settings
-from kestrel.timeline.records import Cutover, Record, Restore
+from kestrel.timeline.records import Book, Cutover, Placed, Record, Restore, Rewrite, Staged
 from kestrel.timeline.timeline import Timeline
 
 STEP_BYTES = 96 << 20
@@ -47,8 +47,11 @@ class State:
         self.fold: Fold | None = None
         self.differences = 0
         """How often the two paths have disagreed here. Anything but 0 is a bug."""
-        self.able = self._supported()
-        """Whether this node has every version of the definition, and every custom rule, that the timeline needs."""
+        self.able = True
+        """Whether this node has every version of the definition, and every custom rule, that governs a window."""
+        self.able_to_replay = True
+        """The same for the unfinished epoch. Until that is activated, live counting does not depend on it."""
+        self._review_epochs()
         self._marks = [Mark(self.timeline.archived, self.timeline.archived_time, 0, 0)]
         self._late: list[tuple[int, int]] = []
         """(position, count) for the entries with late events that the slow path has yet to count."""
@@ -72,11 +75,15 @@ class State:
 
     @property
     def closing_lag_ms(self) -> int:
-        """For how long the oldest closed window has waited to become exact."""
+        """For how long the oldest closed window has waited to become exact, while the partition was running.
+
+        Downtime closes all its windows at once, and leaves no backlog that would be a reason to refuse events.
+        """
         timeline = self.timeline
         if not timeline.closings:
             return 0
-        return max(0, timeline.time - (timeline.closings[0].until * MINUTE_MS + timeline.settings.lateness_ms))
+        newest = timeline.closed_until * MINUTE_MS + timeline.settings.lateness_ms
+        return (len(timeline.closings) - 1) * MINUTE_MS + max(0, timeline.time - newest)
 
     def apply(self, entry: Entry) -> Record | NDArray[np.bool_] | None:
         """Returns the control record that took effect, or which events are pending, if any are."""
@@ -93,11 +100,11 @@ class State:
             if self.fold and record.exact_until > exact_until:
                 self.differences += self.fold.digest(exact_until, record.exact_until) != record.digest
                 self.fold.forget(record.exact_until)
-        elif record:
+        elif record and not isinstance(record, Book | Placed | Rewrite | Staged):
             if isinstance(record, Restore):
                 self.fold, self._late = None, []
                 self._marks = [Mark(timeline.archived, timeline.archived_time, 0, 0)]
-            self.able = self._supported()
+            self._review_epochs()
             self.fold = self.fold if self.able else None
         elif entry.events and self.fold:
             return self.count(self.fold, entry)
@@ -135,7 +142,7 @@ class State:
             return STEP_EVERY_MS
         return QUIET_AMEND_EVERY_MS if self.unarchived_bytes < QUIET_BYTES else AMEND_EVERY_MS
 
-    def _supported(self) -> bool:
+    def _review_epochs(self) -> None:
         timeline = self.timeline
-        epochs = [epoch for _, epoch in timeline.schedule] + ([timeline.replay.epoch] if timeline.replay else [])
-        return all(supports(epoch) for epoch in epochs)
+        self.able = all(supports(epoch) for _, epoch in timeline.schedule)
+        self.able_to_replay = timeline.replay is None or supports(timeline.replay.epoch)

@@ -1,0 +1,280 @@
+"""Scripts for what random faults don't reach: lost disks, long outages, missing rules and obstructed work."""
+
+import asyncio
+from itertools import pairwise
+from unittest.mock import patch
+
+import msgspec
+import pytest
+
+from kestrel.counting.decode import partition_of
+from kestrel.counting.epoch import Epoch, Rules
+from kestrel.errors import KestrelError, Unavailable
+from kestrel.history.replay import count_range
+from kestrel.log.route import Plan
+from kestrel.node import orders, replay, warming
+from kestrel.node.submit import Outcome
+from kestrel.timeline.records import Book
+from tests.simulator.clients import ADVERTISERS, Reader, Sender
+from tests.simulator.process import Background
+from tests.simulator.run import simulate
+from tests.simulator.test_named_failures import SEED, Scene
+
+
+async def soon(condition, seconds=30):
+    async with asyncio.timeout(seconds):
+        while not condition():
+            await asyncio.sleep(0.05)
+
+
+def leading(world, number):
+    partitions = (process.partitions.get(number) for process in world.processes.values() if process.alive)
+    return next((partition for partition in partitions if partition and partition.leading), None)
+
+
+def order(world, epoch, **fields):
+    world.oracle.rules[epoch.number] = epoch.rules
+    new = orders.Order(epoch, world.start_ms // 60_000 - 4, **fields)
+    world.documents[orders.key_of(epoch.number)] = msgspec.json.encode(new)
+    world.announce()
+
+
+def jobs_go_through(obstacle):
+    """`obstacle(process, lane, function)` is awaited before each job."""
+    run = Background.run
+
+    async def obstructed(self, lane, function, *arguments):
+        await obstacle(self.process, lane, function)
+        return await run(self, lane, function, *arguments)
+
+    return patch.object(Background, "run", obstructed)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_after_trusting_the_disks_the_replicas_agree_and_no_position_is_used_twice(seed):
+    async def story(world):
+        random = world.random
+        world.collect = lambda names: None
+        await Sender(world).run(random.uniform(3, 20))
+        old = {name: disk.backup() for name, disk in world.disks.items()}
+        await Sender(world).run(world.loop.time() + 6)
+        survivor, emptied, returning = random.sample(world.routes[0].nodes, 3)
+        used, log = leading(world, 0).timeline.position, world.processes[survivor].partitions[0].log
+        log.rot(random.randint(0, min(3, len(log.memory.entries))))
+        for name in survivor, emptied, returning:
+            world.processes[name].crash()
+        del world.disks[emptied].images[0]
+        if seed % 2:
+            world.disks[survivor].images[0] = old[survivor][0]
+        term = world.routes[0].term
+        world.plans[0] = Plan(0, (survivor, emptied, returning), trust_disks_in_term=term)
+        swap = world.swap_route
+
+        def swap_and_die(before, after):
+            if after.term == term + 1 and after.partition == 0 and seed % 3 == 0:
+                world.swap_route = swap
+                world.processes[after.leader].crash()
+                world.later(1, world.start, after.leader)
+            return swap(before, after)
+
+        world.swap_route = swap_and_die
+        world.start(survivor)
+        world.start(emptied)
+        await soon(lambda: leading(world, 0))
+        [(end, resume)] = leading(world, 0).timeline.lost
+        assert end <= used < resume
+
+        world.start(returning)
+        world.plans[0] = Plan(0, (returning, survivor, emptied))
+        world.announce()
+        async with asyncio.timeout(60):
+            await Sender(world).run(world.loop.time() + 15)
+        await soon(lambda: (leader := leading(world, 0)) and leader.node.name == returning)
+        await soon(lambda: not leading(world, 0).timeline.closings)
+        for advertiser in ADVERTISERS:
+            await soon(lambda: all(leading(world, number) for number in world.routes))
+            leader = world.routes[partition_of(advertiser, world.settings.partitions)].leader
+            assert await Reader(world).read(advertiser, True, leader)
+
+    simulate(seed, story)
+
+
+def test_hours_of_downtime_are_no_reason_to_refuse_events():
+    async def stuck(process, lane, function):
+        await asyncio.sleep(5 * (lane == "step"))
+
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("a")
+        with jobs_go_through(stuck):
+            await scene.until(scene.closes_at + 1000)
+            assert leading(world, scene.number).timeline.closings
+            for process in world.processes.values():
+                process.crash()
+            await asyncio.sleep(6 * 3600)
+            for name in world.names:
+                world.start(name)
+            await soon(lambda: leading(world, scene.number))
+            assert leading(world, scene.number).pressure().level < 0.5
+        await soon(lambda: not leading(world, scene.number).timeline.closings)
+        assert await scene.window() == ("exact", "close", 1)
+
+    simulate(SEED, story)
+
+
+def test_a_closing_backlog_refuses_late_events_before_live_ones_and_catches_up():
+    async def broken(process, lane, function):
+        if lane == "step":
+            raise Unavailable("the step process ended")
+
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("a")
+
+        async def refused(age_ms):
+            result = await scene.sender.offer(scene.event(f"at{world.true_ms()}", world.true_ms() - age_ms))
+            return result.status == "refused" or result.outcomes == bytes([Outcome.REFUSED])
+
+        with jobs_go_through(broken), patch("kestrel.limits.CLOSING_LAG_MS", 120_000):
+            for waited_s, expected in (30, (False, False)), (90, (True, False)), (130, (True, True)):
+                await scene.until(scene.closes_at + 1000 * waited_s)
+                assert (await refused(3_600_000), await refused(0)) == expected
+        await soon(lambda: not leading(world, scene.number).timeline.closings, 10)
+        assert (await refused(3_600_000), await refused(0)) == (False, False)
+        assert await scene.window() == ("exact", "close", 1)
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("activated", [False, True])
+def test_an_epoch_that_no_replica_can_count_does_not_stop_live_counting(activated):
+    async def story(world):
+        scene, epoch = Scene(world), Epoch(2, Rules(), definition=99)
+        await scene.send("a")
+        order(world, epoch, activated=activated)
+        await asyncio.sleep(8)
+        async with asyncio.timeout(10):
+            await scene.send("b")
+        await soon(lambda: "lacks a counting definition" in leading(world, scene.number).trouble.get("replay", ""))
+        if not activated:
+            order(world, epoch, cancelled=True)
+            await soon(lambda: leading(world, scene.number).timeline.replay is None)
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("paused", [False, True])
+def test_closing_never_waits_for_a_replay_that_is_far_behind(paused):
+    held = []
+
+    async def starved(process, lane, function):
+        if function is count_range and lane == "step":
+            held.append(max(p.timeline.archived - p.timeline.replay.counted for p in process.partitions.values()))
+        elif function is count_range:
+            await asyncio.sleep(6)
+
+    async def story(world):
+        scene, epoch = Scene(world), Epoch(2, Rules(("p1",)))
+        await scene.send("a")
+        order(world, epoch, activated=True)
+        await soon(lambda: (replay := leading(world, scene.number).timeline.replay) and replay.rounds)
+        with jobs_go_through(starved), patch.object(replay, "HELD_POSITIONS", 5):
+            sending = asyncio.create_task(Sender(world).run(150))
+            await soon(lambda: leading(world, scene.number).replaying.locked(), 100)
+            order(world, epoch, activated=True, paused=paused)
+            await asyncio.sleep(45)
+            sending.cancel()
+        assert max(held, default=0) <= 5
+        order(world, epoch, activated=True)
+        await soon(lambda: leading(world, scene.number).timeline.replay is None, 60)
+
+    simulate(SEED, story)
+
+
+def test_a_replay_names_what_it_waits_for_and_forgets_it_once_a_task_succeeds():
+    failure = None
+
+    def minute_by_minute(files, gaps, after, through):
+        return [part for start, end in gaps for part in pairwise([*range(start, start + 30), end])]
+
+    async def failing(process, lane, function):
+        if function is count_range and failure:
+            raise failure
+        await asyncio.sleep(2 * (function is count_range))
+
+    async def story(world):
+        nonlocal failure
+        scene = Scene(world)
+        await scene.send("a")
+        partition = leading(world, scene.number)
+        with jobs_go_through(failing), patch.object(replay, "plan_tasks", minute_by_minute):
+            order(world, Epoch(2, Rules(("p1",))))
+            for failure in Unavailable("a file is lost"), KestrelError("a job failed"):
+                await soon(lambda cause=failure: partition.trouble.get("replay") == str(cause))
+            failure = None
+            await soon(lambda: partition.timeline.replay.done)
+            await asyncio.sleep(0.1)
+            assert "replay" not in partition.trouble
+
+    simulate(SEED, story)
+
+
+def cold(names):
+    """These nodes can't get the files to build a fast path."""
+    with_files = warming.with_files
+
+    async def lacking(files, job):
+        if files.process.name in names:
+            raise Unavailable("no holder answers")
+        return await with_files(files, job)
+
+    return patch.object(warming, "with_files", lacking)
+
+
+def test_a_standby_that_cannot_warm_up_still_trims_its_log():
+    async def story(world):
+        scene = Scene(world)
+        standby = world.plans[scene.number].nodes[1]
+        with cold({standby}):
+            await scene.send("a")
+            await scene.until(scene.closes_at + 10_000)
+            partition = world.processes[standby].partitions[scene.number]
+            assert partition.trouble["warming"] and partition.log.base == partition.timeline.archived > 0
+
+    simulate(SEED, story)
+
+
+def test_a_leader_that_cannot_warm_up_gives_way_to_a_warm_replica():
+    async def story(world):
+        scene = Scene(world)
+        first, standby, third = world.plans[scene.number].nodes
+        await soon(lambda: world.routes[scene.number].leader == first)
+        await scene.send("a")
+        await asyncio.sleep(1)
+        with cold({third}):
+            world.plans[scene.number] = Plan(scene.number, (first, third, standby))
+            world.announce()
+            await asyncio.sleep(4)
+            replica = world.processes[standby].partitions[scene.number].replica
+            replica._patience = lambda: 5.0
+            world.processes[first].crash()
+            await soon(lambda: world.routes[scene.number].leader == third)
+            async with asyncio.timeout(10):
+                await scene.send("b")
+
+    simulate(SEED, story)
+
+
+def test_large_books_are_not_rewritten_with_every_step():
+    async def story(world):
+        scene = Scene(world)
+        await scene.until(scene.closes_at + 1000)
+        partition, bases = leading(world, scene.number), set()
+        await partition.propose(Book("acme", 0, "rates", bytes(4 << 20)))
+        for index in range(12):
+            await scene.send(f"late{index}")
+            bases.add(partition.log.base)
+        assert len(bases) <= 3
+        await soon(lambda: partition.log.base == partition.timeline.archived)
+
+    simulate(SEED, story)
