@@ -114,10 +114,10 @@ def test_stale_and_lost_are_loud_and_never_look_like_no_traffic(start_cluster, d
     expect(board.banner).to_be_hidden()
 
     cluster.kill(*others)
-    behind = re.compile(r"As of \d\d:\d\d:\d\d, (at least )?\d+ s behind")
-    expect(board.banner).to_contain_text(behind)
+    behind = re.compile(r"As of \d\d:\d\d:\d\d, (about )?([6-9]|\d\d+) s behind")
+    expect(board.banner.filter(has_text=behind)).to_be_visible()
     board.page.reload()
-    expect(board.banner).to_contain_text(behind)
+    expect(board.banner.filter(has_text=behind)).to_be_visible()
     board.expect_tiles(impressions="42")
     assert {row["stale"] for row in board.csv("table")} == {"true"}
 
@@ -127,8 +127,7 @@ def test_stale_and_lost_are_loud_and_never_look_like_no_traffic(start_cluster, d
     expect(newcomer.locator("#campaigns")).to_contain_text("Waiting for figures")
 
     cluster.kill(leader)
-    expect(board.banner).to_contain_text("Connection lost")
-    expect(board.banner).to_contain_text(behind)
+    expect(board.banner.filter(has_text="Connection lost").filter(has_text=behind)).to_be_visible()
     board.expect_tiles(impressions="42")
 
     cluster.restart(0, 1, 2)

@@ -51,7 +51,11 @@ const statusMs = () => (listAll ? WIDE_POLL_MS : POLL_MS);
 function watch(name, path, leastMs, part) {
   const warning = byId(`${name}-error`);
   const read = async () => (part.show(await api.get(path)), fill(warning));
-  return repeat(() => leastMs, read, (error) => fill(warning, sentence(`not up to date: ${error.message}`)));
+  return repeat(
+    () => leastMs,
+    read,
+    (error) => fill(warning, sentence(`not up to date: ${error.message}`)),
+  );
 }
 
 const hurryStatus = repeat(statusMs, readStatus, (error) => freshness.failed(error));

@@ -19,14 +19,21 @@ export const urgency = (state) => ["bad", "warn", "", "good"].indexOf(toneOf(sta
 export function showOverview({ state, summary, coordinator, problems, background }, times) {
   const { nodes, nodes_up, partitions, partitions_available: served, missing_copies } = summary;
   const tile = (title, value, note, tone) =>
-    element("div", {}, element("span", {}, title), element("strong", { class: tone }, value), element("small", {}, note));
+    element(
+      "div",
+      {},
+      element("span", {}, title),
+      element("strong", { class: tone }, value),
+      element("small", {}, note),
+    );
   const exact = summary.exact_until && `exact before ${times.minute(summary.exact_until)} UTC`;
+  const pending = served > 0 && `${count(summary.pending_events)} pending`;
   fill(
     byId("summary"),
     tile("Cluster", state, coordinator ? `coordinated by ${coordinator}` : "no coordinator", toneOf(state)),
     tile("Nodes up", share(nodes_up, nodes), `on ${plural(summary.machines, "machine")}`, nodes_up < nodes && "warn"),
     tile("Partitions", share(served, partitions), "available", served < partitions && "bad"),
-    tile("Events a second", served ? count(summary.events_per_s) : NONE, `${count(summary.pending_events)} pending`),
+    tile("Events a second", served ? count(summary.events_per_s) : NONE, pending),
     tile("Highest lag", served ? duration(summary.lag_ms) : NONE, exact),
     tile("Missing copies", count(missing_copies), "of logs and files", missing_copies > 0 && "warn"),
   );
@@ -43,6 +50,9 @@ export function showOverview({ state, summary, coordinator, problems, background
 const share = (part, whole) => `${count(part)} / ${count(whole)}`;
 
 function problemLine({ severity, subject, what, action }) {
-  const advice = action && element("p", { class: "muted" }, sentence(action));
+  const parts = sentence(action)
+    .split("`")
+    .map((text, index) => (index % 2 ? element("code", {}, text) : text));
+  const advice = action && element("p", { class: "muted" }, parts);
   return element("li", {}, stateBadge(severity), element("div", {}, element("b", {}, subject), `: ${what}`, advice));
 }

@@ -19,7 +19,11 @@ export const partitionTable = () =>
     empty: "The partitions have not been placed yet.",
     columns: [
       { title: "Partition", value: (row) => row.partition },
-      { title: "State", value: (row) => `${urgency(row.state)} ${row.partition}`, show: (_, row) => stateBadge(row.state) },
+      {
+        title: "State",
+        value: (row) => `${urgency(row.state)} ${row.partition}`,
+        show: (_, row) => stateBadge(row.state),
+      },
       { title: "Replicas", value: (row) => row.leader ?? "", show: (_, row) => row.replicas.map(replicaBadge) },
       ofLeader("Events/s", "events_per_s", count),
       ofLeader("Lag", "lag_ms", duration),

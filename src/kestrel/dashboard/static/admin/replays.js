@@ -50,7 +50,7 @@ export class Replays {
     const waits = [epoch.waiting, after && `switches after ${this.#times.second(after)} UTC`].filter(Boolean);
     return [
       element("progress", { value, "aria-label": `Replay of epoch ${epoch.epoch}` }),
-      `${count(done)} of ${count(total)} events`,
+      total > 0 && `${count(done)} of ${count(total)} events`,
       waits.map((text) => element("p", { class: "muted" }, sentence(text))),
     ];
   }

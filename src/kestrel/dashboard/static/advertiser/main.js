@@ -85,7 +85,11 @@ function followRates() {
     if ((await account.readRates()) && feed) startAfresh();
   };
   return new Promise((resolve) => {
-    repeat(() => RATES_MS, () => read().then(resolve), resolve);
+    repeat(
+      () => RATES_MS,
+      () => read().then(resolve),
+      resolve,
+    );
     sleep(RATES_WAIT_MS).then(resolve);
   });
 }

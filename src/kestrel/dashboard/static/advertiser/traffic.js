@@ -29,7 +29,9 @@ export class Traffic {
     this.#measures = measuresFor(account);
     this.#measure = this.#measures.find(({ id }) => id === fragment().get("show")) ?? this.#measures[0];
     this.#reasons = new Reasons(account, () => this.#drawWindows());
-    this.#tiles = this.#measures.map((measure) => button("", () => this.#choose(measure), { id: `tile-${measure.id}` }));
+    this.#tiles = this.#measures.map((measure) =>
+      button("", () => this.#choose(measure), { id: `tile-${measure.id}` }),
+    );
     fill(byId("tiles"), this.#tiles);
     this.#chart = new Chart(byId("chart"), account.times, (window, pin) => this.#point(window?.start ?? null, pin));
     this.#table = new Table(byId("campaigns"), {

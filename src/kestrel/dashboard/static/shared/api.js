@@ -109,7 +109,7 @@ export class Api {
       this.#patience.set(path, Math.max(FIRST_PATIENCE_MS, 2 * (performance.now() - began)));
       if (!response.ok) throw this.#problem(gateway, await within(SILENCE_MS, problemOf(response)));
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-      for (let read; !(read = await within(SILENCE_MS, reader.read())).done; ) yield read.value;
+      for (let read; !(read = await within(SILENCE_MS, reader.read())).done;) yield read.value;
     } catch (error) {
       signal?.throwIfAborted();
       if (error instanceof Problem) throw error;

@@ -34,7 +34,8 @@ export const foreign = (text) => element("bdi", {}, text);
 
 export const badge = (text, tone) => element("span", { class: `badge ${tone}` }, text);
 
-export const button = (text, onclick, attributes) => element("button", { type: "button", onclick, ...attributes }, text);
+export const button = (text, onclick, attributes) =>
+  element("button", { type: "button", onclick, ...attributes }, text);
 
 export const fact = (term, ...value) => element("div", {}, element("dt", {}, term), element("dd", {}, ...value));
 

@@ -23,8 +23,8 @@ export class Freshness {
 
   /** `ageMs` is the age at `at`, or null if unknown. `dueMs` is how long the next answer may take, by design. */
   heard({ asOf, ageMs, stale, dueMs, at }) {
-    const known = ageMs ?? (asOf === this.#last?.asOf ? this.#age() : null);
-    this.#last = { asOf, ageMs: known, stale, dueMs, at };
+    const guessed = ageMs == null && (this.#last?.guessed ?? true);
+    this.#last = { asOf, ageMs: ageMs ?? this.#reckon(asOf, at), guessed, stale, dueMs, at };
     this.#error = null;
     this.#render();
   }
@@ -51,30 +51,37 @@ export class Freshness {
     return bridged ? null : this.#error;
   }
 
-  #silence() {
-    return Math.max(performance.now() - this.#last.at.steady, Date.now() - this.#last.at.wall);
+  #silence(at = now()) {
+    return Math.max(at.steady - this.#last.at.steady, at.wall - this.#last.at.wall);
   }
 
-  #age() {
-    return this.#last.ageMs == null ? null : this.#last.ageMs + this.#silence();
+  #age(at) {
+    return this.#last.ageMs + this.#silence(at);
+  }
+
+  /** A replica without a leader can't tell its age. The answer before can, and failing that the browser's clock. */
+  #reckon(asOf, at) {
+    if (!this.#last) return Math.max(STALE_AFTER_MS, at.wall - Date.parse(asOf));
+    return Math.max(0, this.#age(at) - (Date.parse(asOf) - Date.parse(this.#last.asOf)));
   }
 
   #asOf() {
     const age = this.#age();
     const time = this.#times[age > 12 * 3600e3 ? "full" : "second"](this.#last.asOf);
-    if (age == null) return `as of ${time}, at least ${duration(Math.max(STALE_AFTER_MS, this.#silence()))} behind`;
-    return this.stale || age > STALE_AFTER_MS ? `as of ${time}, ${duration(age)} behind` : `as of ${time}`;
+    if (!this.stale && age <= STALE_AFTER_MS) return `as of ${time}`;
+    return `as of ${time}, ${this.#last.guessed ? "about " : ""}${duration(Math.max(age, 1000))} behind`;
   }
 
   /** The state, its name, and the advice. */
   #verdict() {
     const [last, error] = [this.#last, this.#trouble];
     const shown = last ? "What you see is the last that was received; traffic may well be flowing. " : "";
-    if (error?.cursorRefused) return ["stopped", "Stopped", ""];
+    if (error?.cursorRefused) return ["stopped", "Stopped", "The notice at the top of the page says why."];
     if (error instanceof NoAnswer) return ["offline", "Connection lost", `${shown}Reconnecting…`];
     if (error) return ["stale", last ? "Not live" : "No figures", `${sentence(error.message)} Trying again…`];
     if (!last) return ["loading", "Loading", ""];
-    return this.stale ? ["stale", "Not live", `${shown}Waiting for newer figures…`] : ["live", "Live", ""];
+    if (this.stale) return ["stale", "Not live", `${shown}Waiting for newer figures…`];
+    return this.#age() > STALE_AFTER_MS ? ["delayed", "Delayed", ""] : ["live", "Live", ""];
   }
 
   #render() {

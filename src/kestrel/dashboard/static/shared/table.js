@@ -32,7 +32,11 @@ export class Table {
     const { label, columns, search, sortBy } = options;
     this.#sort = sortBy == null ? null : firstSort(columns[sortBy]);
     this.#heads = columns.map((column) =>
-      element("th", { scope: "col", class: column.kind }, button(column.title, () => this.#sortBy(column))),
+      element(
+        "th",
+        { scope: "col", class: column.kind },
+        button(column.title, () => this.#sortBy(column)),
+      ),
     );
     const head = element("thead", {}, element("tr", {}, this.#heads));
     const table = element("table", { "aria-label": label }, head, this.#body);
@@ -95,7 +99,12 @@ export class Table {
   #place(rows) {
     const { columns, key } = this.#options;
     const focused = document.activeElement;
-    const newLine = () => element("tr", {}, columns.map(({ kind }) => element("td", { class: kind })));
+    const newLine = () =>
+      element(
+        "tr",
+        {},
+        columns.map(({ kind }) => element("td", { class: kind })),
+      );
     const lines = new Map(rows.map((row) => [key(row), this.#lines.get(key(row)) ?? newLine()]));
     for (const [name, line] of this.#lines) if (!lines.has(name)) line.remove();
     rows.forEach((row, place) => {
