@@ -20,7 +20,7 @@ _NAME = re.compile(r"\d{1,9}(/[\w=-][\w.=-]{0,199}){1,4}", re.ASCII)
 _READ_BYTES = 1024 * 1024
 
 Checksum = xxhash.xxh3_128
-_Kind = Literal["archive", "index", "block", "incoming"]
+_Kind = Literal["archive", "index", "block", "books", "incoming"]
 
 
 class MissingFiles(Unavailable):
