@@ -27,7 +27,7 @@ export class Replays {
       columns: [
         { title: "Epoch", value: (row) => row.epoch },
         { title: "State", value: (row) => row.state, show: stateBadge },
-        { title: "Note", kind: "name", value: (row) => row.note || NONE, show: foreign },
+        { title: "Note", kind: "name", value: (row) => row.note, show: foreign },
         { title: "Replays from", value: (row) => row.replay_from ?? "", show: start },
         { title: "Progress", kind: "name", value: (row) => row.events_done, show: (_, row) => this.#progress(row) },
         { title: "Controls", value: unfinished, show: (open, row) => (open ? this.#controls(row) : NONE) },
