@@ -50,7 +50,7 @@ class Catalog:
         match record:
             case records.Cutover() | records.Staged() | records.Receive():
                 self._update(files, (ref.name for ref in record.files))
-            case records.Rewrite() | records.Filed():
+            case records.Rewrite():
                 self._update(files, (*record.removed, *(ref.name for ref in record.added)))
             case records.Placed():
                 self._update(files, record.holders)
