@@ -8,7 +8,8 @@ examples:
 """
 
 import argparse
-from itertools import pairwise
+import time
+from collections.abc import Iterator
 from typing import Any
 
 from kestrel.cli import options
@@ -20,6 +21,8 @@ from kestrel.times import format_minute, parse_minute
 
 LISTED = 100
 RECOUNT_S = 6 * 3600
+QUICK_S = 3.0
+MOST_DAYS = 16
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -39,8 +42,17 @@ def run(args: argparse.Namespace) -> int:
     return 0 if result["ok"] else 1
 
 
+def _stretches(start: int, end: int) -> Iterator[tuple[int, int]]:
+    """Whole days, which keep requests short and show progress. Quiet days share files, so quick ones go together."""
+    days = 1
+    while start < end:
+        last = min(end, (start // DAY_MINUTES + days) * DAY_MINUTES)
+        began = time.monotonic()
+        yield start, last
+        start, days = last, min(2 * days, MOST_DAYS) if time.monotonic() - began < QUICK_S else 1
+
+
 def _audit(client: Client, advertiser: str | None, start: int, end: int) -> dict[str, Any]:
-    """Asks a day at a time, which keeps each request short and shows progress."""
     result: dict[str, Any] = {
         "ok": True,
         "advertiser": advertiser,
@@ -48,19 +60,18 @@ def _audit(client: Client, advertiser: str | None, start: int, end: int) -> dict
         "to": format_minute(end),
     }
     result |= {"exact_until": result["to"], "rows": 0, "events": 0, "different": 0, "differences": []}
-    midnights = range((start // DAY_MINUTES + 1) * DAY_MINUTES, end, DAY_MINUTES)
     with Progress("auditing") as progress:
-        for first, last in pairwise([start, *midnights, end]):
+        for first, last in _stretches(start, end):
             body = {"from": format_minute(first), "to": format_minute(last), "advertiser": advertiser}
-            day = client.call("POST", "/v1/audit", body, silence=RECOUNT_S)
-            result["ok"] &= day["ok"]
+            part = client.call("POST", "/v1/audit", body, silence=RECOUNT_S)
+            result["ok"] &= part["ok"]
             for key in "rows", "events", "different", "differences":
-                result[key] += day[key]
+                result[key] += part[key]
             del result["differences"][LISTED:]
             progress.show(last - start, end - start, plural(result["events"], "event"))
-            if parse_minute(day["exact_until"]) < last:
-                result["exact_until"] = min(result["exact_until"], day["exact_until"])
-            if parse_minute(day["exact_until"]) + DAY_MINUTES < last:
+            if parse_minute(part["exact_until"]) < last:
+                result["exact_until"] = min(result["exact_until"], part["exact_until"])
+            if parse_minute(part["exact_until"]) + DAY_MINUTES < last:
                 break
     return result
 

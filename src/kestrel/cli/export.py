@@ -11,25 +11,18 @@ import argparse
 import asyncio
 import os
 import sys
-from collections import deque
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager
-from itertools import pairwise
 from pathlib import Path
 from typing import BinaryIO
 
 from kestrel.cli import options
 from kestrel.cli.output import note, plural
+from kestrel.cli.pages import Pages
 from kestrel.cli.progress import Progress
 from kestrel.cli.writers import WRITERS, rows_of
-from kestrel.client import AsyncClient, Counts
-from kestrel.errors import Conflict, Invalid
-from kestrel.serving import calendar
-from kestrel.settings import MINUTE_MS
-
-IN_FLIGHT = 8
-DAYS_IN_PAGE = {"hour": 7, "day": 90}
-MINUTES_IN_PAGE = 360
+from kestrel.client import AsyncClient
+from kestrel.errors import Invalid
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -58,68 +51,26 @@ def run(args: argparse.Namespace) -> int:
 
 
 async def _export(args: argparse.Namespace, kind: str) -> None:
-    edges = _page_edges(*options.range_of(args, args.tz), args.step, args.tz)
-    written = pages = provisional = stale = 0
+    start, end = options.range_of(args, args.tz)
+    written = done = provisional = stale = 0
     async with AsyncClient(options.access(args)) as client:
+        pages = Pages(client, start, end, args.campaign, args.step, args.tz, args.skip_empty)
         advertisers = args.advertisers or [
             each["advertiser"] for each in (await client.call("GET", "/v1/advertisers"))["advertisers"]
         ]
         with _output(args.output) as file, WRITERS[kind](file) as write, Progress("exporting") as progress:
-            async for answer in _answers(client, advertisers, edges, args):
-                rows = rows_of(answer, args.skip_empty)
-                write(rows)
-                written, pages, stale = written + len(rows), pages + 1, stale + answer["stale"]
-                provisional += sum(window["kind"] != "exact" for window in answer["windows"])
-                progress.show(pages, len(advertisers) * (len(edges) - 1), plural(written, "row"))
+            async for answer in pages.of(advertisers):
+                if answer is not None:
+                    rows = rows_of(answer, args.skip_empty)
+                    write(rows)
+                    written, stale = written + len(rows), stale + answer["stale"]
+                    provisional += sum(row.kind != "exact" for row in rows)
+                done += 1
+                progress.show(done, len(advertisers) * pages.for_each_advertiser, plural(written, "row"))
     if args.output:
-        note(f"Wrote {plural(written, 'row')} to {args.output}; windows still provisional: {provisional:,}.")
+        note(f"Wrote {plural(written, 'row')} to {args.output}; {provisional:,} of them provisional.")
     if stale:
         note("Some counts were STALE; see the as_of and stale columns.")
-
-
-async def _answers(
-    client: AsyncClient, advertisers: list[str], edges: list[int], args: argparse.Namespace
-) -> AsyncIterator[Counts]:
-    """Every page in order, with several being fetched at a time."""
-
-    async def fetch(advertiser: str, start: int, end: int) -> Counts:
-        return await client.counts(advertiser, start, end, campaign=args.campaign, step=args.step, tz=args.tz)
-
-    async def epochs(advertiser: str) -> object:
-        whole = await client.counts(advertiser, edges[0], edges[-1], campaign=args.campaign, step="total")
-        return whole["windows"][0].get("epochs")
-
-    # Each page is a snapshot of its own, so a replay's switch could fall between two of them.
-    is_paged = len(edges) > 2
-    fetching: deque[asyncio.Task[Counts]] = deque()
-    try:
-        for advertiser in advertisers:
-            before = await epochs(advertiser) if is_paged else None
-            for start, end in pairwise(edges):
-                fetching.append(asyncio.create_task(fetch(advertiser, start, end)))
-                if len(fetching) >= IN_FLIGHT:
-                    yield await fetching.popleft()
-            if is_paged:
-                while fetching:
-                    yield await fetching.popleft()
-                if await epochs(advertiser) != before:
-                    raise Conflict(f"a new epoch reached {advertiser} during the export; run it again")
-        while fetching:
-            yield await fetching.popleft()
-    finally:
-        for task in fetching:
-            task.cancel()
-        await asyncio.gather(*fetching, return_exceptions=True)
-
-
-def _page_edges(start: int, end: int, step: str, zone_name: str) -> list[int]:
-    """Epoch milliseconds that cut the range into requests of a moderate size, and cut no window."""
-    inner: Sequence[int] = ()
-    if step == "minute":
-        inner = range(start + MINUTES_IN_PAGE, end, MINUTES_IN_PAGE)
-    elif days := DAYS_IN_PAGE.get(step):
-        inner = calendar.edges(start, end, "day", calendar.zone_named(zone_name))[days:-1:days]
-    return [minute * MINUTE_MS for minute in (start, *inner, end)]
 
 
 @contextmanager

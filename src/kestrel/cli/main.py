@@ -43,7 +43,7 @@ class _ShowVersion(argparse.Action):
         parser.exit()
 
 
-def _parser(chosen: str | None) -> argparse.ArgumentParser:
+def build_parser(chosen: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         prog="kestrel",
         description="Live and exact counts of ad impressions and clicks.",
@@ -61,6 +61,23 @@ def _parser(chosen: str | None) -> argparse.ArgumentParser:
     return parser
 
 
+def _parse(parser: argparse.ArgumentParser, arguments: list[str]) -> argparse.Namespace:
+    """Words the commonest slips better than argparse, which lists every command whatever went wrong."""
+    first = arguments[0] if arguments else None
+    if first is not None and first not in (*COMMANDS, "-h", "--help", "--version"):
+        if first.startswith("-"):
+            parser.error("options go after the command, as in: kestrel status --dir data")
+        from difflib import get_close_matches
+
+        guess = get_close_matches(first, COMMANDS, 1)
+        advice = f"did you mean {guess[0]!r}?" if guess else "`kestrel --help` lists them"
+        parser.error(f"{first!r} is not a command; {advice}")
+    args, unknown = parser.parse_known_args(arguments)
+    if unknown:
+        parser.error(f"{first} doesn't take {' '.join(unknown)}; see `kestrel {first} --help`")
+    return args
+
+
 def _fail(message: str, status: int) -> int:
     print(f"kestrel: {printable(message)}", file=sys.stderr)
     return status
@@ -68,13 +85,15 @@ def _fail(message: str, status: int) -> int:
 
 def main(argv: Sequence[str] | None = None) -> int:
     arguments = list(sys.argv[1:] if argv is None else argv)
+    if arguments[:1] == ["help"]:
+        arguments = [*arguments[1:], "--help"]
     # NumPy would otherwise start a thread for each core on import, in every process.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
-        parser = _parser(arguments[0] if arguments else None)
-        args = parser.parse_args(arguments)
+        parser = build_parser(arguments[0] if arguments else None)
+        args = _parse(parser, arguments)
         if "run_command" not in args:
             parser.print_help()
             return 2

@@ -39,9 +39,11 @@ def rows_of(answer: Counts, skip_empty: bool) -> list[Row]:
     """An empty window is one row of zeros without a campaign, so that it can't be mistaken for a missing one."""
     rows = []
     for window in answer["windows"]:
+        if skip_empty and not window["campaigns"]:
+            continue
         about = (window["start"], window["end"], window["kind"], window["closed"], window["version"], window["epoch"])
         tallies: list[tuple[str | None, Tally]] = [*sorted(window["campaigns"].items())]
-        for campaign, tally in tallies or ([] if skip_empty else [(None, _NOTHING)]):
+        for campaign, tally in tallies or [(None, _NOTHING)]:
             counts = (tally["impressions"], tally["clicks"], tally["invalid_impressions"], tally["invalid_clicks"])
             rows.append(Row(answer["advertiser"], campaign, *about, *counts, answer["as_of"], answer["stale"]))
     return rows

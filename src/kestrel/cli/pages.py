@@ -1,0 +1,102 @@
+"""Fetches a long range of counts for many advertisers: in order, in pages, and several requests at a time."""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from itertools import pairwise
+
+from kestrel.client import AsyncClient, Counts
+from kestrel.errors import Conflict
+from kestrel.serving import calendar
+from kestrel.settings import MINUTE_MS
+from kestrel.times import parse_minute
+
+IN_FLIGHT = 16
+DAYS_IN_PAGE = {"hour": 7, "day": 90}
+MINUTES_IN_PAGE = 360
+
+Page = asyncio.Task[Counts | None]
+Survey = asyncio.Task[tuple[set[int], list[tuple[int, int]]]]
+
+
+class Pages:
+    """Each page is a snapshot of its own, so a replay's switch could fall between two of them.
+
+    A range of several pages is therefore surveyed before its first and after its last, and the epochs must be the same.
+    If only minutes with events are wanted, the first survey is by hour, and spares the pages its empty hours.
+    """
+
+    def __init__(
+        self, client: AsyncClient, start: int, end: int, campaign: str | None, step: str, zone: str, skip_empty: bool
+    ) -> None:
+        self._client, self._campaign, self._step, self._zone = client, campaign, step, zone
+        self._start, self._end = start, end
+        self._spans = list(pairwise([start, *_cuts(start, end, step, zone), end]))
+        self._trim = skip_empty and step == "minute" and end - start <= MINUTES_IN_PAGE * 60
+        self._fetching: deque[Page] = deque()
+
+    @property
+    def for_each_advertiser(self) -> int:
+        """How many items `of` yields."""
+        return 1 if len(self._spans) == 1 else len(self._spans) + 1
+
+    async def of(self, advertisers: Iterable[str]) -> AsyncIterator[Counts | None]:
+        """Yields None for a request that brought no windows."""
+        try:
+            for advertiser in advertisers:
+                for page in self._start_pages(advertiser):
+                    self._fetching.append(page)
+                    if len(self._fetching) >= IN_FLIGHT:
+                        yield await self._fetching.popleft()
+            while self._fetching:
+                yield await self._fetching.popleft()
+        finally:
+            for page in self._fetching:
+                page.cancel()
+            await asyncio.gather(*self._fetching, return_exceptions=True)
+
+    def _start_pages(self, advertiser: str) -> Iterator[Page]:
+        if len(self._spans) == 1:
+            yield asyncio.create_task(self._counts(advertiser, self._start, self._end, self._step))
+            return
+        survey = asyncio.create_task(self._survey(advertiser, "hour" if self._trim else "total"))
+        for start, end in self._spans:
+            yield asyncio.create_task(self._page(advertiser, start, end, survey))
+        own = list(self._fetching)[-len(self._spans) :]
+        yield asyncio.create_task(self._check(advertiser, survey, own))
+
+    async def _counts(self, advertiser: str, start: int, end: int, step: str) -> Counts:
+        span = start * MINUTE_MS, end * MINUTE_MS
+        return await self._client.counts(advertiser, *span, campaign=self._campaign, step=step, tz=self._zone)
+
+    async def _survey(self, advertiser: str, step: str) -> tuple[set[int], list[tuple[int, int]]]:
+        """The range's epochs, and the parts of it that need fetching."""
+        answer = await self._counts(advertiser, self._start, self._end, step)
+        wanted = [
+            (parse_minute(window["start"]), parse_minute(window["end"]))
+            for window in answer["windows"]
+            if window["campaigns"] or answer["stale"] or step == "total"
+        ]
+        return {epoch for window in answer["windows"] for epoch in window["epochs"]}, wanted
+
+    async def _page(self, advertiser: str, start: int, end: int, survey: Survey) -> Counts | None:
+        _, wanted = await survey
+        parts = [(first, last) for first, last in wanted if first < end and last > start]
+        if not parts:
+            return None
+        return await self._counts(advertiser, max(start, parts[0][0]), min(end, parts[-1][1]), self._step)
+
+    async def _check(self, advertiser: str, survey: Survey, pages: Sequence[Page]) -> None:
+        before, wanted = await survey
+        await asyncio.wait(pages)
+        if wanted and (await self._survey(advertiser, "total"))[0] != before:
+            raise Conflict(f"a new epoch reached {advertiser} during the export; run it again")
+
+
+def _cuts(start: int, end: int, step: str, zone: str) -> Sequence[int]:
+    """Minutes that divide the range into requests of a moderate size, and cut no window."""
+    if step == "minute":
+        return range(start + MINUTES_IN_PAGE, end, MINUTES_IN_PAGE)
+    if days := DAYS_IN_PAGE.get(step):
+        return calendar.edges(start, end, "day", calendar.zone_named(zone))[days:-1:days]
+    return ()
