@@ -88,7 +88,7 @@ class Node:
 
     def report(self) -> NodeReport:
         partitions = tuple(describe(partition) for partition in self.partitions.values())
-        return NodeReport(ready=self.ready, partitions=partitions, alarms=(self.full,) if self.full else ())
+        return NodeReport(ready=self.ready, partitions=partitions, alarms=tuple(filter(None, (self.full, self.closed))))
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         task = asyncio.create_task(work)
