@@ -1,6 +1,7 @@
 """Real clusters that grow, shrink, lose nodes and lose etcd while events flow."""
 
 import shutil
+import time
 
 from tests.cluster import event, wait_until
 from tests.control.traffic import Traffic
@@ -143,3 +144,40 @@ def test_a_partition_that_lost_two_disks_waits_until_an_operator_trusts_the_thir
     succeeds(cluster, "trust-disks", "0", "--accept-loss")
     wait_until(lambda: cluster.send([event("after", "other")]).status == 200, "events to be accepted again")
     traffic.check_totals()
+
+
+def test_a_replica_that_returns_after_trust_disks_gives_up_the_lost_records(start_cluster):
+    cluster = start_cluster(*QUICK, "--partitions", "1")
+    minute = (time.time_ns() // 60_000_000_000 - 60) * 60_000
+
+    def save(name):
+        def accepted():
+            reply = cluster.send([event(name, "a1", time=minute)])
+            return reply.status == 202 and reply.json()["receipt"]
+
+        receipt = wait_until(accepted, "the event to be accepted")
+        wait_until(lambda: cluster.get(f"/v1/receipts/{receipt}").json().get("saved"), "the event to be saved")
+        return receipt
+
+    def counted():
+        reply = cluster.get("/v1/counts", {"advertiser": "a1", "from": minute, "to": minute + 60_000})
+        return reply.status == 200 and sum(c["impressions"] for c in reply.json()["windows"][0]["campaigns"].values())
+
+    save("kept")
+    settles(cluster)
+    cluster.kill(0)
+    lost = save("lost")
+    cluster.kill(1, 2)
+    cluster.wipe(1)
+    cluster.restart(0)
+    cluster.restart(1)
+    wait_until(lambda: cluster.post("/v1/partitions/0/trust-disks").status == 202, "the order to be taken")
+    save("later")
+    assert cluster.get(f"/v1/receipts/{lost}").status == 409
+    cluster.restart(2)
+    cluster.wait_healthy()
+    succeeds(cluster, "drain", "n0")
+    succeeds(cluster, "drain", "n1")
+    wait_until(lambda: cluster.leader(0) == "n2", "the returned replica to lead")
+    save("last")
+    assert wait_until(counted) == 3

@@ -66,8 +66,9 @@ def test_cancelling_and_bad_orders(cluster):
     assert b"300.1.1.1" in create(cluster, rules={"block_ips": ["300.1.1.1"]}).body
     assert b"block_publisher" in create(cluster, rules={"block_publisher": []}).body
     assert create(cluster, definition=99).status == 422
+    assert cluster.post("/v1/epochs", {}).status == 422
     assert cluster.get("/v1/epochs/2").status == 404
-    create(cluster, activate=False)
+    assert create(cluster, activate=False, replay_from=cluster.day + 1234).status == 202
     assert cluster.post("/v1/epochs/2/cancel").json()["state"] == "cancelled"
     assert cluster.post("/v1/epochs/2/activate").status == 409
     assert create(cluster, replay_from=None).json() == {"epoch": 3}

@@ -11,6 +11,8 @@ from kestrel.log.leader import Leader
 from kestrel.log.messages import Ack
 from kestrel.log.replica import Replica
 from kestrel.node.partition import Partition
+from kestrel.settings import END_OF_TIME
+from kestrel.timeline.records import Staged
 
 
 def acknowledging_after_one_copy():
@@ -73,7 +75,8 @@ def a_replay_that_erases_an_amendment():
     @contextlib.asynccontextmanager
     async def without_catching_up(node, partition, replay):
         async with partition.stepping:
-            replay.counted = partition.timeline.archived
+            number, through = replay.epoch.number, partition.timeline.archived
+            await partition.propose(Staged(number, replay.counted, through, replay.start, END_OF_TIME))
             yield
 
     return patch("kestrel.node.replay.caught_up", without_catching_up)

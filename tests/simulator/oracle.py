@@ -46,6 +46,8 @@ class Oracle:
         self._by_version = {}
         self._timelines = {}
         self._ends = {}
+        self._namesakes = defaultdict(list)
+        """The records, by their events' identity."""
 
     def synced(self, node, partition, entry):
         self._copies[partition, _key(entry)].add(node)
@@ -55,7 +57,8 @@ class Oracle:
         partition, end = route.partition, route.start - 1
         if lossy:
             self.entries[partition] = {at: key for at, key in self.entries[partition].items() if at <= end}
-            self.records[partition] = [record for record in self.records[partition] if record[0] <= end]
+            while self.records[partition] and self.records[partition][-1][0] > end:
+                self._namesakes[identity(self.records[partition].pop()[1])].pop()
             self.saved[partition], self._last_provisional, self._by_version = [], {}, {}
         elif max(self.entries[partition], default=0) > end:
             self.world.fail(Broken(f"P1: a term was sealed before a committed record: {route}"))
@@ -87,17 +90,14 @@ class Oracle:
     def _record(self, partition, position, event, time):
         settings, minute = self.world.settings, event["time"] // 60_000
         late = time > (minute + 1) * 60_000 + settings.lateness_ms
-        duplicate = any(
-            identity(other) == identity(event) and abs(near - minute) * 60_000 <= settings.dedup_window_ms
-            for _, other, near, _, _ in self.records[partition]
-        )
-        self.records[partition].append((position, event, minute, late, duplicate))
+        earlier = self._namesakes[identity(event)]
+        duplicate = any(abs(near - minute) * 60_000 <= settings.dedup_window_ms for _, _, near, _, _ in earlier)
+        earlier.append((position, event, minute, late, duplicate))
+        self.records[partition].append(earlier[-1])
 
     def acknowledged(self, partition, event, position):
-        held = any(
-            at <= position and identity(other) == identity(event) and other["time"] == event["time"]
-            for at, other, *_ in self.records[partition]
-        )
+        namesakes = self._namesakes[identity(event)]
+        held = any(at <= position and other["time"] == event["time"] for at, other, *_ in namesakes)
         require(held, "P1: an acknowledged event is not in the log", event, position)
         self.told[partition] = max(self.told[partition], position)
 
@@ -141,15 +141,15 @@ class Oracle:
         require(counts == expected, "P3: the counts differ from a recount", key, window, expected)
         for event in saved:
             if (event["advertiser"], event["time"] // 60_000) == key:
-                require(self._included(partition, event, through), "P3: a saved event is left out", event, window)
+                require(self._included(event, through), "P3: a saved event is left out", event, window)
         if window["closed"] and window.get("cause", "close") == "close":
             first = self._last_provisional.setdefault(key, counts)
             require(first == counts, "P6: closed provisional and first exact counts differ", key, first, counts)
         self.seen[window.get("cause", "provisional")] += bool(counts)
 
-    def _included(self, partition, event, through):
+    def _included(self, event, through):
         """Whether the event is among the records up to `through`, or duplicates an earlier record."""
-        for position, other, _, _, duplicate in self.records[partition]:
-            if identity(other) == identity(event) and other["time"] == event["time"]:
+        for position, other, _, _, duplicate in self._namesakes[identity(event)]:
+            if other["time"] == event["time"]:
                 return duplicate or position <= through
         return False

@@ -99,6 +99,24 @@ def test_after_trusting_the_disks_the_replicas_agree_and_no_position_is_used_twi
     simulate(seed, story)
 
 
+def test_empty_disks_are_not_trusted_while_the_last_copy_is_silent():
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("a")
+        route = world.routes[scene.number]
+        for name in route.nodes:
+            world.processes[name].crash()
+        world.plans[scene.number] = Plan(scene.number, route.nodes, trust_disks_in_term=route.term)
+        for name in set(route.nodes) - {route.leader}:
+            world.disks[name].images.clear()
+            world.start(name)
+        await asyncio.sleep(10)
+        world.start(route.leader)
+        assert (await scene.window())[2] == 1
+
+    simulate(SEED, story)
+
+
 def test_hours_of_downtime_are_no_reason_to_refuse_events():
     async def stuck(process, lane, function):
         await asyncio.sleep(5 * (lane == "step"))

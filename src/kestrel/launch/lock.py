@@ -14,6 +14,8 @@ _WAIT_S = 2.0
 @contextlib.contextmanager
 def locked(folder: Path, user: str) -> Iterator[None]:
     """Creates the folder if need be. Waits a little, because a process that was just killed may still hold the lock."""
+    if folder.exists() and not folder.is_dir():
+        raise Conflict(f"{folder} is a file, not a folder; choose another --dir")
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     deadline = time.monotonic() + _WAIT_S
     with open(folder / "lock", "a") as file:

@@ -96,7 +96,11 @@ class Candidate:
         if covers(self.replica.route, self._replies):
             return True
         ordered = self.replica.plan.trust_disks_in_term == self.replica.route.term
-        return ordered and now.monotonic - self._progress > timing.STALL
+        return ordered and now.monotonic - self._progress > timing.STALL and self._worth_trusting()
+
+    def _worth_trusting(self) -> bool:
+        """Empty disks never outvote a replica that is merely slow to answer: the partition would begin again."""
+        return self._longest()[1].last > 0 or self._replies.keys() >= set(self.replica.route.nodes)
 
     def _longest(self) -> tuple[str, Fenced]:
         return max(self._replies.items(), key=lambda reply: reply[1].last)

@@ -15,7 +15,7 @@ from kestrel.history.step import Step, forget_partition, run_step
 from kestrel.node.replay import DUTY, follow_epochs
 from kestrel.settings import MINUTE_MS
 from kestrel.storage.keeper import keep
-from kestrel.timeline.files import FileRef
+from kestrel.timeline.files import FileList, FileRef
 from kestrel.timeline.records import Expire
 
 if TYPE_CHECKING:
@@ -71,7 +71,7 @@ async def step(node: Node, partition: Partition) -> bool:
             close_until=bounds.close_until,
             switched=timeline.switched,
             schedule=list(timeline.schedule),
-            files=timeline.select("archive") + timeline.select("index"),
+            files=FileList(file for file in timeline.files.values() if file.kind in ("archive", "index")),
             entries=partition.log.locate(bounds.after, bounds.through),
         )
         try:

@@ -37,7 +37,7 @@ MOST_AFFECTED = 20
 
 
 class NewEpoch(Struct, forbid_unknown_fields=True):
-    rules: Rules = Rules()
+    rules: Rules | None = None
     replay_from: str | int | None = None
     activate: bool = True
     note: Annotated[str, Meta(max_length=2000)] = ""
@@ -61,20 +61,22 @@ def install(node: Node) -> None:
 
 async def _create(node: Node, request: Request) -> Response:
     new = request.json(NewEpoch)
-    start = None if new.replay_from is None else times.parse_minute(new.replay_from, "replay_from")
+    start = None if new.replay_from is None else times.parse_time(new.replay_from, "replay_from") // MINUTE_MS
     retention = node.view.settings.retention_ms
     if start is not None and (start + 1) * MINUTE_MS <= times.now_ms() - retention:
         raise Invalid(f"replay_from is older than the retention of {times.format_duration(retention)}")
     earlier = await _all_orders(node)
     in_force = next(order for order in reversed(earlier) if order.activated)
     definition = in_force.epoch.definition if new.definition is None else new.definition
-    epoch = Epoch(len(earlier) + 1, new.rules, definition, new.note)
+    epoch = Epoch(len(earlier) + 1, new.rules or Rules(), definition, new.note)
     value = msgspec.json.encode(Order(epoch, start, activated=new.activate))
     if len(value) > ORDER_BYTES:
         raise Invalid(f"the rules take {len(value):,} bytes as JSON, and the limit is {ORDER_BYTES:,}")
     await asyncio.to_thread(check, epoch)
     if (state := (await _describe(node, earlier[-1]))["state"]) not in ("active", "cancelled"):
         raise Conflict(f"epoch {len(earlier)} is {state}; let it finish, or cancel it")
+    if new == NewEpoch(note=new.note):
+        raise Invalid('the order names no rules, and would lift them all at once; send "rules": {} if you mean that')
     if not await node.view.write(orders.key_of(epoch.number), value, 0):
         raise Conflict(f"epoch {epoch.number} was created by another request just now")
     return json_response({"epoch": epoch.number}, 202)

@@ -21,6 +21,8 @@ AMEND_EVERY_MS = 10_000
 QUIET_BYTES = 256 << 10
 QUIET_AMEND_EVERY_MS = 1000
 """A step costs a nearly idle partition next to nothing, so its late events need not wait."""
+IDLE_AFTER_MS = 400
+"""Nor need they once events have stopped coming, as at the end of an import."""
 
 
 class Mark(NamedTuple):
@@ -140,7 +142,10 @@ class State:
     def _step_interval(self) -> int:
         if not self._late:
             return STEP_EVERY_MS
-        return QUIET_AMEND_EVERY_MS if self.unarchived_bytes < QUIET_BYTES else AMEND_EVERY_MS
+        marks = self._marks
+        last_events = marks[bisect_left(marks, marks[-1].events, key=lambda mark: mark.events)]
+        quiet = self.unarchived_bytes < QUIET_BYTES or marks[-1].time - last_events.time >= IDLE_AFTER_MS
+        return QUIET_AMEND_EVERY_MS if quiet else AMEND_EVERY_MS
 
     def _review_epochs(self) -> None:
         timeline = self.timeline

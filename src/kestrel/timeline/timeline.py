@@ -38,12 +38,17 @@ class Replay(Struct):
     through: int = 0
     """Where the round under way ends."""
     done: list[tuple[int, int]] = []
-    """The ranges of minutes that the round under way has covered."""
+    """The ranges of minutes that the round under way has covered, in order, and joined where they meet."""
     events: int = 0
+
+    def cover(self, start: int, end: int) -> None:
+        start = next((low for low, high in self.done if high == start), start)
+        end = next((high for low, high in self.done if low == end), end)
+        self.done = sorted([(start, end), *(other for other in self.done if not start <= other[0] < end)])
 
     def gaps(self) -> list[tuple[int, int]]:
         """The ranges of minutes that the round still has to cover."""
-        edges = [self.start, *(edge for done in sorted(self.done) for edge in done), END_OF_TIME]
+        edges = [self.start, *(edge for done in self.done for edge in done), END_OF_TIME]
         return [(start, end) for start, end in zip(edges[::2], edges[1::2], strict=True) if start < end]
 
 
@@ -205,7 +210,7 @@ class Timeline(Struct):
         if not any(start <= record.start < record.end <= end for start, end in replay.gaps()):
             return False
         replay.through = record.through
-        replay.done.append((record.start, record.end))
+        replay.cover(record.start, record.end)
         replay.events += record.events
         self._add(record.files)
         if not replay.gaps():
