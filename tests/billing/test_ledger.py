@@ -1,4 +1,4 @@
-"""Invoices drafted from a real timeline and real blocks, through seeded amendments, replays and rollbacks."""
+"""Invoices drafted from a real timeline and real blocks, through seeded amendments, replays, rollbacks and expiry."""
 
 from collections import Counter
 from decimal import Decimal
@@ -7,83 +7,99 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from kestrel.billing import ledger
-from kestrel.billing.books import Heading, Invoice, Line, books_of, invoice_id, invoices_in
-from kestrel.billing.clerk import recount_billable, write_invoice
+from kestrel.billing import filing, ledger
+from kestrel.billing.books import Heading, Invoice, Line
 from kestrel.billing.money import Rates
 from kestrel.billing.stored import decode
-from kestrel.counting.epoch import Epoch
+from kestrel.counting.epoch import Epoch, Rules
 from kestrel.errors import Conflict, Expired
-from kestrel.serving.windows import visible_blocks
-from kestrel.timeline.records import Book
+from kestrel.timeline.records import Activate, BeginEpoch, Expire
+from kestrel.timeline.timeline import Timeline
 from kestrel.times import parse_minute
-from tests.serving.world import HISTORY, START, World
+from tests.billing.accountant import USD, Accountant
+from tests.serving.world import ADVERTISERS, HISTORY, START, World
 
-USD = Rates("USD", cpm="2500", cpc="0.405")
+EUR = Rates("EUR", cpc="1")
+Tally = Counter[tuple[str, str]]
 
 
-class Clerk:
+class Truth:
+    """A naive count of every minute. It notes a minute's count as it expires, and keeps that for ever."""
+
     def __init__(self, world: World) -> None:
-        self.world = world
-        self.epochs: dict[int, Epoch] = {}
+        self._world = world
+        self._until = START - HISTORY
+        self._expired: dict[tuple[str, int], Tally] = {}
+        self._before = replace(world.timeline, schedule=list(world.timeline.schedule))
+        world.observers.append(self._follow)
 
-    @property
-    def issued(self) -> list[Invoice]:
-        return list(invoices_in(books_of(self.world.timeline, "a1").entries, Invoice).values())
+    def count(self, advertiser: str, start: int, end: int) -> Tally:
+        expired = (self._expired[advertiser, minute] for minute in range(start, min(end, self._until)))
+        return sum(expired, self._count(advertiser, max(start, self._until), end))
 
-    def issue(self, start: int, end: int, rates: Rates = USD) -> Invoice:
-        timeline = self.world.timeline
-        books, blocks = books_of(timeline, "a1"), visible_blocks(timeline, *self.world.span)
-        ledger.check_billable(timeline, (start, end), invoices_in(books.entries, Heading))
-        value = write_invoice(self.world.shelf, timeline, blocks, "a1", books.entries, (start, end), None, rates)
-        assert self.world.propose(Book("a1", books.version, invoice_id(0, "a1", start, end), value))
-        self.epochs |= {epoch.number: epoch for _, epoch in timeline.schedule}
-        return decode(value, Invoice)
+    def _follow(self, record: object, _: int) -> None:
+        timeline = self._world.timeline
+        if isinstance(record, Expire):
+            # The schedule from before the record, so that one that was cut too early shows.
+            schedule, timeline.schedule = timeline.schedule, self._before.schedule
+            for minute in range(self._until, record.floor):
+                self._expired |= {(name, minute): self._count(name, minute, minute + 1) for name in ADVERTISERS}
+            self._until, timeline.schedule = max(self._until, record.floor), schedule
+        self._before.schedule = list(timeline.schedule)
 
-    def differences(self, invoice: Invoice) -> list[ledger.Difference]:
-        world, found = self.world, []
-        for charge in (invoice.charge, *invoice.adjustments):
-            counts: dict[str, tuple[int, int]] = {}
-            for start, end, number in charge.epochs:
-                basis = start, end, self.epochs[number], invoice.position
-                files = world.timeline.select("archive")
-                ledger.add_to(counts, recount_billable(world.shelf, world.settings, files, "a1", *basis).items())
-            found += ledger.differences(invoice, charge, self.issued, counts)
-        return found
+    def _count(self, advertiser: str, start: int, end: int) -> Tally:
+        exact = self._world.expected(advertiser, start, end)
+        return Counter({(name, kind): exact[name][kind] for name in exact for kind in ("impressions", "clicks")})
+
+
+def check_books(clerk: Accountant, truth: Truth) -> None:
+    issued = clerk.issued
+    for invoice in issued:
+        assert clerk.billed(invoice.start) == truth.count(clerk.advertiser, invoice.start, invoice.end)
+    charges = issued[-1].charge, *issued[-1].adjustments
+    for charge in charges:
+        cpc = next(Decimal(invoice.rates.cpc) for invoice in issued if invoice.start == charge.start)
+        for line in charge.lines:
+            assert Decimal(line.amount) == round(line.impressions * Decimal("2.5") + line.clicks * cpc, 2)
+    assert Decimal(issued[-1].total) == sum(Decimal(line.amount) for charge in charges for line in charge.lines)
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_all_that_was_billed_for_a_period_equals_its_exact_count(tmp_path: Path, seed: int) -> None:
-    world = World(tmp_path, seed)
-    clerk, billed_until, frozen = Clerk(world), START - HISTORY, []
-    for _ in range(12):
+@pytest.mark.parametrize("retention", [100_000, 25, 10])
+def test_all_that_was_billed_for_a_period_equals_its_exact_count(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, retention: int, seed: int
+) -> None:
+    """One advertiser is billed in every round, one now and then, and one only at the start and the end."""
+    monkeypatch.setattr(filing, "UNFILED_BYTES", 600)
+    world = World(tmp_path, seed, retention)
+    truth, timeline, draw = Truth(world), world.timeline, world.random
+    clerks = [Accountant(world, advertiser) for advertiser in ADVERTISERS]
+    frozen: dict[str, list[Invoice]] = {advertiser: [] for advertiser in ADVERTISERS}
+    pending, late_adjustments, rounds = None, 0, 15
+    for turn in range(rounds):
         for _ in range(25):
             world.act()
-        if billed_until >= world.timeline.exact_until:
-            continue
-        end = world.random.randint(billed_until + 1, world.timeline.exact_until)
-        frozen.append(clerk.issue(billed_until, end, replace(USD, cpc=f"0.{world.random.randint(1, 999)}")))
-        billed_until = end + world.random.randint(0, 1)
-        assert clerk.issued == frozen
-
-        charges = [charge for invoice in frozen for charge in (invoice.charge, *invoice.adjustments)]
-        for invoice in frozen:
-            billed: Counter[tuple[str, str]] = Counter()
-            for line in (line for charge in charges if charge.start == invoice.start for line in charge.lines):
-                billed.update(
-                    {(line.campaign, "impressions"): line.impressions, (line.campaign, "clicks"): line.clicks}
-                )
-                price = line.impressions * Decimal("2.5") + line.clicks * Decimal(invoice.rates.cpc)
-                assert Decimal(line.amount) == round(price, 2)
-            exact = world.expected("a1", invoice.start, invoice.end)
-            assert billed == Counter(
-                {(name, kind): exact[name][kind] for name in exact for kind in ("impressions", "clicks")}
-            )
-        assert Decimal(frozen[-1].total) == sum(
-            Decimal(line.amount) for charge in (frozen[-1].charge, *frozen[-1].adjustments) for line in charge.lines
-        )
-    assert any(invoice.adjustments for invoice in frozen)
-    assert [clerk.differences(invoice) for invoice in frozen] == [[]] * len(frozen)
+        if turn % 3 == 2:
+            world.settle()
+            world.expire()
+        for clerk, chance in zip(clerks, (1, 0.3, turn in (2, rounds - 1)), strict=True):
+            invoices = frozen[clerk.advertiser]
+            start = max(invoices[-1].end + draw.randint(0, 1) if invoices else START - HISTORY, timeline.floor)
+            if start >= timeline.exact_until or draw.random() >= chance:
+                continue
+            end = draw.randint(start + 1, timeline.exact_until)
+            invoices.append(clerk.issue(start, end, replace(USD, cpc=f"0.{draw.randint(1, 999)}")))
+            late_adjustments += sum(charge.start < timeline.floor for charge in invoices[-1].adjustments)
+            assert clerk.issued == invoices
+            check_books(clerk, truth)
+            assert clerk.differences(invoices[-1]) == []
+        # A filing is proposed a round after it was computed, so invoices and expiry come in between.
+        assert pending is None or world.propose(pending)
+        pending = clerks[0].prepare_filing() if draw.random() < 0.7 else None
+    assert any(invoice.adjustments for invoice in frozen["a1"])
+    assert late_adjustments or retention == 100_000
+    assert not any(clerk.differences(invoice) for clerk in clerks for invoice in frozen[clerk.advertiser])
+    assert Timeline.restore(timeline.snapshot()) == timeline
 
 
 def busy_world(folder: Path, retention_minutes: int = 100_000) -> World:
@@ -99,7 +115,7 @@ def amend(world: World) -> None:
 
 
 def test_verifying_finds_a_wrong_count_and_a_wrong_amount(tmp_path: Path) -> None:
-    clerk = Clerk(busy_world(tmp_path))
+    clerk = Accountant(busy_world(tmp_path))
     invoice = clerk.issue(START - HISTORY, START)
     first, *rest = invoice.charge.lines
     for lines in (rest, [replace(first, amount="0.01"), *rest], [first, *rest, Line("ghost", 1, 0, "2.50")]):
@@ -107,7 +123,7 @@ def test_verifying_finds_a_wrong_count_and_a_wrong_amount(tmp_path: Path) -> Non
 
 
 def test_periods_that_overlap_or_are_not_exact_are_refused(tmp_path: Path) -> None:
-    clerk = Clerk(busy_world(tmp_path))
+    clerk = Accountant(busy_world(tmp_path))
     clerk.issue(START - 10, START)
     with pytest.raises(Conflict, match="overlaps"):
         clerk.issue(START - 1, START + 1)
@@ -115,21 +131,104 @@ def test_periods_that_overlap_or_are_not_exact_are_refused(tmp_path: Path) -> No
         clerk.issue(START, clerk.world.timeline.exact_until + 1)
 
 
-def test_an_expired_period_is_never_credited_back(tmp_path: Path) -> None:
-    world = busy_world(tmp_path, retention_minutes=40)
-    clerk = Clerk(world)
-    assert clerk.issue(START - HISTORY, START).charge.lines
-    while world.timeline.floor <= START:
+def age(clerk: Accountant, floor: int) -> None:
+    world = clerk.world
+    while world.timeline.floor < floor:
         world.settle()
         world.expire()
-        until = world.timeline.exact_until
-        assert clerk.issue(until - 1, until).adjustments == ()
+        clerk.file()
+        world.compact()
+
+
+def test_a_replay_of_a_partly_expired_period_is_credited_however_late(tmp_path: Path) -> None:
+    world = busy_world(tmp_path, retention_minutes=40)
+    clerk, timeline, truth = Accountant(world), world.timeline, Truth(world)
+    first = clerk.issue(START - HISTORY, START + 1)
+    age(clerk, START - 20)
+    assert first.start < timeline.floor < first.end
+    assert world.propose(BeginEpoch(Epoch(2, Rules(block_publishers=("p1", "p2", "p3"))), timeline.floor))
+    assert world.propose(Activate(2))  # Otherwise the world may cancel it.
+    world.settle()
+    age(clerk, START + 100)
+    assert (timeline.select("block"), timeline.select("archive"), len(timeline.schedule)) == ([], [], 1)
+
+    until = timeline.exact_until
+    (credit,) = clerk.issue(until - 2, until - 1).adjustments
+    assert all(Decimal(line.amount) < 0 for line in credit.lines)
+    assert clerk.billed(first.start).total() > 0
+    check_books(clerk, truth)
+    assert clerk.issue(until - 1, until).adjustments == ()
+    assert clerk.issue(first.start, first.end) == first
     with pytest.raises(Expired):
         clerk.issue(START - 50, START - 40)
 
 
+def test_an_invoice_is_not_booked_if_its_period_expired_while_it_was_drafted(tmp_path: Path) -> None:
+    clerk = Accountant(busy_world(tmp_path, retention_minutes=40))
+    clerk.set_rates(USD)
+    _, record = clerk.draft((START - HISTORY, START))
+    age(clerk, START - 20)
+    assert not clerk.world.propose(record)
+
+
+def test_counts_that_change_while_an_invoice_is_drafted_go_on_the_next(tmp_path: Path) -> None:
+    world = busy_world(tmp_path)
+    clerk, truth = Accountant(world), Truth(world)
+    clerk.set_rates(USD)
+    draft, record = clerk.draft((START - HISTORY, START))
+    assert world.propose(BeginEpoch(Epoch(2, Rules(block_publishers=("p1",))), START - HISTORY))
+    assert world.propose(Activate(2))
+    amend(world)
+    world.compact()
+    assert world.propose(record)
+    assert not world.propose(record)
+    assert clerk.differences(decode(draft.value, Invoice)) == []
+    assert clerk.issue(START, START + 1).adjustments
+    check_books(clerk, truth)
+
+
+def test_a_draft_is_void_after_new_rates_or_another_invoice(tmp_path: Path) -> None:
+    clerk = Accountant(busy_world(tmp_path))
+    clerk.set_rates(USD)
+    _, record = clerk.draft((START - 10, START))
+    clerk.set_rates(EUR)
+    assert not clerk.world.propose(record)
+    one, other = (clerk.draft(period)[1] for period in [(START - 10, START), (START - 5, START + 1)])
+    assert clerk.world.propose(one)
+    assert not clerk.world.propose(other)
+
+
+def test_the_checkpoint_and_the_files_do_not_grow_with_the_invoices(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(filing, "UNFILED_BYTES", 1)
+    clerk = Accountant(busy_world(tmp_path))
+    timeline = clerk.world.timeline
+    before = len(timeline.snapshot().state)
+    for start in range(START - 200, START):
+        clerk.issue(start, start + 1)
+        clerk.file()
+    assert len(clerk.issued) == 200
+    assert len(timeline.select("books")) <= 8
+    assert len(timeline.snapshot().state) < before + 1000
+
+
+def test_adjustments_in_two_currencies_are_settled_one_after_the_other(tmp_path: Path) -> None:
+    world = busy_world(tmp_path)
+    clerk, truth = Accountant(world), Truth(world)
+    old, new = clerk.issue(START - HISTORY, START - 15), clerk.issue(START - 15, START, EUR)
+    amend(world)
+    with pytest.raises(Conflict, match="adjustment in USD"):
+        clerk.issue(START, START + 1, EUR)
+    assert [charge.start for charge in clerk.issue(START, START + 1).adjustments] == [old.start]
+    with pytest.raises(Conflict, match="adjustment in EUR"):
+        clerk.issue(START + 1, START + 2)
+    assert [charge.start for charge in clerk.issue(START + 1, START + 2, EUR).adjustments] == [new.start]
+    assert all(clerk.billed(each.start) == truth.count("a1", each.start, each.end) for each in clerk.issued)
+
+
 def test_an_adjustment_is_never_added_to_another_currency(tmp_path: Path) -> None:
-    clerk = Clerk(busy_world(tmp_path))
+    clerk = Accountant(busy_world(tmp_path))
     clerk.issue(START - HISTORY, START - 1)
     amend(clerk.world)
     with pytest.raises(Conflict, match="adjustment in USD"):
@@ -144,3 +243,27 @@ def test_months_stay_contiguous_when_the_zone_changes() -> None:
     assert ledger.period_of_month("2026-10", USD, issued) == october
     assert ledger.period_of_month("2026-11", USD, issued) == (october[1], parse_minute("2026-12-01T00:00:00Z"))
     assert ledger.period_of_month("2026-09", USD, issued) == (parse_minute("2026-09-01T00:00:00Z"), october[0])
+
+
+def test_a_month_billed_by_its_dates_is_still_met_after_a_change_of_zone(tmp_path: Path) -> None:
+    clerk, tokyo = Accountant(busy_world(tmp_path, retention_minutes=200_000)), Rates("USD", "Asia/Tokyo")
+    november = clerk.issue(*ledger.period_of_month("2026-11", tokyo, []), tokyo)
+    clerk.set_rates(USD)
+    assert decode(clerk.draft("2026-11")[0].value, Invoice) == november
+    assert decode(clerk.draft("2026-12")[0].value, Invoice).start == november.end
+
+
+def test_a_month_begins_after_the_short_invoices_that_settled_a_currency() -> None:
+    start, end = ledger.period_of_month("2026-11", USD, [])
+    short = [Heading(n, start + n, start + n + 1, None, 0, "USD", "0.00") for n in (1, 0, 9)]
+    assert ledger.period_of_month("2026-11", EUR, short) == (start + 2, end)
+
+
+@pytest.mark.parametrize("zone", ["UTC", "America/Asuncion", "America/Havana", "Australia/Lord_Howe", "Pacific/Apia"])
+def test_months_tile_the_years_through_changes_of_the_clocks(zone: str) -> None:
+    """Asunción skipped the midnight of 1 October 2023, and Havana repeats that of 1 November 2026."""
+    rates, months = Rates("USD", zone), [f"{year}-{month:02}" for year in range(2010, 2030) for month in range(1, 13)]
+    periods = [ledger.period_of_month(month, rates, []) for month in months]
+    assert [end for _, end in periods[:-1]] == [start for start, _ in periods[1:]]
+    assert [ledger.month_of(period, rates) for period in periods] == months
+    assert {ledger.month_of((start, end + more), rates) for start, end in periods for more in (-1, 1, 50_000)} == {None}

@@ -10,8 +10,9 @@ if TYPE_CHECKING:
 
 def install(node: Node) -> None:
     # Imported here, so that `money` can be used without loading a node's code.
-    from kestrel.billing import clerk, endpoints
+    from kestrel.billing import clerk, endpoints, filing
 
     clerk.install(node)
+    node.spawn(filing.run(node))
     if node.api is not None:
         endpoints.install(node, node.api)

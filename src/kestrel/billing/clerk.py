@@ -2,38 +2,42 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 from msgspec import Struct
 
-from kestrel import limits
-from kestrel.billing import ledger
-from kestrel.billing.books import SHARED, Charge, Heading, Invoice, books_of, epoch_key, invoice_id, invoices_in
-from kestrel.billing.ledger import Billable, Difference, Period
+from kestrel.billing import jobs, ledger
+from kestrel.billing.books import (
+    SHARED,
+    Billable,
+    Charge,
+    Heading,
+    Invoice,
+    Period,
+    View,
+    books_of,
+    epoch_key,
+    owner_key,
+)
+from kestrel.billing.ledger import Difference
 from kestrel.billing.money import RATES_KEY, Rates, current_rates
 from kestrel.billing.stored import decode, encode
 from kestrel.counting.epoch import Epoch
-from kestrel.errors import Conflict, Expired, Invalid, NotFound, Unavailable
-from kestrel.history.epochs import reigns
-from kestrel.history.query import read_counts
-from kestrel.history.raw import recount
+from kestrel.errors import Damaged, Expired, NotFound, Unavailable
 from kestrel.serving import source
 from kestrel.serving.comparison import archives, slices
 from kestrel.serving.files import read_files, with_new_snapshots
-from kestrel.serving.windows import check_kept, outline, visible_blocks
-from kestrel.settings import Settings
-from kestrel.storage.shelf import Shelf
-from kestrel.timeline.files import FileRef
+from kestrel.serving.windows import check_kept
 from kestrel.timeline.records import Book
-from kestrel.timeline.timeline import Timeline
 
 if TYPE_CHECKING:
     from kestrel.node.node import Node
     from kestrel.node.partition import Partition
 
-INVOICE_BYTES = 16 * limits.MIB
-"""About 500,000 lines. An invoice is one log record, and part of every checkpoint."""
+T = TypeVar("T")
+
 _ATTEMPTS = 100
 
 
@@ -128,70 +132,45 @@ async def _issue(node: Node, request: Issue) -> Stored:
 
 
 async def _try_to_issue(node: Node, partition: Partition, request: Issue) -> bytes | None:
-    """Returns None if the books changed meanwhile. Counts that change meanwhile are the next invoice's concern."""
-    timeline, advertiser = partition.timeline, request.advertiser
-    books = books_of(timeline, advertiser)
-    if (rates := current_rates(books.entries)) is None:
-        raise Conflict(f"advertiser {advertiser} has no rates; set them with PUT /v1/advertisers/{{advertiser}}/rates")
-    issued = invoices_in(books.entries, Heading)
-    if isinstance(request.period, str):
-        month, period = request.period, ledger.period_of_month(request.period, rates, issued.values())
-    else:
-        month, period = None, request.period
-    key = invoice_id(partition.number, advertiser, *period)
-    if key in books.entries:
-        return books.entries[key]
-    ledger.check_billable(timeline, period, issued)
-
-    periods = [period, *ledger.adjustable(timeline, issued.values())]
-    start, end = min(periods)[0], max(periods)[1]
-    epochs = [epoch for part in periods for _, _, epoch in reigns(timeline.schedule, *part)]
-    blocks = visible_blocks(timeline, start, end)
-    job = (write_invoice, outline(timeline, start, end), blocks, advertiser, books.entries, period, month, rates)
-    value: bytes = await read_files(node, partition, "read", blocks, *job)
-    for epoch in epochs:
-        if epoch_key(epoch.number) not in books_of(partition.timeline, SHARED).entries:
-            await _write(partition, SHARED, epoch_key(epoch.number), encode(epoch))
-    return value if await partition.propose(Book(advertiser, books.version, key, value)) else None
+    """Returns None if the books changed, or the period expired, meanwhile. Changed counts go on the next invoice."""
+    job = jobs.Drafting.of(partition.timeline, request.partition, request.advertiser, request.period)
+    epochs = {epoch.number: epoch for _, epoch in partition.timeline.schedule}
+    draft = await read_files(node, partition, "read", job.blocks + job.books.volumes, jobs.write_invoice, job)
+    if draft.start is None:
+        return draft.value
+    for number in draft.unpinned:
+        await _write(partition, SHARED, epoch_key(number), encode(epochs[number]))
+    record = Book(request.advertiser, job.books.version, draft.key, draft.value, draft.start)
+    return draft.value if await partition.propose(record) else None
 
 
-def write_invoice(
-    shelf: Shelf,
-    timeline: Timeline,
-    blocks: list[FileRef],
-    advertiser: str,
-    entries: dict[str, bytes],
-    period: Period,
-    month: str | None,
-    rates: Rates,
-) -> bytes:
-    """Runs in a worker."""
-    issued = list(invoices_in(entries, Invoice).values())
-    periods = [period, *ledger.adjustable(timeline, issued)]
-    edges = sorted({edge for part in periods for edge in part})
-    buckets = dict(zip(edges, read_counts(shelf, blocks, timeline.schedule, advertiser, None, edges), strict=False))
-    counts = {part: {name: tally[:2] for name, tally in buckets[part[0]].campaigns.items()} for part in periods}
-    value = encode(ledger.draft(timeline, period, month, rates, issued, counts))
-    if len(value) > INVOICE_BYTES:
-        raise Invalid(f"the invoice would take over {INVOICE_BYTES // limits.MIB} MiB; bill shorter periods")
-    return value
+async def _read(node: Node, partition: Partition, advertiser: str, job: Callable[..., T], *arguments: object) -> T:
+    """Runs `job(shelf, books, *arguments)` in a worker."""
+
+    async def attempt() -> T:
+        books = View.of(partition.timeline, advertiser)
+        return await read_files(node, partition, "read", books.volumes, job, books, *arguments)
+
+    return await with_new_snapshots(attempt)
 
 
 async def _list(node: Node, request: ListInvoices) -> Listing:
     partition = await source.confirmed(node, request.partition)
-    return Listing(invoices_in(books_of(partition.timeline, request.advertiser).entries, Heading))
+    return Listing(await _read(node, partition, request.advertiser, jobs.read_invoices, Heading))
 
 
 async def _show(node: Node, request: Show) -> Stored:
-    timeline = (await source.confirmed(node, request.partition)).timeline
-    advertiser = _owner_of(timeline, request.invoice, request.owner)
-    return Stored(advertiser, timeline.books[advertiser].entries[request.invoice])
+    partition = await source.confirmed(node, request.partition)
+    advertiser = request.owner or await _owner_of(node, partition, request.invoice)
+    if (value := await _read(node, partition, advertiser, jobs.read_entry, request.invoice)) is None:
+        raise no_such_invoice(request.invoice)
+    return Stored(advertiser, value)
 
 
 async def _verify(node: Node, request: Verify) -> Verdict:
     partition = await source.confirmed(node, request.partition)
-    advertiser = _owner_of(partition.timeline, request.invoice, None)
-    invoices = invoices_in(books_of(partition.timeline, advertiser).entries, Invoice)
+    advertiser = await _owner_of(node, partition, request.invoice)
+    invoices = await _read(node, partition, advertiser, jobs.read_invoices, Invoice)
     invoice, issued = invoices[request.invoice], list(invoices.values())
     charges = invoice.charge, *invoice.adjustments
     verdict = Verdict(advertiser, invoice.total == ledger.total_of(charges, invoice.currency), [], [])
@@ -212,38 +191,27 @@ async def _recount(node: Node, partition: Partition, advertiser: str, charge: Ch
         timeline = partition.timeline
         check_kept(timeline.floor, start)
         files = archives(timeline, start, end)
-        job = (recount_billable, timeline.settings, files, advertiser, start, end, epoch, position)
+        job = (jobs.recount_billable, timeline.settings, files, advertiser, start, end, epoch, position)
         return await read_files(node, partition, "audit", files, *job)
 
+    check_kept(partition.timeline.floor, charge.start)
     total: dict[str, tuple[int, int]] = {}
     for start, end, number in charge.epochs:
-        epoch = decode(partition.timeline.books[SHARED].entries[epoch_key(number)], Epoch)
+        if (pinned := await _read(node, partition, SHARED, jobs.read_entry, epoch_key(number))) is None:
+            raise Damaged(f"the books of partition {partition.number} lack the rules of epoch {number}")
+        epoch = decode(pinned, Epoch)
         for part in slices(partition.timeline, start, end):
             ledger.add_to(total, (await with_new_snapshots(partial(count, *part, epoch))).items())
     return total
 
 
-def recount_billable(
-    shelf: Shelf,
-    settings: Settings,
-    files: list[FileRef],
-    advertiser: str,
-    start: int,
-    end: int,
-    epoch: Epoch,
-    through: int,
-) -> Billable:
-    """Runs in a worker."""
-    table = recount(shelf, settings, files, advertiser, start, end, epoch, through)
-    sums = table.group_by("campaign").aggregate([("impressions", "sum"), ("clicks", "sum")])
-    return {row["campaign"]: (row["impressions_sum"], row["clicks_sum"]) for row in sums.to_pylist()}
-
-
-def _owner_of(timeline: Timeline, invoice: str, owner: str | None) -> str:
-    for advertiser, books in timeline.books.items():
-        if invoice in books.entries and owner in (None, advertiser):
+async def _owner_of(node: Node, partition: Partition, invoice: str) -> str:
+    for advertiser, books in partition.timeline.books.items():
+        if invoice in books.entries:
             return advertiser
-    raise no_such_invoice(invoice)
+    if (owner := await _read(node, partition, SHARED, jobs.read_entry, owner_key(invoice))) is None:
+        raise no_such_invoice(invoice)
+    return decode(owner, str)
 
 
 def no_such_invoice(invoice: str) -> NotFound:

@@ -9,8 +9,7 @@ from msgspec import Struct
 from msgspec.structs import asdict
 
 from kestrel.billing import clerk
-from kestrel.billing.books import Heading, Invoice, invoice_id, partition_in
-from kestrel.billing.ledger import Period
+from kestrel.billing.books import Heading, Invoice, Period, invoice_id, partition_in
 from kestrel.billing.money import Rates
 from kestrel.billing.stored import decode
 from kestrel.counting.decode import partition_of
@@ -78,7 +77,7 @@ async def _issue(node: Node, request: Request) -> Response:
 
 async def _list(node: Node, request: Request) -> Response:
     partition = _partition_of(node, request.advertiser)
-    listing = await node.leaders.call(partition, clerk.ListInvoices(partition, request.advertiser), clerk.Listing)
+    listing = await source.ask_leader(node, partition, clerk.ListInvoices(partition, request.advertiser), clerk.Listing)
     by_period = sorted(listing.headings.items(), key=lambda item: item[1].start)
     return json_response({"advertiser": request.advertiser, "invoices": [_heading(*item) for item in by_period]})
 
@@ -86,7 +85,7 @@ async def _list(node: Node, request: Request) -> Response:
 async def _show(node: Node, request: Request) -> Response:
     name, partition = _locate(node, request)
     show = clerk.Show(partition, name, request.token.advertiser if request.token else None)
-    stored = await node.leaders.call(partition, show, clerk.Stored, bulk=True)
+    stored = await source.ask_leader(node, partition, show, clerk.Stored)
     request.check_owner(stored.advertiser, f"invoice {name}")
     return _describe(partition, stored)
 

@@ -1,22 +1,19 @@
 """Drafts and checks invoices. Pure: the counts come from the caller."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from datetime import datetime
 from decimal import Decimal
 
 from msgspec import Struct
 
-from kestrel.billing.books import Charge, Heading, Invoice, Line
+from kestrel.billing.books import Billable, Charge, Count, Heading, Invoice, Line, Period
 from kestrel.billing.money import Rates, add_up
 from kestrel.errors import Conflict
-from kestrel.history.epochs import reigns
-from kestrel.serving.calendar import month_range, zone_named
+from kestrel.serving.calendar import edges, month_range, zone_named
 from kestrel.serving.windows import check_kept
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
-
-Period = tuple[int, int]
-Billable = Mapping[str, tuple[int, int]]
-"""Valid impressions and clicks, by campaign."""
 
 
 class Difference(Struct, frozen=True):
@@ -25,8 +22,8 @@ class Difference(Struct, frozen=True):
     recounted: Line
 
 
-def period_of_month(month: str, rates: Rates, issued: Iterable[Heading]) -> Period:
-    """A month meets the invoices of the months beside it, so that a change of zone leaves no gap and no overlap."""
+def period_of_month(month: str, rates: Rates, issued: Collection[Heading]) -> Period:
+    """A month meets the invoices beside it, so that a change of zone or currency leaves no gap and no overlap."""
     start, end = month_range(month, zone_named(rates.tz))
     index = _month_index(month)
     for other in issued:
@@ -34,7 +31,18 @@ def period_of_month(month: str, rates: Rates, issued: Iterable[Heading]) -> Peri
         if distance == 0:
             return other.start, other.end
         start, end = other.end if distance == -1 else start, other.start if distance == 1 else end
+    for other in sorted(issued, key=lambda other: other.start):
+        if other.start <= start < other.end < end:
+            start = other.end
     return start, end
+
+
+def month_of(period: Period, rates: Rates) -> str | None:
+    """The month that a period is, if it is exactly one."""
+    zone = zone_named(rates.tz)
+    if edges(period[0] - 1, period[1] + 1, "month", zone)[1:-1] != list(period):
+        return None
+    return datetime.fromtimestamp(period[0] * 60, zone).strftime("%Y-%m")
 
 
 def check_billable(timeline: Timeline, period: Period, issued: Mapping[str, Heading]) -> None:
@@ -53,34 +61,33 @@ def check_billable(timeline: Timeline, period: Period, issued: Mapping[str, Head
     check_kept(timeline.floor, start)
 
 
-def adjustable(timeline: Timeline, issued: Iterable[Heading]) -> list[Period]:
-    """Once its first minute has expired, a period's count is unknown, so what was billed for it stands."""
-    return sorted((other.start, other.end) for other in issued if other.start >= timeline.floor)
-
-
 def draft(
     timeline: Timeline,
     period: Period,
     month: str | None,
     rates: Rates,
     issued: Sequence[Invoice],
-    counts: Mapping[Period, Billable],
+    counts: Mapping[Period, Count],
 ) -> Invoice:
-    """`counts` holds the exact counts at `timeline` of `period` and of every `adjustable` one."""
-    adjustments = []
-    for earlier in adjustable(timeline, issued):
-        pinned = rates_for(earlier, issued)
-        if lines := lines_due(pinned, counts[earlier], _billed(earlier, issued)):
-            if pinned.currency != rates.currency:
-                raise Conflict(
-                    f"the period from {format_minute(earlier[0])} needs an adjustment in {pinned.currency}, which "
-                    f"an invoice in {rates.currency} can't carry; set rates in {pinned.currency}, settle it with an "
-                    "invoice for a short period, then change the currency"
-                )
-            adjustments.append(_charge(timeline, earlier, lines))
-    charge = _charge(timeline, period, lines_due(rates, counts[period], {}))
+    """`counts` holds the exact counts at `timeline` of `period` and of every issued one."""
+    billed = _billed(issued)
+    due: dict[str, list[Charge]] = defaultdict(list)
+    for earlier in sorted(issued, key=lambda earlier: earlier.start):
+        part = earlier.start, earlier.end
+        if lines := lines_due(earlier.rates, counts[part].campaigns, billed[part]):
+            due[earlier.currency].append(Charge(*part, counts[part].epochs, lines))
+    adjustments = due.pop(rates.currency, [])
+    # With adjustments due in two currencies, one must go first: that of an invoice which returns to a currency.
+    if due and not (adjustments and max(issued, key=lambda earlier: earlier.number).currency != rates.currency):
+        currency, (first, *_) = next(iter(due.items()))
+        raise Conflict(
+            f"the period from {format_minute(first.start)} needs an adjustment in {currency}, which "
+            f"an invoice in {rates.currency} can't carry; set rates in {currency}, settle it with an "
+            "invoice for a short period, then change the currency"
+        )
+    charge = Charge(*period, counts[period].epochs, lines_due(rates, counts[period].campaigns, {}))
     total = total_of([charge, *adjustments], rates.currency)
-    heading = (len(issued) + 1, *period, month, timeline.time, rates.currency, total)
+    heading = (len(issued) + 1, *period, month or month_of(period, rates), timeline.time, rates.currency, total)
     return Invoice(*heading, timeline.archived, rates, charge, tuple(adjustments))
 
 
@@ -105,7 +112,7 @@ def rates_for(period: Period, issued: Iterable[Invoice]) -> Rates:
 def differences(invoice: Invoice, charge: Charge, issued: Sequence[Invoice], recount: Billable) -> list[Difference]:
     """Compares one of the invoice's charges with what a recount at its pinned epochs and position makes due."""
     period = charge.start, charge.end
-    before = _billed(period, (other for other in issued if other.number < invoice.number))
+    before = _billed(other for other in issued if other.number < invoice.number)[period]
     due = {line.campaign: line for line in lines_due(rates_for(period, issued), recount, before)}
     billed = {line.campaign: line for line in charge.lines}
     return [
@@ -121,18 +128,13 @@ def add_to(total: dict[str, tuple[int, int]], counts: Iterable[tuple[str, tuple[
         total[campaign] = before[0] + impressions, before[1] + clicks
 
 
-def _billed(period: Period, issued: Iterable[Invoice]) -> Billable:
-    billed: dict[str, tuple[int, int]] = {}
+def _billed(issued: Iterable[Invoice]) -> Mapping[Period, Billable]:
+    billed: dict[Period, dict[str, tuple[int, int]]] = defaultdict(dict)
     for invoice in issued:
         for charge in (invoice.charge, *invoice.adjustments):
-            if (charge.start, charge.end) == period:
-                add_to(billed, ((line.campaign, (line.impressions, line.clicks)) for line in charge.lines))
+            lines = ((line.campaign, (line.impressions, line.clicks)) for line in charge.lines)
+            add_to(billed[charge.start, charge.end], lines)
     return billed
-
-
-def _charge(timeline: Timeline, period: Period, lines: tuple[Line, ...]) -> Charge:
-    epochs = tuple((start, end, epoch.number) for start, end, epoch in reigns(timeline.schedule, *period))
-    return Charge(*period, epochs, lines)
 
 
 def _month_index(month: str) -> int:
