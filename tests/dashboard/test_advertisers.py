@@ -211,3 +211,11 @@ def test_a_links_token_leaves_the_address_survives_a_reload_and_can_be_revoked(c
     expect(page.locator("#chart-title")).to_have_text("Impressions by hour")
     assert cluster.request("DELETE", f"/v1/tokens/{issued['id']}").status == 200
     expect(page.locator("#sign-in-error")).to_contain_text("was revoked")
+
+
+def test_a_range_longer_than_retention_is_cut_short_and_says_so(start_cluster, dashboard):
+    brief = start_cluster(*QUICK, "--retention", "3h")
+    save(brief, events(4, "a1", time=minutes_ago(170)))
+    board = dashboard(brief, "a1", range="90d")
+    board.expect_tiles(impressions="4")
+    expect(board.page.locator("#coverage")).to_contain_text("earlier counts have expired")
