@@ -12,17 +12,23 @@ import subprocess
 import sys
 import tempfile
 import time
+from ipaddress import IPv4Address
 from pathlib import Path
 from random import Random
+from uuid import UUID
 
 import numpy as np
+import pyarrow as pa
 
 from kestrel.counting.columns import TEXT_FIELDS, Columns, select_rows
 from kestrel.counting.decode import Router, count_lines
-from kestrel.counting.definition import supports
+from kestrel.counting.definition import Counter, Ids, supports
 from kestrel.counting.fold import Fold
+from kestrel.counting.sums import Sums
 from kestrel.counting.text import Text, hash_keys
 from kestrel.errors import Damaged, Invalid
+from kestrel.history.schema import PACKED
+from kestrel.history.tally import count_batches
 from kestrel.settings import Settings
 from tests.counting import naive
 from tests.counting.traffic import NETWORKS, NOW, counts_of, epoch, random_event, random_rules, rows_of
@@ -117,10 +123,13 @@ def fuzz_decoding(random: Random) -> None:
     fold.add(columns, 0, [(0, epoch(**rules))])
     assert counts_of(fold.table()) == naive.recount(log, 5, lambda _: rules)
     for advertiser, minute in fold.changed():
-        assert (
-            json.loads(fold.render(advertiser, minute)).keys()
-            == fold.counts(advertiser, minute, minute + 1)[minute].keys()
-        )
+        window = json.loads(fold.render(advertiser, minute))
+        assert window.keys() == fold.counts(advertiser, minute, minute + 1)[minute].keys()
+        assert all(json.loads(fold.render(advertiser, minute, name)) == {name: window[name]} for name in window)
+        assert fold.render(advertiser, minute, "") == b"{}"
+    original = ~Ids(Settings()).mark(columns)
+    summed, _ = count_batches(Counter(), [(columns, original)], [(0, epoch(**rules))])
+    assert counts_of(summed.to_table(fold.table().schema)) == counts_of(fold.table())
 
     array = b"[" + b",".join(accepted) + b"]"
     assert router.add(exactly(array), array=True) == (len(accepted), [])
@@ -153,11 +162,24 @@ def fuzz_columns_and_rules(random: Random) -> None:
     text = Text(exactly(random.randbytes(10)), bounds, *(random.randrange(4) for _ in range(3)), codes)
     if text.first + (text.values - 1) * text.stride + 2 <= len(bounds):
         assert len(text.to_arrow()) == len(hash_keys(text)) == len(text.member("x").present()) == len(codes)
+        minute, yes = np.array([random.randrange(2 ** random.randint(1, 30)) for _ in codes]), np.ones(6, np.bool_)
+        sums = Sums(b"/")
+        sums.add(Columns(minute, minute, yes, lambda _: text), np.arange(6, dtype=np.uint8) % 4, yes)
+        assert sums.result()[-1].sum() == len(codes)
     supports(epoch(block_ips=[mutate(random, random.choice(NETWORKS).encode()).decode("latin-1")]))
 
 
+def fuzz_packing(random: Random) -> None:
+    """Whatever the archive stores for an id or an address reads back as the same text."""
+    uuid, address = UUID(int=random.getrandbits(128)), IPv4Address(random.getrandbits(32))
+    for packing, sample in zip(PACKED.values(), (uuid, address), strict=True):
+        texts = [mutate(random, str(sample).encode()).decode("latin-1") for _ in range(random.randint(1, 9))]
+        column = pa.array([None, *texts, None], pa.string())[random.randrange(2) : random.choice([-1, None])]
+        assert packing.unpack(packing.pack(column).__getitem__).equals(column)
+
+
 def run(seed: int) -> None:
-    for target in (fuzz_decoding, fuzz_rows, fuzz_columns_and_rules):
+    for target in (fuzz_decoding, fuzz_rows, fuzz_columns_and_rules, fuzz_packing):
         target(Random(seed))
 
 
@@ -171,7 +193,7 @@ def run_for(seconds: float, first_seed: int) -> None:
 
 
 def run_sanitized(seconds: float, first_seed: int) -> int:
-    """Also runs the tests of this folder, which reach the sizes at which tables grow."""
+    """Also runs the tests of this folder and of the stored formats, which reach the sizes at which tables grow."""
     with tempfile.TemporaryDirectory() as build:
         shutil.copytree(ROOT / "src", f"{build}/src", ignore=shutil.ignore_patterns("*.so", "*.egg-info"))
         for name in ("setup.py", "pyproject.toml", "README.md"):
@@ -184,8 +206,9 @@ def run_sanitized(seconds: float, first_seed: int) -> int:
             "PYTHONMALLOC": "malloc",
             "LD_PRELOAD": " ".join(runtime),
             "ASAN_OPTIONS": "detect_leaks=0",
+            "ARROW_DEFAULT_MEMORY_POOL": "system",
         }
-        tests = ["pytest", "-qs", "tests/counting", "--ignore", "tests/counting/test_cluster.py"]
+        tests = ["pytest", "-qs", "tests/counting", "tests/history/test_formats.py", "--ignore-glob", "*_cluster.py"]
         fuzzing = ["tests.counting.fuzz", "--as-built", f"--seconds={seconds}", f"--seed={first_seed}"]
         return int(
             any(subprocess.call([sys.executable, "-m", *job], cwd=ROOT, env=environment) for job in (tests, fuzzing))

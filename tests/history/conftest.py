@@ -32,6 +32,7 @@ def tiny_sizes(monkeypatch: pytest.MonkeyPatch) -> None:
         (compaction, "SPLICE_ROWS", 8),
         (layout, "GROUP_ROWS", 12),
         (layout, "BAND_ROWS", 5),
+        (layout, "SHARED_BAND_ROWS", 16),
         (merge, "PIECE_ROWS", 10),
         (replay, "TASK_RECORDS", 150),
         (replay, "LONG_TASK_RECORDS", 60),
@@ -39,8 +40,9 @@ def tiny_sizes(monkeypatch: pytest.MonkeyPatch) -> None:
         (restore, "SLICE_ROWS", 5),
         (series.Sum, "SLACK_ROWS", 20),
         (series.Sum, "SMALL_ROWS", 2),
+        (step, "RECENT_MINUTES", 1),
         (step, "SLICE_BYTES", 1500),
         (step, "STEP_BYTES", 6000),
-        (tally, "QUIET_MINUTE_RECORDS", 2),
+        (tally, "SORTED_RECORDS", 25),
     ]:
         monkeypatch.setattr(module, name, value)

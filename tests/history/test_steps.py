@@ -1,5 +1,7 @@
 """Steps and late records: the cases that are easy to get wrong, one by one."""
 
+import pickle
+
 import pytest
 from msgspec.structs import replace
 
@@ -151,3 +153,19 @@ def test_a_rule_change_reads_no_ids_but_a_new_definition_does(world: World, monk
     assert "id_text" in read
     assert "duplicate" not in read
     assert impressions(world, OLD) == 1
+
+
+def test_a_step_is_given_recent_files_and_asks_for_the_old_ones_that_it_needs(world: World, monkeypatch) -> None:
+    for days in (10, 20, 30):
+        world.send(event(f"old{days}", MIDNIGHT - days * 1440))
+        world.settle()
+    world.send(event("old20", MIDNIGHT - 20 * 1440 + 1), event("new", MIDNIGHT))
+    job = world.next_step().with_files(world.timeline)
+    assert not job.files
+    with pytest.raises(step.NeedsOlderFiles) as asked:
+        run_step(world.shelf, job)
+    job = job.with_files(world.timeline, pickle.loads(pickle.dumps(asked.value)).minutes)
+    assert [file.start for file in job.files] == [MIDNIGHT - 20 * 1440] * 2
+    monkeypatch.delattr(step, "read_located")
+    world.publish(run_step(world.shelf, job))
+    world.check()

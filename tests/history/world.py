@@ -16,7 +16,7 @@ from kestrel.counting.versions import version
 from kestrel.history.compaction import compact, plan_compaction
 from kestrel.history.query import read_counts
 from kestrel.history.replay import count_range, plan_tasks
-from kestrel.history.step import Step, run_step
+from kestrel.history.step import NeedsOlderFiles, Step, run_step
 from kestrel.log.entry import Entry
 from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS, Settings
 from kestrel.storage.shelf import Shelf
@@ -83,7 +83,11 @@ class World:
         return Step(0, timeline.settings, *reach, list(timeline.schedule), self.files("archive", "index"), entries)
 
     def step(self) -> Cutover:
-        cutover = run_step(self.shelf, self.next_step())
+        step = self.next_step().with_files(self.timeline)
+        try:
+            cutover = run_step(self.shelf, step)
+        except NeedsOlderFiles as error:
+            cutover = run_step(self.shelf, step.with_files(self.timeline, error.minutes))
         self.publish(cutover)
         return cutover
 

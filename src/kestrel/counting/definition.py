@@ -25,8 +25,6 @@ ECHOES_LATE = 4
 
 Counts = tuple[int, int, int, int]
 COUNT_NAMES = ("impressions", "clicks", "invalid_impressions", "invalid_clicks")
-ID_COLUMNS = ("id", "type", "advertiser", "time")
-"""The columns that stage 1 reads."""
 
 
 def check(epoch: Epoch) -> None:
@@ -104,17 +102,11 @@ class Counter:
         advertiser, campaign = columns.text("advertiser"), columns.text("campaign")
         self._tally.add(advertiser, campaign, columns.minute, columns.click, invalid, where)
 
-    def itemize(self, columns: Columns, schedule: Schedule, where: Mask) -> pa.Table:
-        """`add`, but returns a row like `table`'s for each record, for the caller to sum, and tallies nothing.
-
-        Where most records are alone in their campaign and minute, sorting them costs less than a tally does.
-        """
-        invalid = self._judge(columns, schedule, np.ascontiguousarray(where))[where]
-        counted = columns.take(where)
-        names = [counted.text(name).to_dictionary() for name in ("advertiser", "campaign")]
-        counts = [(counted.click == click) & (invalid == fails) for fails in (False, True) for click in (False, True)]
-        numbers = counted.minute, *(count.view(np.uint8) for count in counts)
-        return pa.table([*names, *numbers], names=["advertiser", "campaign", "minute", *COUNT_NAMES])
+    def classify(self, columns: Columns, schedule: Schedule, where: Mask) -> NDArray[np.uint8]:
+        """`add` without the tally, for `Sums`: the place in `COUNT_NAMES` of the count that each record adds to."""
+        invalid = self._judge(columns, schedule, np.ascontiguousarray(where)).view(np.uint8)
+        kinds: NDArray[np.uint8] = invalid + invalid + columns.click.view(np.uint8)
+        return kinds
 
     def prime(self, columns: Columns, schedule: Schedule) -> None:
         """Let earlier records use up their users' click caps, without counting them."""
@@ -155,9 +147,9 @@ class Counter:
         """By minute, then by campaign. Minutes without events are left out."""
         return self._tally.counts(utf8(advertiser), start, end)
 
-    def render(self, advertiser: str, minute: int) -> bytes:
-        """One window's `campaigns` object, as JSON."""
-        return self._tally.render(utf8(advertiser), minute)
+    def render(self, advertiser: str, minute: int, campaign: str | None = None) -> bytes:
+        """One window's `campaigns` object, as JSON. Given a campaign, it holds no other."""
+        return self._tally.render(utf8(advertiser), minute, None if campaign is None else utf8(campaign))
 
     def changed(self) -> list[tuple[str, int]]:
         """The (advertiser, minute) windows whose counts have changed since the last call."""

@@ -58,12 +58,6 @@ class Text(NamedTuple):
         bounds, data = _native.member(self, utf8(name))
         return Text(data, bounds, 0, 1, self.records)
 
-    def to_dictionary(self) -> pa.DictionaryArray:
-        """Of a field that no record lacks."""
-        if self.codes is None:
-            return self.to_arrow().dictionary_encode()
-        return pa.DictionaryArray.from_arrays(self.codes, self._replace(codes=None).to_arrow(), safe=False)
-
     def to_arrow(self) -> pa.Array:
         valid, bounds, data, absent = _native.gather(self)
         buffers = [pa.py_buffer(valid) if absent else None, pa.py_buffer(bounds), pa.py_buffer(data)]

@@ -67,6 +67,7 @@ def open_writer(path: Path) -> pq.ParquetWriter:
         write_page_checksum=True,
         store_schema=False,
         write_batch_size=8192,
+        max_rows_per_page=2**20,  # Readers take whole row groups, and each page costs them a new zstd context.
     )
 
 
@@ -106,7 +107,13 @@ class GroupReader:
         self._reader = pq.ParquetReader()
         with _reporting_damage(path):
             source, footer = pa.OSFile(str(path)), _footer(path)
-            self._reader.open(source, metadata=footer, read_dictionary=_CODED_PLACES, page_checksum_verification=True)
+            self._reader.open(
+                source,
+                metadata=footer,
+                read_dictionary=_CODED_PLACES,
+                pre_buffer=False,
+                page_checksum_verification=True,
+            )
 
     def column(self, name: str) -> pa.Array:
         with _reporting_damage(self._path):

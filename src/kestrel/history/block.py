@@ -2,6 +2,7 @@
 
 import math
 import struct
+import threading
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping
 from functools import lru_cache
@@ -11,7 +12,7 @@ from typing import Literal
 
 import msgspec
 import numpy as np
-import pyarrow as pa
+import zstandard
 from msgspec import Struct
 from numpy.typing import NDArray
 
@@ -36,7 +37,6 @@ COMBINE: dict[Kind, np.ufunc] = {"counts": np.add, "marks": np.maximum}
 
 _WIDTHS = {width: np.dtype(f"<u{width}") for width in (1, 2, 4, 8)}
 _EXTENT = struct.Struct("<qqq")
-_ZSTD = pa.Codec("zstd", compression_level=1)
 
 
 class _Page(Struct, array_like=True, gc=False):
@@ -59,6 +59,17 @@ _Header = dict[Kind, dict[int, Extent]]
 """Where each section is described, by kind and by the minutes in one of its windows."""
 
 _decode_page = msgspec.msgpack.Decoder(_Page).decode
+
+
+class _Zstd(threading.local):
+    """Arrow's codec makes a context for each call, which costs more than a page does."""
+
+    def __init__(self) -> None:
+        self.compress = zstandard.ZstdCompressor(level=1).compress
+        self.decompress = zstandard.ZstdDecompressor().decompress
+
+
+_zstd = _Zstd()
 
 
 def write_block(
@@ -89,11 +100,10 @@ def _write_piece(file: FrameWriter, sections: dict[int, _Section], piece: Series
     deciding = not sections
     _write_pages(file, sections.setdefault(1, _Section()), piece)
     for step in ROLL_UPS:
-        if deciding or step in sections:
-            rolled = piece.at(piece.minute // step * step).collapse(combine)
-            if not deciding or len(rolled) * ROLL_UP_GAIN <= len(piece):
-                piece = rolled
-                _write_pages(file, sections.setdefault(step, _Section()), piece)
+        most_rows = len(piece) // ROLL_UP_GAIN if deciding else len(piece)
+        if (deciding or step in sections) and (rolled := piece.roll_up(step, combine, most_rows)):
+            piece = rolled
+            _write_pages(file, sections.setdefault(step, _Section()), piece)
 
 
 def _write_pages(file: FrameWriter, section: _Section, series: Series) -> None:
@@ -110,7 +120,7 @@ def _write_pages(file: FrameWriter, section: _Section, series: Series) -> None:
         page = _Page(series.keys[low:high], key_rows[high] - key_rows[low], lengths, first, minutes, values)
         raw = msgspec.msgpack.encode(page)
         section.last_keys.append(page.keys[-1])
-        section.extents += _EXTENT.pack(*file.write(_ZSTD.compress(raw, asbytes=True)), len(raw))
+        section.extents += _EXTENT.pack(*file.write(_zstd.compress(raw)), len(raw))
 
 
 def _pack(values: Integers, cuts: list[int]) -> Iterator[bytes]:
@@ -163,7 +173,7 @@ def read_pages(
     with FrameReader(path) as file:
         for number in range(bisect_left(last_keys, low), min(bisect_left(last_keys, high) + 1, len(last_keys))):
             offset, size, raw_size = _EXTENT.unpack_from(section.extents, number * _EXTENT.size)
-            page = _decode_page(_ZSTD.decompress(file.read(offset, size), raw_size))
+            page = _decode_page(_zstd.decompress(file.read(offset, size), raw_size))
             first, last = bisect_left(page.keys, low), bisect_left(page.keys, high)
             if first < last:
                 series = _rows_of(page, first, last)

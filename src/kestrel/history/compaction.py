@@ -11,7 +11,7 @@ from kestrel.counting.definition import id_keys
 from kestrel.history import index
 from kestrel.history.block import COMBINE, Kind, read_pages, write_block
 from kestrel.history.epochs import governed
-from kestrel.history.layout import write_archive
+from kestrel.history.layout import BAND_ROWS, write_archive
 from kestrel.history.merge import merge_pages
 from kestrel.history.minutes import Minutes
 from kestrel.history.records import CARRIED, Piece, Records
@@ -31,6 +31,8 @@ QUIET_MINUTES = 60
 REWRITE_BYTES = 128 * 1024 * 1024
 SPLICE_ROWS = 32_768
 """Archives that average this many records have good row groups already, and are joined without decoding them."""
+QUIET_SPLICE_FACTOR = 4
+"""Quiet minutes share row groups, which go on getting better up to this many times as many records."""
 
 
 class _Tiers(Struct, frozen=True):
@@ -141,7 +143,8 @@ def _merge_archives(shelf: Shelf, job: Job, partition: int, level: int) -> tuple
     retained = Selection(Minutes(job.start, job.end))
     parts = retained.parts(shelf, archives)
     rows, size = sum(part.group.rows for part in parts), sum(part.group.size for part in parts)
-    if rows >= SPLICE_ROWS * len(archives) or size > REWRITE_BYTES:
+    quiet = rows < BAND_ROWS * (max(file.end for file in archives) - min(file.start for file in archives))
+    if rows >= SPLICE_ROWS * (QUIET_SPLICE_FACTOR if quiet else 1) * len(archives) or size > REWRITE_BYTES:
         return splice(shelf, partition, archives, level)
     records = Records([_piece(retained.open(part)) for part in parts])
     versions = {part.group.definition for part in parts}

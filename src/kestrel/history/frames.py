@@ -11,6 +11,7 @@ from kestrel.errors import Unavailable
 from kestrel.storage.shelf import DamagedFile
 
 CHECKSUM_BYTES = 8
+_WRITE_BYTES = 2**16
 _TRAILER = struct.Struct("<QQ4sI")
 
 Extent = tuple[int, int]
@@ -29,7 +30,8 @@ def check_format(path: Path, found: int, known: int) -> None:
 
 class FrameWriter:
     def __init__(self, path: Path) -> None:
-        self._file = path.open("wb")
+        self._file = path.open("wb", buffering=_WRITE_BYTES)
+        self.offset = 0
 
     def __enter__(self) -> Self:
         return self
@@ -37,14 +39,9 @@ class FrameWriter:
     def __exit__(self, *_: object) -> None:
         self._file.close()
 
-    @property
-    def offset(self) -> int:
-        return self._file.tell()
-
     def write(self, data: bytes | memoryview) -> Extent:
         offset = self.offset
-        self._file.write(data)
-        self._file.write(xxh3_64_digest(data))
+        self.offset += self._file.write(data) + self._file.write(xxh3_64_digest(data))
         return offset, len(data)
 
     def finish(self, header: bytes, magic: bytes, version: int) -> None:

@@ -13,13 +13,14 @@ from kestrel.counting.epoch import Schedule
 from kestrel.counting.text import Keys, Mask
 from kestrel.history import index
 from kestrel.history.archive import Group
+from kestrel.history.block import COMBINE
 from kestrel.history.frames import FrameReader
 from kestrel.history.minutes import Minutes
 from kestrel.history.records import Records
 from kestrel.history.repeats import Sightings
 from kestrel.history.scan import Part, Selection
-from kestrel.history.series import Integers, distinct, sort_order
-from kestrel.history.tally import caps_clicks, prime_parts
+from kestrel.history.series import Integers, Series, distinct, sort_order
+from kestrel.history.tally import caps_clicks, count_batches, prime_parts
 from kestrel.settings import END_OF_TIME, Settings
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
@@ -51,20 +52,20 @@ class LateRecords:
         # A duplicate of a record in another minute adds no count, but its window's `through` must come to include it.
         self._marked: Mask = ~everyone.duplicates(replace(settings, dedup_window_ms=0))[: len(rows)]
 
-    def counts(self, schedule: Schedule) -> pa.Table:
-        """What they add to the exact counts, as a row for each."""
+    def counts(self, schedule: Schedule) -> Series:
+        """What they add to the exact counts."""
         counter, counted = Counter(), ~self.duplicate
         clicks = (counted & self._click).nonzero()[0]
         if len(clicks) and caps_clicks(schedule):
             minutes = Minutes.of(self._own.minute.take(clicks))
             earlier = Selection(minutes, advertisers=self._named(clicks), only_clicks=True)
             prime_parts(counter, earlier, earlier.parts(self._shelf, self._files.values()), schedule)
-        return counter.itemize(self._records.columns(self.rows), schedule, counted)
+        return count_batches(counter, [(self._records.columns(self.rows), counted)], schedule)[0]
 
-    def marks(self, through: int) -> pa.Table:
+    def marks(self, through: int) -> Series:
         """The windows that they amend."""
         advertiser, minute = self._advertiser[self._marked], self._own.minute[self._marked]
-        return pa.table(
+        table = pa.table(
             {
                 "advertiser": pa.DictionaryArray.from_arrays(advertiser, self._records.advertisers),
                 "minute": minute,
@@ -72,6 +73,7 @@ class LateRecords:
                 "through": np.full(len(minute), through),
             }
         )
+        return Series.from_table(table, ("version", "through"), COMBINE["marks"])
 
     def amended(self) -> dict[str, tuple[int, int]]:
         """For each advertiser, a range of minutes that covers its marks."""

@@ -16,6 +16,8 @@ GROUP_ROWS = 2**17
 GROUP_BYTES = 32 * 1024 * 1024
 BAND_ROWS = 2**15
 """A minute with this many impressions, or clicks, has row groups to itself. Quieter minutes share them."""
+SHARED_BAND_ROWS = 2**19
+"""Quiet minutes are sorted by advertiser this many at a time, so that a campaign is named in few row groups."""
 
 
 def write_archive(
@@ -73,8 +75,8 @@ def _bands(minute: Integers) -> Integers:
     band = held = 0
     for each in sizes.nonzero()[0].tolist():
         size = int(sizes[each])
-        if held >= GROUP_ROWS // 2 or (held and size >= BAND_ROWS):
+        if held >= SHARED_BAND_ROWS or (held and size >= BAND_ROWS):
             band, held = band + 1, 0
         band_of[each] = band
-        held += GROUP_ROWS if size >= BAND_ROWS else size
+        held += SHARED_BAND_ROWS if size >= BAND_ROWS else size
     return band_of.take(minute)

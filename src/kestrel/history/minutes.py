@@ -11,7 +11,7 @@ from kestrel.history.series import Integers, distinct
 class Minutes:
     def __init__(self, *edges: int) -> None:
         """The union of [edges[0], edges[1]), [edges[2], edges[3]) and so on, in ascending order."""
-        self._edges = edges
+        self.edges = edges
         self._array = np.array(edges, np.int64)
 
     @classmethod
@@ -29,14 +29,14 @@ class Minutes:
         return self._join(self._array[::2] - margin, self._array[1::2] + margin)
 
     def overlaps(self, start: int, end: int) -> bool:
-        at = bisect_right(self._edges, start)
-        return at % 2 == 1 or (at < len(self._edges) and self._edges[at] < end)
+        at = bisect_right(self.edges, start)
+        return at % 2 == 1 or (at < len(self.edges) and self.edges[at] < end)
 
     def covers(self, start: int, end: int) -> bool:
-        at = bisect_right(self._edges, start)
-        return at % 2 == 1 and end <= self._edges[at]
+        at = bisect_right(self.edges, start)
+        return at % 2 == 1 and end <= self.edges[at]
 
     def contains(self, minutes: Integers) -> NDArray[np.bool_]:
-        if len(self._edges) == 2:
-            return (minutes >= self._edges[0]) & (minutes < self._edges[1])
+        if len(self.edges) == 2:
+            return (minutes >= self.edges[0]) & (minutes < self.edges[1])
         return (self._array.searchsorted(minutes, "right") & 1).astype(np.bool_)

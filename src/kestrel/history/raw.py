@@ -9,14 +9,13 @@ import pyarrow as pa
 from msgspec import Struct
 
 from kestrel.counting.columns import SCHEMA
-from kestrel.counting.definition import COUNT_NAMES, Counter
+from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch
 from kestrel.history.minutes import Minutes
 from kestrel.history.repeats import find_duplicates
 from kestrel.history.replay import plan_tasks
 from kestrel.history.scan import END_OF_LOG, Part, Selection
 from kestrel.history.schema import EVENT_FIELDS
-from kestrel.history.series import Series
 from kestrel.history.tail import Batch, gather
 from kestrel.history.tally import count_parts
 from kestrel.settings import Settings
@@ -128,5 +127,5 @@ def recount(
         selection = Selection(Minutes(*task), 0, through, None if advertiser is None else [advertiser])
         verdicts = find_duplicates(shelf, settings, files, selection)
         counts, _ = count_parts(Counter(), selection, selection.parts(shelf, files), [(0, epoch)], verdicts)
-        tables.append(Series.from_table(counts, COUNT_NAMES, np.add).to_table(tables[0].schema))
+        tables.append(counts.to_table(tables[0].schema))
     return pa.concat_tables(tables)

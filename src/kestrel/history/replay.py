@@ -13,6 +13,7 @@ from kestrel.history.minutes import Minutes
 from kestrel.history.repeats import find_duplicates
 from kestrel.history.scan import Part, Selection
 from kestrel.history.series import Sum, distinct, split_key
+from kestrel.history.sharing import BLOCK_PERIOD
 from kestrel.history.tally import caps_clicks, count_parts, prime_parts, write_blocks
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.storage.shelf import Shelf
@@ -44,6 +45,8 @@ def plan_tasks(
             day_end = (reach(before + FEW_RECORDS) // DAY_MINUTES + 1) * DAY_MINUTES
             hour_end = max(start, reach(before + 1)) + 60
             end = min(day_end, reach(before + TASK_RECORDS), max(hour_end, reach(before + LONG_TASK_RECORDS)))
+            # No block crosses a period's end, so a task that did would only have to split its counts.
+            end = min(end, (max(start, reach(before + 1)) // BLOCK_PERIOD + 1) * BLOCK_PERIOD)
             end = gap_end if end >= minutes[-1] else min(gap_end, max(start + 1, end))
             tasks.append((start, end))
             start = end
@@ -83,7 +86,7 @@ def count_range(
         earlier = replace(clicks, after=0, through=after, only_clicks=True)
         prime_parts(counter, earlier, earlier.parts(shelf, files), schedule, verdicts)
     counts, events = count_parts(counter, selection, parts, schedule, verdicts)
-    return write_blocks(shelf, partition, schedule, counts), events
+    return write_blocks(shelf, partition, schedule, {"counts": counts}), events
 
 
 def _narrow(selection: Selection, parts: Sequence[Part]) -> Selection:

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from kestrel.counting.text import utf8
+from kestrel.counting.text import Mask, utf8
 
 SEPARATOR = b"\xff"
 """Stands between advertiser and campaign in a key. UTF-8 never holds this byte."""
@@ -97,7 +97,9 @@ class Series:
         keys, ranks = rank_texts(pc.binary_join_element_wise(advertisers.take(left), campaigns.take(right), SEPARATOR))
         values = np.stack([table[name].to_numpy() for name in value_names])
         minute = table["minute"].to_numpy().astype(np.int64)
-        return cls._arrange(keys.to_pylist(), ranks.take(pairs.indices.to_numpy()), minute, values, combine)
+        return cls._arrange(
+            keys.to_numpy(False).tolist(), ranks.take(pairs.indices.to_numpy()), minute, values, combine
+        )
 
     @classmethod
     def merge(cls, parts: Sequence["Series"], combine: np.ufunc) -> "Series":
@@ -127,7 +129,23 @@ class Series:
 
     def collapse(self, combine: np.ufunc) -> "Series":
         """Combine neighbouring rows that share key and minute."""
-        starts = run_starts(self.key << 32 | self.minute)
+        return self._combine_runs(self._changes(self.minute).nonzero()[0], combine)
+
+    def roll_up(self, step: int, combine: np.ufunc, most_rows: int) -> "Series | None":
+        """A row for each window of `step` minutes, at its first minute, unless that makes too many."""
+        changes = self._changes(self.minute // step)
+        if np.count_nonzero(changes) > most_rows:
+            return None
+        rolled = self._combine_runs(changes.nonzero()[0], combine)
+        return rolled.at(rolled.minute // step * step)
+
+    def _changes(self, window: Integers) -> Mask:
+        changes = np.ones(len(self), np.bool_)
+        np.not_equal(window[1:], window[:-1], out=changes[1:])
+        changes[1:] |= self.key[1:] != self.key[:-1]
+        return changes
+
+    def _combine_runs(self, starts: Integers, combine: np.ufunc) -> "Series":
         if len(starts) == len(self):
             return self
         if combine is np.add and 4 * len(starts) > len(self):
@@ -154,6 +172,17 @@ class Series:
 
     def during(self, start: int, end: int) -> "Series":
         return self.take(((self.minute >= start) & (self.minute < end)).nonzero()[0])
+
+    def split(self, edges: Integers) -> Iterator[tuple[int, "Series"]]:
+        """Each edge that has rows before the next one, with those rows. No row lies before the first edge."""
+        if not len(self):
+            return
+        first, last = edges.searchsorted((self.minute.min(), self.minute.max()), "right") - 1
+        if first == last:
+            yield int(edges[first]), self
+            return
+        for place, rows in group_rows(edges.searchsorted(self.minute, "right") - 1):
+            yield int(edges[place]), self.take(rows)
 
     def cut(self, low: int, high: int) -> "Series":
         """The rows of `keys[low:high]`."""

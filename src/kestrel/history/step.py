@@ -3,22 +3,25 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from kestrel.counting.definition import DUPLICATE
+from kestrel.counting.definition import COUNT_NAMES, DUPLICATE
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
-from kestrel.errors import Damaged
+from kestrel.errors import Damaged, Unavailable
 from kestrel.history import index
 from kestrel.history.epochs import reigns
 from kestrel.history.late import LateRecords
 from kestrel.history.layout import write_archive
+from kestrel.history.minutes import Minutes
 from kestrel.history.records import Piece, Records
 from kestrel.history.restore import restore_fold
-from kestrel.history.series import group_rows
+from kestrel.history.series import Series, group_rows
 from kestrel.history.sharing import ARCHIVE_PERIOD, file_edges
 from kestrel.history.tail import Batch, gather
 from kestrel.history.tally import write_blocks
@@ -27,11 +30,14 @@ from kestrel.storage.shelf import Shelf
 from kestrel.storage.wal import Located, read_located
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Cutover
+from kestrel.timeline.timeline import Timeline
 
 STEP_BYTES = 384 * 1024 * 1024
 """A step holds its records in memory, so it stops early after this much of the log."""
 SLICE_BYTES = 2 * 1024 * 1024
 """A slice of the log stays in the processor's cache while it is folded and packed."""
+RECENT_MINUTES = 60
+"""A step is given the files of this many closed minutes unasked. Most late records fall there."""
 
 
 class Step(Struct, frozen=True):
@@ -47,8 +53,40 @@ class Step(Struct, frozen=True):
     switched: int
     schedule: Schedule
     files: Sequence[FileRef]
-    """All archives and indexes."""
+    """Archives and indexes: at least those of the minutes from `files_since` on, and of `older_minutes`."""
     entries: Located
+    files_since: int = 0
+    older_minutes: tuple[int, ...] = ()
+    """The edges of a `Minutes`."""
+
+    def with_files(self, timeline: Timeline, older_minutes: tuple[int, ...] = ()) -> "Step":
+        """With only the files that it will probably read, since a whole catalog is slow to send to a worker."""
+        since, older = self.closed_until - self.settings.dedup_minutes - RECENT_MINUTES, Minutes(*older_minutes)
+        earliest = min((since, *older_minutes))
+        reached = [file for file in timeline.files.values() if file.end > earliest]
+        files = [
+            file
+            for file in reached
+            if file.kind in ("archive", "index") and (file.end > since or older.overlaps(file.start, file.end))
+        ]
+        return replace(self, files=files, files_since=since, older_minutes=older_minutes)
+
+
+class NeedsOlderFiles(Unavailable):
+    """Run `step.with_files(timeline, error.minutes)` instead. It goes on from where this one stopped."""
+
+    def __init__(self, minutes: tuple[int, ...]) -> None:
+        self.minutes = minutes
+        super().__init__(minutes)
+
+    def __str__(self) -> str:
+        return "a step's late records need the archives of older minutes"
+
+
+class _Folded(NamedTuple):
+    records: Records | None
+    through: int
+    through_time: int
 
 
 @dataclass
@@ -63,6 +101,8 @@ class _Rolling:
     after: int
     through: int
     duplicate: bytearray = field(default_factory=bytearray)
+    waiting: dict[int, _Folded] = field(default_factory=dict)
+    """The records of a step that has asked for more files, under the step's `through`."""
 
 
 _rolling: dict[tuple[Path, int], _Rolling] = {}
@@ -76,27 +116,38 @@ def run_step(shelf: Shelf, step: Step) -> Cutover:
     """If the result's `through` is below the step's, it stopped early and closes nothing. It is safe to run again."""
     # Taken out while it changes, so that a fold which fails halfway is never used again.
     state = _resume(shelf, step, _rolling.pop((shelf.root, step.partition), None))
-    pieces, through, through_time = _fold_log(step, state)
+    waiting, state.waiting = state.waiting, {}
+    records, through, through_time = folded = waiting.get(step.through) or _fold_log(step, state)
     _rolling[shelf.root, step.partition] = state
+    if records and (older := _older_minutes(step, records)) and older != step.older_minutes:
+        state.waiting = {step.through: folded}
+        raise NeedsOlderFiles(older)
 
     files: list[FileRef] = []
     amended = {}
-    if pieces:
-        records = Records(pieces)
-        del pieces
+    if records:
         late = records.minute < step.closed_until
         if late.any():
             amendment = LateRecords(shelf, step.settings, step.files, records, late)
             records.duplicate[amendment.rows] = amendment.duplicate
             counts, amended = amendment.counts(step.schedule), amendment.amended()
-            files += write_blocks(shelf, step.partition, step.schedule, counts, amendment.marks(through))
+            marks = amendment.marks(through)
+            files += write_blocks(shelf, step.partition, step.schedule, {"counts": counts, "marks": marks})
         files += _archive(shelf, step, records, late)
     close_until, digest = step.close_until if through == step.through else step.closed_until, 0
     if close_until > step.closed_until:
-        counts = state.fold.table(step.closed_until, close_until, dictionaries=True)
-        files += write_blocks(shelf, step.partition, step.schedule, counts)
+        table = state.fold.table(step.closed_until, close_until, dictionaries=True)
+        counts = Series.from_table(table, COUNT_NAMES, np.add)
+        files += write_blocks(shelf, step.partition, step.schedule, {"counts": counts})
         digest = state.fold.digest(step.closed_until, close_until)
     return Cutover(step.after, through, through_time, close_until, step.switched, tuple(files), digest, amended)
+
+
+def _older_minutes(step: Step, records: Records) -> tuple[int, ...]:
+    """The minutes before `files_since` in which the records' earlier copies may lie."""
+    margin = step.settings.dedup_minutes
+    old = records.minute[records.minute < step.files_since + margin]
+    return Minutes.of(old).widen(margin).edges if step.files_since and len(old) else ()
 
 
 def _resume(shelf: Shelf, step: Step, state: _Rolling | None) -> _Rolling:
@@ -110,10 +161,11 @@ def _resume(shelf: Shelf, step: Step, state: _Rolling | None) -> _Rolling:
     return _Rolling(fold, step.closed_until, step.after, step.after)
 
 
-def _fold_log(step: Step, state: _Rolling) -> tuple[list[Piece], int, int]:
+def _fold_log(step: Step, state: _Rolling) -> _Folded:
     """The step's records, and the position and log time that it reaches."""
     entries = (entry for entry in read_located(step.entries) if step.after < entry.position <= step.through)
-    pieces, reached, events, size = [], step.after, 0, 0
+    pieces: list[Piece] = []
+    reached, events, size = step.after, 0, 0
     while gathered := gather(entries, SLICE_BYTES):
         if gathered[-1].last != (reached := reached + sum(entry.count for entry in gathered)):
             break
@@ -128,10 +180,10 @@ def _fold_log(step: Step, state: _Rolling) -> tuple[list[Piece], int, int]:
             pieces.append(Piece.of(columns, position, duplicate))
         events, size = events + len(columns), size + sum(len(entry.payload) for entry in gathered)
         if size >= STEP_BYTES and state.through == reached < step.through:
-            return pieces, reached, gathered[-1].time
+            return _Folded(Records(pieces) if pieces else None, reached, gathered[-1].time)
     if gathered or reached != step.through:
         raise Damaged(f"partition {step.partition}'s log has a gap within positions {step.after + 1}-{step.through}")
-    return pieces, step.through, step.through_time
+    return _Folded(Records(pieces) if pieces else None, step.through, step.through_time)
 
 
 def _archive(shelf: Shelf, step: Step, records: Records, late: NDArray[np.bool_]) -> list[FileRef]:

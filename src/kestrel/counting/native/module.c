@@ -9,6 +9,7 @@ static PyMethodDef functions[] = {
     METHOD("gather", text_gather, METH_O),
     METHOD("member", text_member, METH_VARARGS),
     METHOD("hash_keys", hash_keys, METH_VARARGS),
+    METHOD("sum_words", sum_words, METH_VARARGS),
     METHOD("names", match_names, METH_O),
     METHOD("substrings", match_substrings, METH_O),
     METHOD("networks", match_networks, METH_O),
@@ -20,7 +21,7 @@ static PyModuleDef definition = {
 };
 
 PyMODINIT_FUNC PyInit__native(void) {
-    PyTypeObject *types[] = {&RouterType, &MatcherType, &IdSetType, &RanksType, &TallyType};
+    PyTypeObject *types[] = {&RouterType, &MatcherType, &IdSetType, &RanksType, &TallyType, &PairsType};
     PyObject *module = PyModule_Create(&definition);
     for (size_t i = 0; module && i < Py_ARRAY_LENGTH(types); i++)
         if (PyModule_AddType(module, types[i]) < 0) Py_CLEAR(module);

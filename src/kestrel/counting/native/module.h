@@ -17,7 +17,7 @@
         .tp_methods = Name##_methods,                               \
     }
 
-extern PyTypeObject RouterType, MatcherType, IdSetType, RanksType, TallyType;
+extern PyTypeObject RouterType, MatcherType, IdSetType, RanksType, TallyType, PairsType;
 
 PyObject *partition_of(PyObject *module, PyObject *args);
 PyObject *count_lines(PyObject *module, PyObject *body);
@@ -27,6 +27,7 @@ PyObject *text_present(PyObject *module, PyObject *args);
 PyObject *text_gather(PyObject *module, PyObject *text);
 PyObject *text_member(PyObject *module, PyObject *args);
 PyObject *hash_keys(PyObject *module, PyObject *args);
+PyObject *sum_words(PyObject *module, PyObject *args);
 PyObject *match_names(PyObject *module, PyObject *values);
 PyObject *match_substrings(PyObject *module, PyObject *values);
 PyObject *match_networks(PyObject *module, PyObject *values);

@@ -9,6 +9,10 @@ static const Cell *first_cell(const Sheet *sheet, PyObject *advertiser) {
     return window ? sheet_cell(sheet, window->first_cell) : NULL;
 }
 
+static const Cell *find_cell(const Sheet *sheet, PyObject *advertiser, PyObject *campaign) {
+    return map_find(&sheet->cells, key_join(key_of(slice_of(advertiser)), key_of(slice_of(campaign))), sizeof(Cell));
+}
+
 static PyObject *name_to_str(const Sheet *sheet, Name name) {
     return PyUnicode_DecodeUTF8((const char *)sheet_name(sheet, name).at, name.size, "replace");
 }
@@ -47,14 +51,16 @@ static inline uint8_t *write_count(uint8_t *out, Slice label, uint32_t count) {
 
 PyObject *tally_render(Tally *self, PyObject *args) {
     enum { ROOM_FOR_COUNTS = 160 };
-    PyObject *advertiser;
+    PyObject *advertiser, *campaign;
     long long minute;
-    if (!PyArg_ParseTuple(args, "SL", &advertiser, &minute)) return NULL;
+    if (!PyArg_ParseTuple(args, "SLO", &advertiser, &minute, &campaign)) return NULL;
+    bool all = campaign == Py_None;
+    if (!all && !PyBytes_Check(campaign)) return PyErr_Format(PyExc_TypeError, "a campaign is bytes or None");
     SCOPED_BUFFER json = {0};
     if (!buffer_append(&json, "{", 1)) return NULL;
     FOR_MINUTES(index, &self->minutes, minute, Py_MIN(minute, END_OF_TIME) + 1) {
         const Sheet *sheet = minutes_at(&self->minutes, index).state;
-        FOR_CELLS(cell, sheet, first_cell(sheet, advertiser)) {
+        FOR_CELLS(cell, sheet, all ? first_cell(sheet, advertiser) : find_cell(sheet, advertiser, campaign)) {
             uint8_t *out = buffer_reserve(&json, 6 * (size_t)cell->campaign.size + ROOM_FOR_COUNTS);
             if (!out) return NULL;
             out = json_quote(sheet_name(sheet, cell->campaign), out);
@@ -63,8 +69,9 @@ PyObject *tally_render(Tally *self, PyObject *args) {
             out = write_count(out, SLICE(",\"invalid_impressions\":"), cell->counts[2]);
             out = write_count(out, SLICE(",\"invalid_clicks\":"), cell->counts[3]);
             *out++ = '}';
-            if (cell->next) *out++ = ',';
+            if (all && cell->next) *out++ = ',';
             json.size = (size_t)(out - json.at);
+            if (!all) break;
         }
     }
     return buffer_append(&json, "}", 1) ? buffer_to_bytes(&json) : NULL;
