@@ -4,7 +4,7 @@
 
 An event is saved at two synced copies of three. The hard part is not the happy path but the restart: a process can't
 tell whether its disk is the one it left, an older one or an empty one. BookKeeper lost data that way in 2021, and
-Kafka's KIP-966 describes the same hole. The starting design answered with BookKeeper's shape: a chain of sealed
+Kafka's KIP-966 describes the same hole. The first plan answered with BookKeeper's shape: a chain of sealed
 segments, a durable fence, and seal-and-open for every change of members.
 
 ## Options
@@ -13,7 +13,7 @@ These were compared on paper, by the states that each has to get right. Only the
 
 | Option | For | Against |
 |---|---|---|
-| Raft for each partition | Known; needs no etcd for failover | Its vote must be durable, which is the very assumption that an emptied disk breaks. The design asks that consensus be etcd's. |
+| Raft for each partition | Known; needs no etcd for failover | Its vote must be durable, which is the very assumption that an emptied disk breaks. Consensus is better left to etcd. |
 | A chain of segments, each with its own replicas | Replacing a replica copies nothing at first | The metadata holds every unarchived segment; readers and repair must follow the chain; every rejoin seals, which pauses the partition, and wedges it if etcd fails in between. |
 | One route, whose seats name incarnations | One small record; each replica has the whole log | A new replica must copy the whole log. |
 

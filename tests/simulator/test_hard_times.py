@@ -164,6 +164,23 @@ def test_a_closing_backlog_refuses_late_events_before_live_ones_and_catches_up()
     simulate(SEED, story)
 
 
+def test_a_leader_whose_step_process_hangs_gives_way_before_events_are_refused():
+    async def story(world):
+        scene = Scene(world)
+        preferred = world.plans[scene.number].nodes[0]
+
+        async def hanging(process, lane, function):
+            await asyncio.sleep(86_400 * (lane == "step" and process.name == preferred))
+
+        with jobs_go_through(hanging):
+            await scene.send("a")
+            await scene.until(scene.closes_at + 240_000)
+            assert await scene.window() == ("exact", "close", 1)
+            assert world.routes[scene.number].leader != preferred
+
+    simulate(SEED, story)
+
+
 @pytest.mark.parametrize("activated", [False, True])
 def test_an_epoch_that_no_replica_can_count_does_not_stop_live_counting(activated):
     async def story(world):

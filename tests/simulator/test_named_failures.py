@@ -1,4 +1,4 @@
-"""The brief's failures, each as a script for the simulated cluster. The oracle checks every answer on the way."""
+"""Failures at a cutover, each as a script for the simulated cluster. The oracle checks every answer on the way."""
 
 import asyncio
 import json

@@ -26,7 +26,7 @@ from kestrel.node.rate import Rate
 from kestrel.node.submit import Part, Result
 from kestrel.node.warming import warm_up
 from kestrel.storage.wal import Located
-from kestrel.timeline.records import Record, Restore, encode_record
+from kestrel.timeline.records import Cutover, Record, Restore, encode_record
 from kestrel.timeline.state import State
 from kestrel.timeline.timeline import Timeline
 
@@ -41,6 +41,9 @@ WARM_ON_DEMAND_S = 60.0
 CHECKPOINT_BYTES_PER_S = 256 << 10
 CHECKPOINT_GAIN = 8
 """A large checkpoint is written no faster than that rate, unless the log has grown to this many times its size."""
+STUCK_S = 180.0
+SHUNNED_S = 1800.0
+"""A leader whose closings have made no progress for `STUCK_S` gives way for this long: its node may be the cause."""
 
 
 class Partition:
@@ -67,7 +70,7 @@ class Partition:
         self._serving: Leader | None = None
         self._duties: asyncio.Task[None] | None = None
         self._warming: asyncio.Task[None] | None = None
-        self._wanted_warm_until = self._checkpointed = 0.0
+        self._wanted_warm_until = self._checkpointed = self._stepped = self._shunned_until = 0.0
         self._proposals: dict[int, asyncio.Future[bool]] = {}
         self._checks: list[tuple[float, int, asyncio.Future[None]]] = []
 
@@ -164,6 +167,7 @@ class Partition:
         self._manage_fold(now, behind)
         if self.log.damaged and replica.seated:
             self.log.mend()
+        replica.fitness = self._fitness(now)
         leader = replica.leader
         if leader and not self._serving and self.fold and not leader.stalled and self._applied_own_term():
             self._serving, self._duties = leader, self.node.spawn(lead(self.node, self))
@@ -209,7 +213,9 @@ class Partition:
         else:
             for observer in list(self.observers):
                 observer(outcome)
-            if isinstance(outcome, Restore):
+            if isinstance(outcome, Cutover):
+                self._stepped = self.node.now().monotonic
+            elif isinstance(outcome, Restore):
                 self._stop_folding()
         if self.state.differences > differences:
             metrics.PATH_DIFFERENCES.inc()
@@ -245,7 +251,14 @@ class Partition:
         elif not state.fold and not self._warming and not behind and state.position >= self.timeline.position:
             self._warming = self.node.spawn(warm_up(self.node, self))
         replica.warm, replica.eligible = state.fold is not None, state.able
-        replica.fitness = max(self.node.fitness, Fitness.FIT if state.able_to_replay else Fitness.AILING)
+
+    def _fitness(self, now: Now) -> Fitness:
+        if not self.leading or not self.timeline.closings:
+            self._stepped = now.monotonic
+        elif now.monotonic - self._stepped > STUCK_S:
+            self._shunned_until = now.monotonic + SHUNNED_S
+        ailing = now.monotonic < self._shunned_until or not self.state.able_to_replay
+        return max(self.node.fitness, Fitness.AILING if ailing else Fitness.FIT)
 
     def _restart_from_snapshot(self) -> None:
         self._stop_folding()
