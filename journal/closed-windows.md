@@ -21,7 +21,7 @@ Not built:
 
 ## Which windows an amendment marks
 
-The first idea was to mark only windows whose counts change. That breaks the contract in one case. If a late record
+The first idea was to mark only windows whose counts change. That breaks the promise about `through` in one case. If a late record
 duplicates a record of *another* minute that was written after this window's `through`, then it is saved, yet it neither
 is among the records up to `through` nor duplicates one of them. So a late record marks its window unless it has a twin in
 the same minute. Plain resends, the common case, mark nothing and write no block.

@@ -66,7 +66,7 @@ gives, in ns an event: scanning JSON 190, probing and rebuilding the id table 14
 30, hashing ids 25. Python costs 8 to 14 µs a batch with warm caches, and about 30 µs as the benchmark runs it. Moving
 a whole fold into C could save at most 70 ns an event, at the price of a definition that no longer reads as Python.
 
-## Decisions that the contract leaves open
+## Decisions that the requirements leave open
 
 - A known field given twice rejects the event. JSON readers disagree on which copy wins, and it could be the id.
 - An event on which a custom rule raises passes that rule. Failing the batch would crash every replica in turn, and

@@ -14,7 +14,7 @@ These were weighed on paper, not measured.
 
 | Window | Version |
 |---|---|
-| Open | The snapshot's position. It rises without a change, which the contract allows. |
+| Open | The snapshot's position. It rises without a change, which the API allows. |
 | Closed, provisional | The position of the entry that closed it. |
 | Exact | The position of its cutover or switch, or of this advertiser's last amendment if that is higher. |
 | Roll-up | The highest of its minutes. A change always takes the newest position, so it raises the maximum too. |

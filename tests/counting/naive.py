@@ -1,4 +1,4 @@
-"""A recount in plain Python, written from the contract. It shares no code with the package."""
+"""A recount in plain Python, written from docs/counting.md. It shares no code with the package."""
 
 import ipaddress
 import string

@@ -28,7 +28,7 @@ PLAIN = [(0, epoch())]
 
 
 class Story:
-    """A log in stretches between closings, with what the contract says about it."""
+    """A log in stretches between closings, with what a plain recount says about it."""
 
     def __init__(self, seed: int) -> None:
         self.random = random = Random(seed)

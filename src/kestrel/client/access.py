@@ -46,7 +46,8 @@ class Access:
             cluster = msgspec.json.decode(path.read_bytes(), type=_ClusterFile)
         except FileNotFoundError:
             raise Unreachable(
-                f"no cluster is running in {directory}; start one: kestrel up --dir {directory}"
+                f"no cluster is running in {directory}; start one with `kestrel up --dir {directory}`, "
+                "and wait until it says that it is up"
             ) from None
         except msgspec.DecodeError as error:
             raise Invalid(f"{path} is not the file that `kestrel up` writes: {error}") from error

@@ -142,7 +142,7 @@ class _Table:
                     numbers.append(number)
                     rows.append((cells + [""] * len(self._names))[: len(self._names)])
                 else:
-                    reason = f"has {len(cells)} columns, not {self._least_width}"
+                    reason = f"has {len(cells)} column{'s' * (len(cells) != 1)}, not {self._least_width}"
                     hint = f"; put quotes around text that holds {self._delimiter!r}"
                     rejects.append(Reject(number, reason + hint * (len(cells) > self._least_width), line))
             number += used
