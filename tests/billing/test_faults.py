@@ -4,8 +4,10 @@ import contextlib
 import http.client
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
+from tests.backup import story
 from tests.billing.test_endpoints import HOUR, order, rows, set_rates
 from tests.cluster import Cluster, event, wait_until
 from tests.serving.reading import MINUTE, ok, save, this_minute
@@ -19,7 +21,9 @@ def filed(cluster: Cluster) -> bool:
     return sum(any(cluster.node_dir(node).glob("files/*/*.books")) for node in range(3)) >= 2
 
 
-def test_requests_repeated_through_takeovers_bill_everything_once(start_cluster: Callable[..., Cluster]) -> None:
+def test_requests_repeated_through_takeovers_bill_everything_once(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     """There are enough lines for the invoices to be filed several times on the way."""
     cluster = start_cluster("--partitions", "1")
     start = this_minute() - (PERIODS + 2) * HOUR
@@ -55,6 +59,16 @@ def test_requests_repeated_through_takeovers_bill_everything_once(start_cluster:
 
     cluster.stop()
     cluster.start()
+    check_books(cluster, answers, times)
+    story.run(cluster, "backup", tmp_path / "backup")
+    cluster.stop()
+    restored = start_cluster("--partitions", "1")
+    story.run(restored, "restore", tmp_path / "backup")
+    check_books(restored, answers, times)
+
+
+def check_books(cluster: Cluster, answers: dict[tuple[str, int], list[Any]], times: list[int]) -> None:
+    start = times[0]
     for advertiser in ADVERTISERS:
         invoices = [answers[advertiser, at][0] for at in times[:-1]]
         for at, invoice in zip(times, invoices, strict=False):
