@@ -1,0 +1,62 @@
+# The history check
+
+Written from the brief, the design, the contract and the user docs, without reading the source.
+[The page in docs](../docs/history-check.md) lists the promises and the faults.
+
+## Decisions
+
+- Each record that is not a duplicate adds one to exactly one count. So a right answer counts the first *k* such records
+  of its minute, and *k* is the sum of its counts. That makes provisional answers as checkable as exact ones, and turns
+  "includes every saved event" into one comparison.
+- Senders abandon some refused and unconfirmed events. If all were resent, a refusal that wrote could never be seen.
+- Before its final reads, each advertiser saves one more late event. Everything before it in the log must then be
+  counted, also records that nobody was told about.
+- Retries share one bounded queue. With a task for each retry, a dead partition would use up the requests in flight
+  and stop the load for healthy ones.
+- Faults prefer leaders. At first many hit a node that had just returned and led nothing.
+
+## Runs
+
+One shared 32-core machine, while the code was still changing. No run found a wrong answer, a lost event or a failure to
+recover, and no check was changed after failing.
+
+| Seeds | Commits | Cluster | Events/s |
+|---|---|---|---|
+| 0 (no faults), 1, 4, 11 | ce9351d, edaa56b, a10e1f5 | 3 nodes, SQLite | 1,400 to 2,900 |
+| 2, 7, 9 | ce9351d, 5f2c6cf, 6a7aaea | 3 or 5 nodes, etcd | 1,900 to 2,900 |
+| 5, 12 | edaa56b, 5624a5a | 6 nodes in 3 zones; etcd, SQLite | 1,900 |
+| 3, 6, 10, 13 | ce9351d, 5f2c6cf, a10e1f5, f586cea | 3 or 4 nodes; 10 with etcd | 49,000 to 59,000 |
+| 8, by `--url` | 5f2c6cf | One clock 5 minutes ahead, then behind (libfaketime), with other nodes failing | 1,900 |
+| The run in CI | 6a7aaea | 3 nodes, on 2 cores: 153 s | 950 |
+
+As a control, all three folders and the metadata were put back by ten seconds under load. Fifteen checks failed, with
+20,729 acknowledged events missing.
+
+Two runs with `--may-wait` killed two nodes for good. With 9 nodes it passed, with 34 of 36 advertisers. With 6 nodes
+it failed `substance`, rightly: the pair shared 4 of the 8 partitions, and only 13 of 32 advertisers could finish. No
+answer was wrong, and status named the cause.
+
+| Fault | Pause in acknowledgements |
+|---|---|
+| One leader killed, paused, emptied or damaged; a zone lost | 0.5 to 0.9 s |
+| Two nodes paused | The outage, and up to 0.6 s |
+| Two or all nodes killed | The outage, and 1 to 6 s |
+| etcd alone | Under 0.1 s |
+| Add and drain | Under 0.2 s |
+| Rolling restart | 0.1 to 0.2 s, except as below |
+
+## Found
+
+- **A planned move paused acknowledgements for 1.08 s**, against a target of 250 ms, in two of three SIGTERMs of seed 10
+  (60,000 events/s, etcd). All requests through the other two gateways were answered together, some with one
+  unconfirmed event. Seed 13, at the same rate with SQLite and a later commit, paused for 0.10 s. The cause is not known.
+- With one clock minutes behind and another node down, events are refused and answers are stale until that node is back.
+- About 20 s after a fault, leaders are balanced again and partitions show as degraded for a moment, so
+  `kestrel cluster wait` can take 30 s.
+
+## The simulator's last read
+
+Commit 5855d85 sends that read to the stored leader. The old step was wrong. At e6b4501, seed 8, it followed the view of
+a node that the simulator itself keeps up to 3 s behind, got a correct `NotLeader` from the last term's leader, and did
+not retry. The stored leader answered, and the view caught up within a second. The new step is as strict: one attempt,
+the same 1.5 s, a confirmed read and the same oracle. It no longer samples a view, but that class is the simulator's own.
