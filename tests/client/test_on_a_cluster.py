@@ -36,3 +36,11 @@ def test_every_event_counts_once_while_nodes_die_and_hang(start_cluster, tmp_pat
             (window,) = client.counts(advertiser, start, start + 7_200_000, step="total")["windows"]
             assert window["campaigns"]["c1"]["impressions"] == count
         assert len({record["event"]["id"] for record in client.log("a0", start, start + 7_200_000)}) == sent["a0"]
+
+
+def test_closing_a_client_with_a_stream_open_is_quiet(shared_cluster, caplog):
+    with Client(shared_cluster.gateways, shared_cluster.admin_token) as client:
+        streams = [client.reader("a1").stream() for _ in range(10)]
+        for stream in streams:
+            next(stream)
+    assert not caplog.records

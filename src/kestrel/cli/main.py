@@ -9,6 +9,7 @@ import io
 import os
 import signal
 import sys
+import warnings
 from collections.abc import Sequence
 
 from kestrel.cli.output import printable
@@ -101,6 +102,8 @@ def main(argv: Sequence[str] | None = None) -> int:
         sys.stdout.flush()
         return status
     except KeyboardInterrupt:
+        # Ctrl-C can land between making a coroutine and awaiting it.
+        warnings.filterwarnings("ignore", "coroutine .* was never awaited")
         return _fail("interrupted", 128 + signal.SIGINT)
     except BrokenPipeError:
         # The reader (`head`, say) has left. Python flushes stdout again on exit, which must not fail too.

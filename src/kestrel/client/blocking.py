@@ -10,6 +10,7 @@ import threading
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, Self, TypeVar, Unpack
+from weakref import WeakSet
 
 from kestrel.client.access import Access
 from kestrel.client.answers import Counts, CountsOptions, Time
@@ -43,6 +44,7 @@ class _LoopThread:
         self.loop = asyncio.new_event_loop()
         self.loop.set_default_executor(_Executor(thread_name_prefix="kestrel-client"))
         self.process = os.getpid()
+        self._iterated: WeakSet[AsyncGenerator[Any]] = WeakSet()
         self._thread = threading.Thread(target=self.loop.run_forever, name="kestrel-client", daemon=True)
         self._thread.start()
 
@@ -68,6 +70,7 @@ class _LoopThread:
 
     def iterate(self, items: AsyncGenerator[T]) -> Generator[T]:
         async def step() -> tuple[T, ...]:
+            self._iterated.add(items)
             async for item in items:
                 return (item,)
             return ()
@@ -86,6 +89,9 @@ class _LoopThread:
             for task in others:
                 task.cancel()
             await asyncio.gather(*others, return_exceptions=True)
+            # Outermost first: the loop would close nested generators all at once, and they would clash.
+            for items in list(self._iterated):
+                await items.aclose()
             await self.loop.shutdown_asyncgens()
 
         self.run(wind_down())
