@@ -14,14 +14,18 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
+from multiprocessing import get_context
 from pathlib import Path
 
 import duckdb
+import msgspec
 import numpy as np
 import pyarrow.parquet as pq
 
 from kestrel.bench.events import Events, EventSource, Shape
+from kestrel.bench.rules import FIXED
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import Router
 from kestrel.counting.epoch import Epoch, Rules
@@ -109,6 +113,12 @@ class Partition:
             for name in rewrite.removed:
                 self.shelf.path(name).unlink()
 
+    def replay(self, rules: Rules) -> None:
+        files, settings, through = self.timeline.select("archive"), self.timeline.settings, self.timeline.archived
+        for task in plan_tasks(files, [(0, END_OF_TIME)], 0, through):
+            for block in count_range(self.shelf, 0, settings, files, Epoch(2, rules), 0, through, *task)[0]:
+                self.shelf.path(block.name).unlink()
+
 
 def rows_of(source: EventSource, events: Events) -> Iterator[tuple[int, bytes]]:
     lines, router = source.render(events), Router(1)
@@ -184,11 +194,6 @@ def report_counting(partition: Partition, events: int) -> None:
     shelf, timeline = partition.shelf, partition.timeline
     files, settings, through = timeline.select("archive"), timeline.settings, timeline.archived
 
-    def replay(rules: Rules) -> None:
-        for task in plan_tasks(files, [(0, END_OF_TIME)], 0, through):
-            for block in count_range(shelf, 0, settings, files, Epoch(2, rules), 0, through, *task)[0]:
-                shelf.path(block.name).unlink()
-
     def in_full(rules: Rules) -> None:
         recount(shelf, settings, files, None, 0, END_OF_TIME, Epoch(2, rules), through)
 
@@ -197,14 +202,29 @@ def report_counting(partition: Partition, events: int) -> None:
         duckdb.connect(config={"threads": 1}).execute(DUCKDB_RECOUNT, {"files": paths}).fetchall()
 
     jobs = {
-        "replay, publisher list": lambda: replay(Rules(block_publishers=RULES.block_publishers)),
-        "replay, four rules": lambda: replay(RULES),
+        "replay, publisher list": lambda: partition.replay(Rules(block_publishers=RULES.block_publishers)),
+        "replay, four rules": lambda: partition.replay(RULES),
+        "replay, five rules": lambda: partition.replay(msgspec.convert(FIXED.document(), Rules)),
         "full recount, no rules": lambda: in_full(Rules()),
         "full recount, four rules": lambda: in_full(RULES),
         "DuckDB, no rules": in_duckdb,
     }
     for name, job in jobs.items():
         print(f"{name}: {events / cpu_of(job) / 1e6:.1f} million events per CPU-second")
+
+
+def peak_of_replay(directory: str, timeline: Timeline) -> int:
+    partition = Partition(directory, timeline.settings, RULES)
+    partition.timeline = timeline
+    partition.replay(RULES)
+    # Unlike `ru_maxrss`, this starts afresh in a new program.
+    return int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0]) // 1024
+
+
+def report_memory(partition: Partition) -> None:
+    with ProcessPoolExecutor(1, get_context("spawn")) as fresh:
+        peak = fresh.submit(peak_of_replay, str(partition.shelf.root), partition.timeline).result()
+    print(f"a process that only replays takes at most {peak} MiB")
 
 
 def report_reading(partition: Partition, days: int) -> None:
@@ -240,7 +260,7 @@ def main() -> None:
     parser.add_argument("--shuffled", action="store_true")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--to", type=Path, default=Path("history"))
-    parser.add_argument("--only", default="", help="a pattern for the reports to give: counting, reading")
+    parser.add_argument("--only", default="", help="a pattern for the reports to give: counting, reading, memory")
     args = parser.parse_args()
     if args.shape == "files":
         write_files(args.to, args.events, args.days, args.shuffled, args.seed)
@@ -259,6 +279,8 @@ def main() -> None:
             report_reading(partition, args.days)
         if re.search(args.only, "counting"):
             report_counting(partition, events)
+        if re.search(args.only, "memory"):
+            report_memory(partition)
 
 
 if __name__ == "__main__":

@@ -146,7 +146,7 @@ def test_a_rule_change_reads_no_ids_but_a_new_definition_does(world: World, monk
     read, column = set(), GroupReader.column
     monkeypatch.setattr(GroupReader, "column", lambda reader, name: read.add(name) or column(reader, name))
     world.replay(Rules(block_publishers=("p",), max_clicks_per_user=1), OLD)
-    assert read == {"time", "advertiser", "campaign", "publisher", "duplicate"}
+    assert read == {"advertiser", "campaign", "publisher", "duplicate"}
 
     read.clear()
     world.replay(Rules(), OLD, definition=NEXT_DEFINITION)

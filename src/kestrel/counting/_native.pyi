@@ -53,7 +53,7 @@ class Pairs:
     def names(self) -> tuple[int, bytes, bytes]: ...
 
 def sum_words(
-    words: NDArray[np.unsignedinteger], wide: bool, minute_bits: int, first: int, rows: int, out: NDArray[np.int64], /
+    words: NDArray[np.unsignedinteger], wide: bool, minute_bits: int, first: int, rows: int, out: NDArray[np.int32], /
 ) -> None: ...
 
 class Tally:

@@ -28,18 +28,18 @@ _CLICK = _native.names([b"click"])
 
 
 class Columns:
-    __slots__ = ("_span", "click", "ipv4", "minute", "text", "time")
+    __slots__ = ("_span", "_time", "click", "ipv4", "minute", "text")
 
     def __init__(
         self,
-        time: NDArray[np.int64],
+        time: NDArray[np.int64] | Callable[[], NDArray[np.int64]],
         minute: NDArray[np.int64],
         click: Mask,
         text: Callable[[str], Text],
         span: tuple[int, int] | None = None,
         ipv4: Callable[[], NDArray[np.uint32] | None] = lambda: None,
     ) -> None:
-        self.time = time
+        self._time = time
         self.minute = minute
         self.click = click
         self.text = text
@@ -78,7 +78,14 @@ class Columns:
         return cls(time, time // MINUTE_MS, click, text)
 
     def __len__(self) -> int:
-        return len(self.time)
+        return len(self.minute)
+
+    @property
+    def time(self) -> NDArray[np.int64]:
+        """Counting needs only `minute`, so a source may leave this unread until now."""
+        if callable(self._time):
+            self._time = self._time()
+        return self._time
 
     @property
     def span(self) -> tuple[int, int]:
@@ -88,12 +95,12 @@ class Columns:
         return self._span
 
     def take(self, mask: Mask) -> "Columns":
-        if len(mask) != len(self.time):
-            raise ValueError(f"a mask of {len(mask)} does not fit {len(self.time)} records")
+        if len(mask) != len(self):
+            raise ValueError(f"a mask of {len(mask)} does not fit {len(self)} records")
         kept = mask.nonzero()[0]
         codes = kept.astype(np.int32)
         return Columns(
-            self.time[kept],
+            lambda: self.time[kept],
             self.minute[kept],
             self.click[kept],
             lambda name: self.text(name).take(codes),

@@ -10,12 +10,12 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.definition import COUNT_NAMES
 from kestrel.counting.text import Mask
 
-_Integers = NDArray[np.int64]
+_Integers = NDArray[np.int32]
 _KIND_BITS = 2
 
 
 class Sums:
-    """Holds 8 bytes for each record."""
+    """Holds 5 to 12 bytes for each record, and takes fewer than 2**31 of them."""
 
     def __init__(self, separator: bytes) -> None:
         """The byte stands between advertiser and campaign in a key."""
@@ -30,9 +30,11 @@ class Sums:
         pairs = np.empty(len(columns), np.uint32)
         self._pairs.number(columns.text("advertiser"), columns.text("campaign"), np.ascontiguousarray(where), pairs)
         start, end = columns.span
-        places = (columns.minute - start).astype(_word_type((end - start) << _KIND_BITS))
-        places <<= _KIND_BITS
-        places |= kinds
+        places: NDArray[np.unsignedinteger] = kinds
+        if end > start + 1:
+            places = (columns.minute - start).astype(_word_type((end - start) << _KIND_BITS))
+            places <<= _KIND_BITS
+            places |= kinds
         self._batches.append((pairs, places, start, end))
         self.records += len(columns)
 
@@ -45,7 +47,7 @@ class Sums:
         minute_bits = (max((end for *_, end in self._batches), default=1) - 1 - first).bit_length()
         words = self._sorted_words(order, first, minute_bits)
         rows = _distinct_cells(words)
-        table = np.zeros((2 + len(COUNT_NAMES), rows), np.int64)
+        table = np.zeros((2 + len(COUNT_NAMES), rows), np.int32)
         _native.sum_words(words, words.itemsize == 8, minute_bits, first, rows, table)
         return names.take(order).to_numpy(zero_copy_only=False).tolist(), table[0], table[1], table[2:]
 

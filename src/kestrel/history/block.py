@@ -36,6 +36,7 @@ Kind = Literal["counts", "marks"]
 COMBINE: dict[Kind, np.ufunc] = {"counts": np.add, "marks": np.maximum}
 
 _WIDTHS = {width: np.dtype(f"<u{width}") for width in (1, 2, 4, 8)}
+_QUICK = zstandard.ZstdCompressionParameters(strategy=zstandard.STRATEGY_FAST, min_match=7, hash_log=8)
 _EXTENT = struct.Struct("<qqq")
 
 
@@ -65,7 +66,7 @@ class _Zstd(threading.local):
     """Arrow's codec makes a context for each call, which costs more than a page does."""
 
     def __init__(self) -> None:
-        self.compress = zstandard.ZstdCompressor(level=1).compress
+        self.compress = zstandard.ZstdCompressor(compression_params=_QUICK).compress
         self.decompress = zstandard.ZstdDecompressor().decompress
 
 

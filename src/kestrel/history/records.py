@@ -60,9 +60,8 @@ class Records:
 
     def columns(self, rows: Integers) -> Columns:
         """Some of the records, for the definition. A field is gathered only if it is asked for."""
-        time = self._columns["time"].to_numpy().take(rows)
         fields = schema.Fields(lambda name: _take(self._columns[name], pa.array(rows)))
-        return fields.columns(time, self.minute.take(rows), self.click.take(rows))
+        return fields.columns(lambda: fields.stored("time").to_numpy(), self.minute.take(rows), self.click.take(rows))
 
 
 def _joined(name: str, column: pa.ChunkedArray) -> pa.Array:

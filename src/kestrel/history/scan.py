@@ -58,9 +58,12 @@ class Reading(schema.Fields):
         return mask if self._rows is None else mask.take(self._rows)
 
     def events(self) -> Columns:
-        time, group = self.stored("time").to_numpy(), self.part.group
-        minute = np.full(len(time), group.start) if group.end == group.start + 1 else time // MINUTE_MS
-        return self.columns(time, minute, np.full(len(time), group.clicks))
+        def time() -> Integers:
+            return np.asarray(self.stored("time").to_numpy())
+
+        group = self.part.group
+        minute = np.full(len(self), group.start) if group.end == group.start + 1 else time() // MINUTE_MS
+        return self.columns(time, minute, np.full(len(self), group.clicks))
 
     def duplicate(self) -> Mask:
         return as_mask(self.stored("duplicate"))

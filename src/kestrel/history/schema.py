@@ -111,7 +111,7 @@ class Fields:
             self._texts[field] = Text.from_arrow(self.array(field))
         return self._texts[field]
 
-    def columns(self, time: Integers, minute: Integers, click: Mask) -> Columns:
+    def columns(self, time: Callable[[], Integers], minute: Integers, click: Mask) -> Columns:
         return Columns(time, minute, click, self.text, ipv4=self._ipv4)
 
     def _ipv4(self) -> NDArray[np.uint32] | None:

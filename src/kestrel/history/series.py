@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -13,7 +14,7 @@ from kestrel.counting.text import Mask, utf8
 SEPARATOR = b"\xff"
 """Stands between advertiser and campaign in a key. UTF-8 never holds this byte."""
 
-Integers = NDArray[np.int64]
+Integers = NDArray[np.signedinteger[Any]]
 
 
 def key_range(advertiser: str, campaign: str | None = None) -> tuple[bytes, bytes]:
@@ -46,7 +47,7 @@ def sort_order(values: Integers) -> Integers:
     index_bits = len(values).bit_length()
     if int(values.max(initial=0)).bit_length() + index_bits > 63:
         return np.argsort(values, kind="stable")
-    words = values << index_bits
+    words = np.left_shift(values, index_bits, dtype=np.int64)
     words |= np.arange(len(values))
     words.sort()
     words &= (1 << index_bits) - 1
@@ -74,7 +75,10 @@ def rank_texts(column: pa.Array | pa.ChunkedArray) -> tuple[pa.Array, Integers]:
 
 @dataclass(slots=True)
 class Series:
-    """Row i holds `values[:, i]` for `keys[key[i]]` and `minute[i]`. Rows and keys are sorted and distinct."""
+    """Row i holds `values[:, i]` for `keys[key[i]]` and `minute[i]`. Rows and keys are sorted and distinct.
+
+    The values are narrower than 64 bits only if their total fits.
+    """
 
     keys: list[bytes]
     key: Integers
@@ -117,7 +121,7 @@ class Series:
         if not len(minute):
             return cls([], key, minute, values.astype(np.int64))
         first = minute.min()
-        order = sort_order(key * (minute.max() - first + 1) + (minute - first))
+        order = sort_order(key.astype(np.int64, copy=False) * (minute.max() - first + 1) + (minute - first))
         values = values.take(order, axis=1).astype(np.int64, copy=False)
         return cls(keys, key.take(order), minute.take(order), values).collapse(combine)
 
@@ -150,10 +154,11 @@ class Series:
             return self
         if combine is np.add and 4 * len(starts) > len(self):
             # Far quicker than `reduceat` when the runs are short.
-            totals = self.values.cumsum(axis=1).take(np.append(starts[1:], len(self)) - 1, axis=1)
-            values = np.diff(totals, prepend=0)
+            totals = self.values.cumsum(1, self.values.dtype).take(np.append(starts[1:], len(self)) - 1, axis=1)
+            values = totals.copy()
+            values[:, 1:] -= totals[:, :-1]
         else:
-            values = combine.reduceat(self.values, starts, axis=1)
+            values = combine.reduceat(self.values, starts, 1, self.values.dtype)
         return Series(self.keys, self.key.take(starts), self.minute.take(starts), values)
 
     def at(self, minute: Integers) -> "Series":

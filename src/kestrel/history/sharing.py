@@ -17,7 +17,10 @@ ARCHIVE_PERIOD = 8 * DAY_MINUTES
 
 def file_edges(minutes: Integers, period: int) -> Integers:
     """The minutes at which one file of these rows must end, and another begin."""
-    rows = np.bincount(minutes // DAY_MINUTES)
+    days = minutes // DAY_MINUTES
+    if len(days) >= BUSY_DAY_ROWS and (day := int(days[0])) == days.min() == days.max():
+        return np.array([day * DAY_MINUTES, (day + 1) * DAY_MINUTES])
+    rows = np.bincount(days)
     periods = rows.nonzero()[0] * DAY_MINUTES // period * period
     busy = (rows >= BUSY_DAY_ROWS).nonzero()[0] * DAY_MINUTES
     return distinct(np.concatenate([periods, busy, busy + DAY_MINUTES]))

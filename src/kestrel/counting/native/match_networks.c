@@ -106,9 +106,14 @@ static bool contains(const Buffer *list, Address address) {
     return count && range->first <= address && address <= range->last;
 }
 
-static bool contains_v4(const void *state, uint32_t address) {
+static inline bool contains_v4(const void *state, uint32_t address) {
     const Networks *networks = state;
     return filter_has(&networks->touched, address >> 16) && contains(&networks->v4, address);
+}
+
+static void flag_ipv4(const void *state, const uint32_t *addresses, size_t count, uint8_t *flags) {
+    for (size_t i = 0; i < count; i++)
+        if (contains_v4(state, addresses[i])) flags[i] = true;
 }
 
 static bool matches(void *state, Slice text) {
@@ -126,6 +131,6 @@ static void clear(void *state) {
 }
 
 PyObject *match_networks(PyObject *module, PyObject *values) {
-    static const MatcherKind kind = {sizeof(Networks), compile, matches, clear, contains_v4};
+    static const MatcherKind kind = {sizeof(Networks), compile, matches, clear, flag_ipv4};
     return matcher_new(&kind, values);
 }

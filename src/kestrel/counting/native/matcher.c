@@ -46,21 +46,21 @@ static PyObject *matcher_flag(Matcher *self, PyObject *args) {
     uint8_t *verdicts = buffer_reserve(&scratch, text.values + 1);
     if (!verdicts) return NULL;
     for (size_t value = 0; value <= text.values; value++) verdicts[value] = matches(self, text_value(&text, value));
-    for (size_t i = 0; i < text.records; i++) flags[i] |= verdicts[text_code(&text, i)];
+    const Text local = text; /* Its address stays here, so the compiler knows that writing a flag can't change it. */
+    for (size_t i = 0; i < local.records; i++) flags[i] |= verdicts[text_code(&local, i)];
     Py_RETURN_NONE;
 }
 
 static PyObject *matcher_flag_ipv4(Matcher *self, PyObject *args) {
     PyObject *source, *output;
     if (!PyArg_ParseTuple(args, "OO", &source, &output)) return NULL;
-    if (!self->kind->matches_ipv4) return PyErr_Format(PyExc_TypeError, "this is not a list of networks");
+    if (!self->kind->flag_ipv4) return PyErr_Format(PyExc_TypeError, "this is not a list of networks");
     SCOPED_VIEWS(views);
     Slice addresses = view_bytes(&views, source);
     size_t records = addresses.size / sizeof(uint32_t);
     uint8_t *flags = view_output(&views, output, records);
     if (views.failed) return NULL;
-    for (size_t i = 0; i < records; i++)
-        flags[i] |= self->kind->matches_ipv4(self->state, ((const uint32_t *)addresses.at)[i]);
+    self->kind->flag_ipv4(self->state, (const uint32_t *)addresses.at, records, flags);
     Py_RETURN_NONE;
 }
 

@@ -11,7 +11,7 @@ typedef struct {
     bool (*matches)(void *state, Slice text);
     void (*clear)(void *state);
     /* For lists of networks only. */
-    bool (*matches_ipv4)(const void *state, uint32_t address);
+    void (*flag_ipv4)(const void *state, const uint32_t *addresses, size_t count, uint8_t *flags);
 } MatcherKind;
 
 /* `values` is a list of bytes. */

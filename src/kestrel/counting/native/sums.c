@@ -19,8 +19,7 @@ static bool add_bound(Pairs *self) {
 }
 
 /* 0 on failure. */
-static uint32_t number_of(Pairs *self, Key advertiser_key, Slice advertiser, Slice campaign) {
-    Key key = key_join(advertiser_key, key_of(campaign));
+static uint32_t number_of(Pairs *self, Key key, Slice advertiser, Slice campaign) {
     const Key *entry = map_find(&self->known, key, sizeof key);
     if (entry) return (uint32_t)(entry - (Key *)self->known.entries.at) + 1;
     bool kept = buffer_append(&self->names, advertiser.at, advertiser.size) &&
@@ -29,34 +28,62 @@ static uint32_t number_of(Pairs *self, Key advertiser_key, Slice advertiser, Sli
     return kept && map_add(&self->known, key, sizeof key) ? self->known.count : 0;
 }
 
+/* A record's pair is that of its leader: the first with its campaign since that campaign last had another advertiser.
+ * Archives are sorted by advertiser, so leaders are few. They are numbered from 1, and 0 stands for "not selected".
+ * Returns how many there are. No branch depends on the data. */
+static uint32_t find_leaders(const Text advertisers, const Text campaigns, const uint8_t *where, uint64_t *last,
+                             uint32_t *leaders, uint32_t *leader_of) {
+    uint32_t count = 0;
+    for (size_t i = 0; i < advertisers.records; i++) {
+        uint64_t advertiser = text_code(&advertisers, i) + 1, *slot = &last[text_code(&campaigns, i)];
+        uint64_t selected = where[i] != 0, leads = selected & (*slot >> 32 != advertiser);
+        leaders[count + 1] = (uint32_t)i;
+        count += (uint32_t)leads;
+        *slot ^= (*slot ^ (advertiser << 32 | count)) & -leads;
+        leader_of[i] = (uint32_t)(*slot & -selected);
+    }
+    return count;
+}
+
+/* Replaces each leader's record with its pair's number. */
+static bool number_leaders(Pairs *self, const Text *advertisers, const Text *campaigns, uint32_t *leaders,
+                           size_t count) {
+    enum { BLOCK = 32 };
+    SCOPED_HASHER advertiser_keys = hasher_new(advertisers);
+    for (uint32_t *block = leaders; block < leaders + count; block += BLOCK) {
+        Key keys[BLOCK];
+        size_t size = Py_MIN(BLOCK, (size_t)(leaders + count - block));
+        for (size_t i = 0; i < size; i++) {
+            keys[i] = key_join(hasher_key(&advertiser_keys, block[i]), key_of(text_at(campaigns, block[i])));
+            map_prefetch_slot(&self->known, keys[i]);
+        }
+        for (size_t i = 0; i < size; i++) map_prefetch_entry(&self->known, keys[i], sizeof(Key));
+        for (size_t i = 0; i < size; i++) {
+            block[i] = number_of(self, keys[i], text_at(advertisers, block[i]), text_at(campaigns, block[i]));
+            if (!block[i]) return false;
+        }
+    }
+    return true;
+}
+
 static PyObject *pairs_number(Pairs *self, PyObject *args) {
     PyObject *advertiser_text, *campaign_text, *mask, *output;
     if (!PyArg_ParseTuple(args, "OOOO", &advertiser_text, &campaign_text, &mask, &output)) return NULL;
     SCOPED_VIEWS(views);
     Text advertisers = view_text(&views, advertiser_text), campaigns = view_text(&views, campaign_text);
-    const uint8_t *where = view_array(&views, mask, advertisers.records);
-    uint32_t *numbers = view_output(&views, output, advertisers.records * sizeof *numbers);
+    size_t records = advertisers.records;
+    const uint8_t *where = view_array(&views, mask, records);
+    uint32_t *numbers = view_output(&views, output, records * sizeof *numbers);
     if (views.failed) return NULL;
-    if (campaigns.records != advertisers.records) return PyErr_Format(PyExc_TypeError, "the columns differ in length");
+    if (campaigns.records != records) return PyErr_Format(PyExc_TypeError, "the columns differ in length");
 
-    /* For each value of `campaigns`, the pair that it was last in. Archives are sorted by advertiser, so that fits. */
-    struct {
-        uint32_t advertiser, number;
-    } *last = calloc(campaigns.values + 1, sizeof *last);
-    SCOPED_BUFFER owner = {(uint8_t *)last};
-    if (!last) return PyErr_NoMemory();
-    SCOPED_HASHER advertiser_keys = hasher_new(&advertisers);
-    for (size_t i = 0; i < advertisers.records; i++) {
-        uint32_t advertiser = (uint32_t)text_code(&advertisers, i);
-        typeof(last) pair = &last[text_code(&campaigns, i)];
-        if ((!pair->number || pair->advertiser != advertiser) && where[i]) {
-            Key key = hasher_key(&advertiser_keys, i);
-            pair->advertiser = advertiser;
-            pair->number = number_of(self, key, text_at(&advertisers, i), text_at(&campaigns, i));
-            if (!pair->number) return NULL;
-        }
-        numbers[i] = pair->number & -(uint32_t)(where[i] != 0);
-    }
+    SCOPED_BUFFER last = {calloc(campaigns.values + 1, sizeof(uint64_t))}, scratch = {0};
+    uint32_t *leaders = (uint32_t *)buffer_reserve(&scratch, (records + 1) * sizeof *leaders);
+    if (!last.at || !leaders) return PyErr_NoMemory();
+    uint32_t count = find_leaders(advertisers, campaigns, where, (uint64_t *)last.at, leaders, numbers);
+    if (!number_leaders(self, &advertisers, &campaigns, leaders + 1, count)) return NULL;
+    leaders[0] = 0;
+    for (size_t i = 0; i < records; i++) numbers[i] = leaders[numbers[i]];
     Py_RETURN_NONE;
 }
 
@@ -84,10 +111,10 @@ DEFINE_TYPE(Pairs, pairs_new, pairs_dealloc, METHOD("number", pairs_number, METH
             METHOD("names", pairs_names, METH_NOARGS));
 
 /* A word is a key, `minute_bits` of minutes since `first`, and two bits that name a count. */
-static ALWAYS_INLINE bool sum_words_of(size_t width, Slice words, unsigned minute_bits, int64_t first, int64_t *out,
+static ALWAYS_INLINE bool sum_words_of(size_t width, Slice words, unsigned minute_bits, uint32_t first, uint32_t *out,
                                        size_t rows) {
     uint64_t previous = UINT64_MAX, minute_mask = (1ull << minute_bits) - 1;
-    int64_t *keys = out, *minutes = out + rows, *counts = out + 2 * rows;
+    uint32_t *keys = out, *minutes = out + rows, *counts = out + 2 * rows;
     size_t row = SIZE_MAX;
     for (size_t at = 0; at + width <= words.size; at += width) {
         uint64_t word = 0;
@@ -96,8 +123,8 @@ static ALWAYS_INLINE bool sum_words_of(size_t width, Slice words, unsigned minut
         row += cell != previous;
         if (row >= rows) return false;
         previous = cell;
-        keys[row] = (int64_t)(cell >> minute_bits);
-        minutes[row] = first + (int64_t)(cell & minute_mask);
+        keys[row] = (uint32_t)(cell >> minute_bits);
+        minutes[row] = first + (uint32_t)(cell & minute_mask);
         counts[word % COUNTS * rows + row]++;
     }
     return row + 1 == rows;
@@ -105,12 +132,12 @@ static ALWAYS_INLINE bool sum_words_of(size_t width, Slice words, unsigned minut
 
 PyObject *sum_words(PyObject *module, PyObject *args) {
     PyObject *source, *output;
-    int wide, first;
-    unsigned minute_bits, rows;
-    if (!PyArg_ParseTuple(args, "OpIiIO", &source, &wide, &minute_bits, &first, &rows, &output)) return NULL;
+    int wide;
+    unsigned minute_bits, first, rows;
+    if (!PyArg_ParseTuple(args, "OpIIIO", &source, &wide, &minute_bits, &first, &rows, &output)) return NULL;
     SCOPED_VIEWS(views);
     Slice words = view_bytes(&views, source);
-    int64_t *out = view_output(&views, output, (2 + COUNTS) * (size_t)rows * sizeof *out);
+    uint32_t *out = view_output(&views, output, (2 + COUNTS) * (size_t)rows * sizeof *out);
     if (views.failed) return NULL;
     bool fits = minute_bits < 32 && (wide ? sum_words_of(8, words, minute_bits, first, out, rows)
                                           : sum_words_of(4, words, minute_bits, first, out, rows));
