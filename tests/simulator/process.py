@@ -7,7 +7,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from kestrel.billing import clerk
+from kestrel.billing import clerk, filing
 from kestrel.errors import KestrelError, Unavailable, Unconfirmed
 from kestrel.history.step import forget_partition
 from kestrel.log.messages import Fitness
@@ -44,6 +44,7 @@ class Process:
         counts.install(self)
         clerk.install(self)
         self.spawn(self.replication.run())
+        self.spawn(filing.run(self))
 
     def now(self):
         return Now(self.world.loop.time() + 1000, self.world.true_ms() + self.world.skew_ms.get(self.name, 0))

@@ -61,6 +61,7 @@ def _surroundings():
             patch("time.time", lambda: 0.0),
             patch("os.fsync", lambda descriptor: None),
             patch("kestrel.history.step.read_located", iter),
+            patch("kestrel.billing.filing.UNFILED_BYTES", 300),
             patch("kestrel.node.duties.keep", keep),
         ):
             yield

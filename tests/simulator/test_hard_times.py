@@ -6,10 +6,11 @@ from unittest.mock import patch
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from kestrel.counting.decode import partition_of
 from kestrel.counting.epoch import Epoch, Rules
-from kestrel.errors import KestrelError, Unavailable
+from kestrel.errors import Damaged, KestrelError, Unavailable
 from kestrel.history.replay import count_range
 from kestrel.log.route import Plan
 from kestrel.node import orders, replay, warming
@@ -113,6 +114,40 @@ def test_empty_disks_are_not_trusted_while_the_last_copy_is_silent():
         await asyncio.sleep(10)
         world.start(route.leader)
         assert (await scene.window())[2] == 1
+
+    simulate(SEED, story)
+
+
+def test_a_swap_that_is_answered_after_a_rejoin_leaves_the_log_alone():
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("a")
+        partition, route = leading(world, scene.number), world.routes[scene.number]
+        won = replace(route, term=route.term + 1, start=partition.log.last + 1, change=route.change + 1)
+        partition.log.rot(1)
+        partition.node.replication.rejoin(partition, Damaged("a checksum failed"))
+        before = partition.log.term, partition.log.last
+        partition.replica.route_read(won, partition.node.now())
+        assert (partition.log.term, partition.log.last) == before
+
+    simulate(SEED, story)
+
+
+def test_a_new_leader_asks_again_for_a_seat_as_soon_as_its_own_swap_is_answered():
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("a")
+        await asyncio.sleep(2)
+        partition = leading(world, scene.number)
+        replica, asking = partition.replica, partition.node.replication._asking
+        follower = world.processes[replica.route.nodes[-1]]
+        asking.add(scene.number)
+        follower.crash()
+        world.start(follower.name)
+        await soon(lambda: replica.leader._proposed)
+        asking.clear()
+        replica.route_read(replica.route, partition.node.now())
+        await soon(lambda: world.recovered(follower.name), 0.5)
 
     simulate(SEED, story)
 

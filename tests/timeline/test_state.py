@@ -1,13 +1,11 @@
 """When the slow path steps, and how far."""
 
 import json
-import pickle
 
 from kestrel.counting.decode import Router
 from kestrel.counting.fold import Fold
 from kestrel.log.entry import Entry
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
-from kestrel.timeline.files import FileList, FileRef
 from kestrel.timeline.records import Cutover, encode_record
 from kestrel.timeline.state import QUIET_BYTES, State
 from kestrel.timeline.timeline import Replay
@@ -57,8 +55,3 @@ def test_a_replay_keeps_only_the_edges_of_what_it_has_covered():
     for start in 5, 1, 3, 4, 0:
         replay.cover(start, start + 1)
     assert (replay.done, replay.gaps()) == ([(0, 2), (3, 6)], [(2, 3), (6, END_OF_TIME)])
-
-
-def test_a_list_of_files_survives_pickling():
-    files = [FileRef("0/a", "archive", 1, b"sum", 2, 3, 4, holders=("n0", "n1"))]
-    assert pickle.loads(pickle.dumps(FileList(files))) == files

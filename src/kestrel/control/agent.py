@@ -36,6 +36,7 @@ from kestrel.control.roster import SHORTEST_INTERVAL_S, Roster, interval_for
 from kestrel.control.status import Status
 from kestrel.control.view import ClusterView
 from kestrel.errors import Unavailable
+from kestrel.log.route import Route
 from kestrel.net.rpc import Network
 
 log = logging.getLogger(__name__)
@@ -136,10 +137,15 @@ class Control:
         with contextlib.suppress(TimeoutError, Unavailable):
             async with asyncio.timeout(LEAVE_S):
                 await self._check_in()
-                while any(route.leader == self._name for route in self._view.routes.values()):
+                while any(self._is_needed_by(route) for route in self._view.routes.values()):
                     await asyncio.sleep(_SOON_S)
                 if self.coordinator:
                     await self.coordinator.resign()
+
+    def _is_needed_by(self, route: Route) -> bool:
+        """A new term may open with two seats, and can't commit without either until it has filled the third."""
+        seated = [seat.node for seat in route.seats if seat.incarnation]
+        return route.leader == self._name or (self._name in seated and len(seated) < len(route.seats))
 
     def _view_changed(self) -> None:
         view = self._view

@@ -86,6 +86,11 @@ class Leader:
         self._proposed, self._asked = None, NEVER
         self._review(now)
 
+    def store_answered(self) -> None:
+        """The host makes one request at a time, so it may have dropped a swap that was asked for meanwhile."""
+        if self._proposed:
+            self._asked = NEVER
+
     def poll(self, now: Now) -> None:
         replica = self.replica
         replica.commit = max(replica.commit, int(self._quorum(self.log.synced, lambda peer: peer.synced, 0)))

@@ -68,6 +68,7 @@ class Replica:
         self.outbox: list[tuple[str, Message]] = []
         self.meta_requests: list[MetaRequest] = []
         self._found = (0, 0) if log.damaged else (log.term, log.last)
+        self._ended = False
         self._standbys: tuple[str, ...] = ()
         self._sources: dict[str, _Source] = {}
         self._heard = now.monotonic
@@ -110,7 +111,7 @@ class Replica:
 
     def learn(self, route: Route, now: Now) -> None:
         """Take note of a route that the metadata store has held."""
-        if route.change <= self.route.change:
+        if self._ended or route.change <= self.route.change:
             return
         old, candidate = self.route, self.candidate
         self.route, self.candidate = route, None
@@ -130,6 +131,8 @@ class Replica:
     def route_read(self, route: Route, now: Now) -> None:
         """The metadata store's answer to one of `meta_requests`. A request that fails needs no answer."""
         self.learn(route, now)
+        if self.leader:
+            self.leader.store_answered()
         if self.leader and self.leader.fenced_since is not None:
             # A replica was fenced by a takeover that never finished. Only a new term gets it back.
             self.candidate = Candidate(self, now, Phase.READ)
@@ -142,7 +145,7 @@ class Replica:
             if not isinstance(message, Moved):
                 self.send(sender, Moved(self.route))
             return
-        if self.route.term != self.log.term:
+        if self._ended or self.route.term != self.log.term:
             return
         match message:
             case Append():
@@ -168,6 +171,10 @@ class Replica:
         else:
             self._acknowledge(now)
             self._campaign(now)
+
+    def end(self) -> None:
+        """The log passes to another run, so an answer that is still on its way to this one must not touch it."""
+        self._ended, self.leader, self.candidate = True, None, None
 
     def fence(self) -> Fenced:
         self.fenced, self.leader = True, None

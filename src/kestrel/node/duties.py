@@ -11,12 +11,12 @@ from msgspec.structs import replace
 
 from kestrel.errors import Damaged, KestrelError
 from kestrel.history.compaction import compact, plan_compaction
-from kestrel.history.step import Step, forget_partition, run_step
+from kestrel.history.step import NeedsOlderFiles, Step, forget_partition, run_step
 from kestrel.node.replay import DUTY, follow_epochs
 from kestrel.settings import MINUTE_MS
 from kestrel.storage.keeper import keep
-from kestrel.timeline.files import FileList, FileRef
-from kestrel.timeline.records import Expire
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.records import Cutover, Expire
 
 if TYPE_CHECKING:
     from kestrel.node.node import Node
@@ -71,15 +71,22 @@ async def step(node: Node, partition: Partition) -> bool:
             close_until=bounds.close_until,
             switched=timeline.switched,
             schedule=list(timeline.schedule),
-            files=FileList(file for file in timeline.files.values() if file.kind in ("archive", "index")),
+            files=(),
             entries=partition.log.locate(bounds.after, bounds.through),
-        )
+        ).with_files(timeline)
         try:
-            cutover = await node.workers.run("step", run_step, job)
+            cutover = await _run_step(node, partition, job)
         except Damaged as error:
             node.replication.rejoin(partition, error)
             raise
         return await partition.propose(replace(cutover, files=await _spread(node, partition, cutover.files)))
+
+
+async def _run_step(node: Node, partition: Partition, job: Step) -> Cutover:
+    try:
+        return await node.workers.run("step", run_step, job)
+    except NeedsOlderFiles as error:
+        return await node.workers.run("step", run_step, job.with_files(partition.timeline, error.minutes))
 
 
 async def compact_once(node: Node, partition: Partition) -> bool:

@@ -176,6 +176,7 @@ class Partition:
         return behind
 
     def close(self) -> None:
+        self.replica.end()
         self._stop_serving()
         self._stop_folding()
 

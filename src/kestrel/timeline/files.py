@@ -1,8 +1,7 @@
 """The immutable files that a partition's timeline refers to."""
 
-from typing import Any, Literal
+from typing import Literal
 
-import msgspec
 from msgspec import Struct
 
 
@@ -31,14 +30,3 @@ class FileRef(Struct, frozen=True, array_like=True, gc=False):
 
     def overlaps(self, start: int, end: int) -> bool:
         return self.start < end and start < self.end
-
-
-class FileList(list[FileRef]):
-    """Pickles several times faster than a plain list, which matters when the loop hands a job 100 days of files."""
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return _decode_files, (msgspec.msgpack.encode(self),)
-
-
-def _decode_files(encoded: bytes) -> list[FileRef]:
-    return msgspec.msgpack.decode(encoded, type=list[FileRef])

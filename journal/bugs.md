@@ -1,0 +1,81 @@
+# Bugs, and how they were found
+
+Other lists: [control plane](control-plane.md#bugs-that-real-clusters-found), [storage](storage.md#bugs-found) and
+[gateway](gateway.md#found-by-fuzzing).
+
+## The simulator's first runs
+
+| What happened | Cause | Change |
+|---|---|---|
+| Seeds 12, 28 and 46 committed a record with one copy. | A new leader kept a peer's synced position from beyond the old term's sealed end, though the peer was about to drop those entries. | `Peer.enter_term` cuts it back to the sealed end. |
+| The planted "deposed leader" bug went uncaught in 28 seeds. | The simulator was too kind: old leaders learned of new terms at once, and nobody read from them. | Route watches lag, and one reader chases old leaders. |
+| Seed 8 failed its last read. | A test error: that read went by a deliberately stale view. | It goes to the stored leader. |
+| Two planted bugs ended in a crash, not a broken promise. | With no fence, a replica tripped over its own truncated log before any client saw harm. The other bug's stand-in had an outdated signature. | The oracle now checks each seal against what was applied, and each commit against its term's seal. |
+
+Seed numbers belong to the simulator of that day. Any change to it draws other faults from the same seed.
+
+## Found by reading, then shown by a test
+
+The random faults stay within the design's limits and last seconds, so these were looked for where they don't reach.
+The pickling was measured. Every other bug has a test that fails without its fix, in
+`tests/simulator/test_hard_times.py` or `tests/timeline/test_state.py`.
+
+### After `trust-disks`
+
+| Bug | Effect | Fix |
+|---|---|---|
+| A replica that returned kept a checkpoint from the lost log. A survivor's checkpoint could also be ahead of the sealed end. | Replicas with different timelines, or a crash, for good. | The route records the `Loss`. A replica whose state doesn't match it drops its copy and rejoins like an emptied disk. |
+| Only the first new leader skipped the lost positions. | If it died before that entry spread, versions and receipts were used twice. | Every leader whose log ends below `Loss.resume` skips to it. The skip grew from 2^32, which is 18 hours of a busy partition, to 2^44. |
+| A closing that only the checkpoint remembered lay inside the skip. | No step could end there, so no window became exact again. | It is moved to the end of the surviving log. |
+| Two empty disks could seal after 1 s without the replica that had the data. | The partition began again, and garbage collection would then take its whole history. | An empty log is trusted only if all three seats answer. |
+
+Making every follower copy the new leader's log would have been simpler than comparing states. It was rejected on paper:
+two rival candidates could empty each other.
+
+### Live counting could stop
+
+| Bug | Effect | Fix |
+|---|---|---|
+| A replica that lacked the rule of a merely staged epoch stopped folding and leading. | If only the gateway had the plugin, staging took every partition down, and no leader was left to cancel it. | Only epochs that govern windows disable a replica. A leader activates only what it can count, and gives way to one that can. |
+| The last round of a replay held the slow path whatever its size. A pause could cut the round before it short, and leave it everything. | Days of records recounted while closing waited, and then live events refused. | It is held only for at most 8 million positions, and a pause ends the catching up. |
+| Downtime counted as closing lag. | After more than ten minutes down with a closing pending, all events were refused until a step had run. | Lag counts only the minutes in which the partition ran. |
+| A leader that could not warm up kept leading beside a warm replica. | No service, for as long as a file was out of reach. | It hands over after 0.5 s. |
+| A leader whose step process hung kept leading. | After ten minutes it refused everything, beside two healthy replicas. | It hands over after 3 minutes without a step. |
+
+### Growth, and misleading status
+
+| Bug | Effect | Fix |
+|---|---|---|
+| A standby that kept failing to warm up never saved a checkpoint. | Its log grew without bound. | Checkpoints are saved between attempts. |
+| Every step rewrote the whole checkpoint, as often as once a second. | 100 days of a sixth of the full load are 35,400 files and 6.1 MB. | A large checkpoint waits for time or for log. |
+| Every step pickled that list on the loop. | 58 ms each time (median of five, one shared EPYC core). | A step is given only the recent files, and asks for older ones if late records need them. |
+| A replay task that failed once left the epoch `failed` until the round ended. One that lacked a file said nothing. | Hours of a wrong state, or of silence. | The cause is shown at once, and cleared by the next finished task. |
+
+## Found by the history check
+
+Two of three SIGTERMs at 60,000 events/s with etcd paused acknowledgements for 1.08 s. The likely cause was found by
+reading. A new term can open with two seats, one of them the departing node's. The new leader's request to fill the third
+was dropped if its own swap had not been answered yet, and it asked again only after 1 s. It now asks again at once, and a
+departing node stays until the third seat is filled.
+
+## The wider simulator
+
+It now also runs rates, invoices and their filing through the production billing code, a retention of 150 s, moved and
+collected files, damaged logs and dying workers, and it compares the replicas' timelines after every control record.
+
+Seed 425, one of the first 704, lost committed records. A candidate's swap was under way when damage made it rejoin. The
+late answer reached the old run, which still shared the log with the new one: it found that it had won, and wrote a new
+term on top of the log that had just been cut. `Replica.end` now makes a closed run deaf. A restart could never show this,
+since it takes the old run's tasks with it.
+
+Each planted bug is caught within the first six seeds.
+
+## Known, and left
+
+- If two of three clocks jump forward, log time follows and never returns, and retention follows it. Nodes on one machine
+  share one clock.
+- If every copy of an archive of the last few minutes is lost, no fast path can be built, and the partition waits for
+  that file or for a restore.
+- After `trust-disks` on an old copy, newer files are collected as unknown, and older ones that it names may be gone.
+- A worker process that hangs is never killed. Only the step process has a way round it.
+- Epoch orders stay in the metadata store for ever, at up to 1 MiB each.
