@@ -84,12 +84,13 @@ def test_silent_connections_return_to_the_loop_when_the_beat_ends(web, parked, s
 
 
 @pytest.mark.parametrize(
-    ("requests_per_s", "connections", "kept"), [(2000, 500, True), (50, 500, False), (100 / BEAT_S, 100, False)]
+    ("requests_per_s", "connections", "answer_s", "kept"),
+    [(2000, 500, 0.03, True), (50, 500, 0.03, False), (100 / BEAT_S, 100, 0, False), (50 / BEAT_S, 100, 0.1, False)],
 )
-def test_only_a_crowd_that_does_not_wait_for_answers_keeps_the_beat(requests_per_s, connections, kept):
+def test_only_a_crowd_that_does_not_wait_for_answers_keeps_the_beat(requests_per_s, connections, answer_s, kept):
     gateway = Beat()
     gateway.review(connections, 100.0)
-    gateway.requests = round(requests_per_s)
+    gateway.requests, gateway.answer_s = round(requests_per_s), answer_s
     gateway.review(connections, 101.0)
     gateway.close()
     assert gateway.kept == kept

@@ -203,3 +203,11 @@ def test_a_rested_connection_is_served_again(web, monkeypatch):
         overload.setattr(admission.Admission, "_is_crowded", lambda _: True)
         assert [client.call("POST", "/v1/events", body).status for _ in range(3)] == [429] * 3
     assert client.call("POST", "/v1/events", body).status == 200
+
+
+@pytest.mark.parametrize(
+    "headers", [{}, {"Content_Type": "text/plain"}, {"Content_Type": "application/x-www-form-urlencoded"}]
+)
+def test_a_body_of_no_stated_form_is_known_by_its_opening(web, headers):
+    assert post(web, ndjson(event(1), event(2)), **headers).json["saved"] == 2
+    assert post(web, b" \n" + json.dumps([event(3), event(4)]).encode(), **headers).json["saved"] == 2

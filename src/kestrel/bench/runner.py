@@ -115,6 +115,8 @@ class Run:
             tasks.create_task(self._in_lanes(run_lane, plan))
             if options.replay and options.shard == 0:
                 first_minute = min(span.start for span in (plan.span, *self.ledgers))
+                if cluster is None:  # It may hold a history that an earlier run seeded.
+                    first_minute = min(first_minute, plan.span.start - options.history_minutes)
                 tasks.create_task(Replays(api, plan, first_minute, self.measures).run())
             if roots := [cluster.pid] if cluster else options.pids:
                 tasks.create_task(watch_usage(plan, roots, self.measures))

@@ -15,8 +15,8 @@ BEAT_S = 0.075
 _TIMER_ERROR_S = 0.005
 _FEWEST_REQUESTS = 24
 """In one beat. Fewer don't save enough to be worth the wait."""
-_MOST_OF_CONNECTIONS = 0.75
-"""Senders that all wait for their answers before they send again would be slowed by the beat."""
+_MOST_OF_CONNECTIONS = 0.6
+"""With more of them waiting for answers, the beat would limit how fast their senders can go."""
 
 
 class SubmitOnBeat(Submit):
@@ -40,14 +40,17 @@ class Beat:
         self.kept = False
         self.requests = 0
         """Since the last review."""
+        self.answer_s = 0.0
+        """How long leaders have lately taken to answer."""
         self._reviewed_at = time.monotonic()
         self._poller = select.epoll()
         self._parked: dict[int, Callable[[], None]] = {}
 
     def review(self, connections: int, now: float) -> None:
         """`connections` are those that may be sending events."""
-        in_one_beat = self.requests * BEAT_S / max(BEAT_S, now - self._reviewed_at)
-        self.kept = _FEWEST_REQUESTS <= in_one_beat <= _MOST_OF_CONNECTIONS * connections
+        rate = self.requests / max(BEAT_S, now - self._reviewed_at)
+        waiting = rate * (BEAT_S + self.answer_s)
+        self.kept = rate * BEAT_S >= _FEWEST_REQUESTS and waiting <= _MOST_OF_CONNECTIONS * connections
         self.requests, self._reviewed_at = 0, now
 
     @property

@@ -41,6 +41,8 @@ class Dispatcher:
         self._flights: dict[_Flight, asyncio.Task[None]] = {}
         self._touched: dict[Batch, None] = {}
         self._full_at = float("-inf")
+        self.answer_s = 0.0
+        """The recent mean time of a message's round trip."""
         self._offered_bytes = self._excess_bytes = 0
 
     @property
@@ -138,6 +140,7 @@ class Dispatcher:
         results = await self._submit(flight)
         del self._flights[flight]
         now = time.monotonic()
+        self.answer_s += (now - flight.sent_at - self.answer_s) / 64
         for parcel, result in zip(flight.parcels, results, strict=True):
             lane = self._lanes[parcel.chunk.partition]
             if parcel in flight.recalled:

@@ -1,6 +1,7 @@
 """`POST /v1/events`: decodes requests as they arrive, and sends their events on together."""
 
 import asyncio
+import re
 import time
 from functools import lru_cache
 
@@ -28,6 +29,7 @@ _SMALL_BODY_BYTES = limits.MIB
 """Up to here, a body is decoded on the event loop."""
 _SMALL_ZIPPED_BYTES = 256 * limits.KIB
 _TICK_S = 0.025
+_ARRAY_OPENING = re.compile(rb"(?:\xef\xbb\xbf)?\s{0,1024}\[")
 _BUSY = "this gateway is overloaded, and wrote none of the events; send them again, here or to another gateway"
 
 
@@ -61,7 +63,9 @@ class Ingest:
             self._large.check_room(size)
 
     def handle(self, exchange: Exchange, sender: Sender, request: Request, body: bytes) -> None:
-        array = _is_array(request.headers.get("content-type", NDJSON))
+        array = _is_array(request.headers.get("content-type", ""))
+        if array is None:
+            array = not request.zipped and _ARRAY_OPENING.match(body) is not None
         small = body if len(body) <= (_SMALL_ZIPPED_BYTES if request.zipped else _SMALL_BODY_BYTES) else None
         if request.zipped and body and small is not None and self._admission.has_room(sender):
             small = unzip_small(body, _SMALL_BODY_BYTES)
@@ -87,6 +91,7 @@ class Ingest:
                 now = time.monotonic()
                 metrics.LOOP_LAG_SECONDS.observe(max(0.0, now - before - _TICK_S))
                 self._admission.tick(now - before, self._dispatcher.take_excess())
+                self._beat.answer_s = self._dispatcher.answer_s
                 if not self._admission.is_calm:
                     self._beat.requests, self._beat.kept = 0, False  # Its budget is for an even flow.
                 self._lanes_are_full = self._dispatcher.was_full_lately
@@ -135,8 +140,11 @@ class Ingest:
 
 
 @lru_cache(maxsize=64)
-def _is_array(content_type: str) -> bool:
+def _is_array(content_type: str) -> bool | None:
+    """None for the types that clients send when they were told none."""
     media_type = content_type.partition(";")[0].strip().lower()
+    if media_type in ("", "text/plain", "application/x-www-form-urlencoded"):
+        return None
     if media_type not in (JSON, NDJSON, "application/ndjson", "application/jsonl"):
         raise UnsupportedType(f"Content-Type is {media_type[:64]}; send {NDJSON}, or {JSON} with an array of events")
     return media_type == JSON

@@ -94,7 +94,8 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
         return (
             f',"as_of":"{format_time(self.time)}","stale":{_boolean(is_stale(age_ms))},'
             f'"age_ms":{"null" if age_ms is None else age_ms},"cursor":{self.position},'
-            f'"exact_until":"{format_minute(self.exact_until)}","floor":"{format_minute(self.floor)}","windows":['
+            f'"exact_until":"{format_minute(max(self.exact_until, self.floor))}",'
+            f'"floor":"{format_minute(self.floor)}","windows":['
         ).encode()
 
 

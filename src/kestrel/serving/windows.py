@@ -27,8 +27,6 @@ LIVE_BYTES = 64 * limits.MIB
 """Provisional counts are rendered on the loop that saves events, so one answer may not take much of its time."""
 NOT_AMENDED = Bucket()
 
-_decode_lazily = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
-
 
 class Query(Struct, frozen=True):
     advertiser: str
@@ -140,11 +138,7 @@ def render_live(fold: Fold, advertiser: str, minute: int, campaign: str | None, 
             f"the provisional counts would take over {LIVE_BYTES // limits.MIB} MiB; "
             "ask for one campaign or a shorter range"
         )
-    campaigns = fold.render(advertiser, minute)
-    if campaign is None:
-        return campaigns
-    counts = _decode_lazily(campaigns).get(campaign)
-    return EMPTY if counts is None else msgspec.json.encode({campaign: counts})
+    return fold.render(advertiser, minute, campaign)
 
 
 def _add_up(bucket: Bucket, live: Iterable[bytes]) -> bytes:
