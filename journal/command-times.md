@@ -19,6 +19,7 @@ having two.
 
 Single runs: `scripts/setup` in a new clone took 29 s, and the demo's story 92 s. A minute of that is the wait for the
 last window under the old rules. Importing 10,000 rows took 8.9 s, nearly all of it waiting for the next amendment.
+Now that a partition amends as soon as it falls idle, it took 0.4 and 1.4 s.
 
 ## Large inputs
 

@@ -1,6 +1,6 @@
 # The history check
 
-Written from the brief, the design, the contract and the user docs, without reading the source.
+Written from the requirements and the user docs, without reading the source.
 [The page in docs](../docs/history-check.md) lists the promises and the faults.
 
 ## Decisions

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The starting design has three readers of the raw log: the slow path at each closing, an archiver of sealed segments,
+The first plan had three readers of the raw log: the slow path at each closing, an archiver of sealed segments,
 and recovery, which refolds `lateness` + `ahead` + `dedup-window` of tail. Arithmetic at full load (about 200 bytes a row,
 80 MB/s) showed what that costs:
 

@@ -1,4 +1,4 @@
-"""The contract's counting rules, applied plainly to one advertiser's raw log."""
+"""The documented counting rules, applied plainly to one advertiser's raw log."""
 
 import bisect
 import functools
