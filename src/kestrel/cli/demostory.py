@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
 
-from kestrel.cli.demotraffic import BOT_PUBLISHER, RATES, VICTIM, Event, Traffic
+from kestrel.cli.demotraffic import BOT_PUBLISHER, RATES, VICTIM, VISITS_A_MINUTE, Event, Traffic
 from kestrel.cli.output import say
 from kestrel.client import AsyncClient, Window
 from kestrel.client.tasks import task_group
@@ -151,8 +151,8 @@ class Story:
         while True:
             now = now_ms()
             events: list[Event] = []
-            for _ in range(random.randint(1, 3)):
-                delay = random.choices((0, 3000, 10 * MINUTE_MS), (94, 5, 1))[0]
+            if random.random() < VISITS_A_MINUTE / 60 * TICK_S:
+                delay = random.choices((0, 3000, 10 * MINUTE_MS), (90, 7, 3))[0]
                 events += self._traffic.visit(now - delay)
             if self._attacking:
                 events += self._traffic.bot(now)

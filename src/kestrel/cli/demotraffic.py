@@ -20,6 +20,7 @@ RATES = {
     "lumen-travel": {"currency": "EUR", "tz": "Europe/Berlin", "cpm": "4.00", "cpc": "0.90"},
 }
 CLICK_RATE = 0.02
+VISITS_A_MINUTE = 120
 _PAIRS = [(advertiser, campaign) for advertiser, campaigns in CAMPAIGNS.items() for campaign in campaigns]
 _WEIGHTS = [1 / (rank + 2) for rank in range(len(_PAIRS))]
 _PUBLISHERS = ("daily-news.example", "recipes.example", "weather.example", "games.example")
@@ -51,10 +52,11 @@ class Traffic:
         yield {**impression, "type": "click"}
 
     def history(self, start: int, end: int, bot_since: int) -> Iterator[Event]:
-        """Minutes with a daily rhythm. The last hour is busier, to lead up to the live traffic."""
+        """Minutes with a daily rhythm. The last hours grow busier, to lead up to the live traffic."""
         for minute in range(start, end):
             daytime = 1 + 0.6 * math.sin(minute / DAY_MINUTES * math.tau)
-            usual = 600 if end - minute <= 60 else 10 * daytime
+            live = math.exp((minute - end) / 180)
+            usual = live * VISITS_A_MINUTE + (1 - live) * 20 * daytime
             for _ in range(round(usual * self._random.uniform(0.85, 1.15))):
                 yield from self.visit(self._within(minute))
             for _ in range(self._random.randrange(4) if minute >= bot_since else 0):
