@@ -7,23 +7,23 @@ import numpy as np
 
 from kestrel.counting.definition import Counter, Counts
 from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.history import sharing
 from kestrel.history.block import read_range
 from kestrel.history.epochs import governed
 from kestrel.history.minutes import Minutes
 from kestrel.history.repeats import find_duplicates
 from kestrel.history.scan import Part, Selection
 from kestrel.history.series import Sum, distinct, split_key
-from kestrel.history.sharing import BLOCK_PERIOD
 from kestrel.history.tally import caps_clicks, count_parts, prime_parts, write_blocks
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
 
 TASK_RECORDS = 64_000_000
-LONG_TASK_RECORDS = 3_000_000
+LONG_TASK_RECORDS = 6_000_000
 """The most for a task of over an hour. Its counts are held in memory, and quiet minutes have nearly one per record."""
 FEW_RECORDS = 500_000
-"""A task ends with its day, whose files lie together, unless it would have fewer records than this."""
+"""A task ends with its day, whose files lie together, unless it has fewer records than this or days share files."""
 
 
 def plan_tasks(
@@ -42,15 +42,20 @@ def plan_tasks(
     for start, gap_end in gaps:
         while start < gap_end:
             before = np.interp(start, minutes, totals)
-            day_end = (reach(before + FEW_RECORDS) // DAY_MINUTES + 1) * DAY_MINUTES
-            hour_end = max(start, reach(before + 1)) + 60
-            end = min(day_end, reach(before + TASK_RECORDS), max(hour_end, reach(before + LONG_TASK_RECORDS)))
+            first, enough = max(start, reach(before + 1)), reach(before + FEW_RECORDS)
+            shared = (enough - first) * sharing.BUSY_DAY_ROWS > FEW_RECORDS * DAY_MINUTES
             # No block crosses a period's end, so a task that did would only have to split its counts.
-            end = min(end, (max(start, reach(before + 1)) // BLOCK_PERIOD + 1) * BLOCK_PERIOD)
+            end = _next_multiple(first, sharing.BLOCK_PERIOD)
+            end = end if shared else min(end, _next_multiple(enough, DAY_MINUTES))
+            end = min(end, reach(before + TASK_RECORDS), max(first + 60, reach(before + LONG_TASK_RECORDS)))
             end = gap_end if end >= minutes[-1] else min(gap_end, max(start + 1, end))
             tasks.append((start, end))
             start = end
     return tasks
+
+
+def _next_multiple(minute: int, period: int) -> int:
+    return (minute // period + 1) * period
 
 
 def _records_until(archives: Sequence[FileRef], after: int, through: int) -> tuple[np.ndarray, np.ndarray]:

@@ -22,8 +22,8 @@ from kestrel.timeline.files import FileRef
 Verdicts = Mapping[Part, Integers] | None
 """The result of `find_duplicates`, or None to trust the archive's `duplicate` column."""
 
-SORTED_RECORDS = 4_000_000
-"""How many records are summed at once."""
+SORTED_RECORDS = 7_000_000
+"""How many records are summed at once. A replay task of many minutes has fewer, and so merges no sums."""
 
 _NO_ROWS = np.empty(0, np.int64)
 
