@@ -56,7 +56,13 @@ two rival candidates could empty each other.
 Two of three SIGTERMs at 60,000 events/s with etcd paused acknowledgements for 1.08 s. The likely cause was found by
 reading. A new term can open with two seats, one of them the departing node's. The new leader's request to fill the third
 was dropped if its own swap had not been answered yet, and it asked again only after 1 s. It now asks again at once, and a
-departing node stays until the third seat is filled.
+departing node stays until the third seat is filled. One rerun before the change did not pause (0.17 s at most), and
+neither did one after it (0.12 s), so the cause is not confirmed.
+
+## Found on separate machines
+
+After all nodes restarted together, one machine led everything. Load moved only between nodes off probation, which lasts
+up to 15 minutes. Leadership now moves between nodes that are all on probation.
 
 ## The wider simulator
 
@@ -68,7 +74,7 @@ late answer reached the old run, which still shared the log with the new one: it
 term on top of the log that had just been cut. `Replica.end` now makes a closed run deaf. A restart could never show this,
 since it takes the old run's tasks with it.
 
-Each planted bug is caught within the first six seeds.
+Each planted bug was caught within the first six seeds. After the fix, seeds 704 to 1,143 passed.
 
 ## Known, and left
 

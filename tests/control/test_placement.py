@@ -40,6 +40,14 @@ def ranks(standings, rank):
     return Counter(standing.plan.nodes[rank] for standing in standings)
 
 
+def test_leaders_are_spread_again_while_all_nodes_are_on_probation():
+    hosts = [host._replace(condition=Condition.SUSPECT) for host in cluster(3)]
+    standings, _ = settle(hosts, [carried_out(Plan(number, ("m0-0", "m1-0", "m2-0"))) for number in range(6)])
+    assert max(ranks(standings, 0).values()) <= 3
+    moving = standings[0]._replace(route=Route(0, standings[0].route.seats, leader=standings[0].plan.nodes[1]))
+    assert next_plans(hosts, [moving, *standings[1:]]) == []
+
+
 def test_too_few_machines_get_no_plans():
     assert first_plans(cluster(2, nodes_each=8), [], range(6)) == []
 

@@ -109,6 +109,9 @@ class Layout:
     def zones(self, nodes: Nodes) -> int:
         return len({self.host(name).zone for name in nodes})
 
+    def all_are(self, nodes: Nodes, condition: Condition) -> bool:
+        return all(self.host(name).condition == condition for name in nodes)
+
     def apart(self, nodes: Nodes) -> bool:
         return len({self.host(name).machine for name in nodes}) == len(nodes)
 
@@ -250,7 +253,7 @@ def _ranked(layout: Layout, nodes: Nodes, route: Route) -> Nodes:
         return max(layout.host(name).condition, Condition.UNKNOWN)
 
     first = layout.host(nodes[0]).condition
-    stays = first in (Condition.FIT, Condition.UNKNOWN) or not route.leader
+    stays = first in (Condition.FIT, Condition.UNKNOWN) or not route.leader or layout.all_are(nodes, Condition.SUSPECT)
     leader = nodes[0] if stays and first < Condition.LEAVING else route.leader
     return tuple(sorted(nodes, key=lambda name: (unable(name), name != leader)))
 
@@ -260,8 +263,10 @@ def _best_move(layout: Layout, movable: Sequence[Standing]) -> tuple[Standing, N
     best, best_score = None, (0, 0.0)
     for standing in movable:
         nodes = standing.plan.nodes
-        if all(layout.host(name).condition == Condition.FIT for name in nodes):
-            for option in _options(nodes, takers):
+        fit = layout.all_are(nodes, Condition.FIT)
+        # After a power cut every node is suspect, and the first one back may lead everything.
+        if fit or layout.all_are(nodes, Condition.SUSPECT):
+            for option in _options(nodes, takers if fit else ()):
                 # A new order costs next to nothing, while a new replica copies data.
                 weight = 1.0 if set(option) == set(nodes) else 0.5
                 score = layout.zones(option) - layout.zones(nodes), weight * layout.gain(nodes, option, standing.load)
