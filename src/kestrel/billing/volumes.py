@@ -10,7 +10,6 @@ from pathlib import Path
 import msgspec
 import pyarrow as pa
 from msgspec import Struct
-from msgspec.structs import replace
 
 from kestrel.history.frames import Extent, FrameReader, FrameWriter
 from kestrel.settings import END_OF_TIME
@@ -48,7 +47,7 @@ def write_volume(shelf: Shelf, partition: int, entries: Iterable[Entry]) -> File
             rows += len(page)
         file.finish(msgspec.msgpack.encode(pages), MAGIC, FORMAT)
     # It spans all minutes, so that retention never takes it.
-    return replace(shelf.seal(name, "block", rows, 0, END_OF_TIME), kind="books")
+    return shelf.seal(name, "books", rows, 0, END_OF_TIME)
 
 
 def read_volumes(
