@@ -268,7 +268,7 @@ def test_a_duplicate_of_a_duplicate_is_one_and_a_distant_twin_is_not(record: Rec
     assert list(recount(record, log, Fates(record, Findings()))) == [A, A + 7 * MINUTE]
 
 
-def test_the_rules_follow_the_contract() -> None:
+def test_the_rules_are_as_documented() -> None:
     event = Profile("click", "c1", "u1", "203.0.113.9", "GoodBOT", None, "s1")
     assert is_blocked(event, {"block_user_agents": ["bot"]})
     assert is_blocked(event, {"block_ips": ["2001:db8::/32", "203.0.113.0/25"]})
