@@ -9,13 +9,12 @@ from contextlib import contextmanager
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 
 from kestrel.bench.events import EventSource, Shape
 from kestrel.bench.rules import LIVE
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import Router
-from kestrel.counting.definition import Counter, check, needed_columns
+from kestrel.counting.definition import check
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.counting.fold import Fold
 from kestrel.settings import Settings
@@ -102,27 +101,6 @@ def live(options: argparse.Namespace, source: EventSource, epoch: Epoch) -> None
     clock.report("fast path", options.events // options.drain * options.drain)
 
 
-def replay(options: argparse.Namespace, source: EventSource, epoch: Epoch) -> None:
-    clock, counter, size = Clock(), Counter(), 250_000
-    rounds = max(1, options.events // size)
-    for number in range(rounds):
-        router = Router(1)
-        times = START_MS + np.arange(number * size, (number + 1) * size) * 1000 // options.rate
-        events = source.draw(times)
-        router.add(source.render(events).body(), array=False)
-        table = Columns.from_rows(router.drain()[0].rows).to_arrow(needed_columns(epoch))
-        repeating = set(table.column_names) - {"time", "user", "ip"}
-        batch = pa.table({n: table[n].dictionary_encode() if n in repeating else table[n] for n in table.column_names})
-        addresses = events.ip.astype(np.uint32)
-        with clock.timing("count"):
-            columns = Columns.from_arrow(batch)
-            columns.ipv4 = addresses.view  # The archive stores them as numbers.
-            counter.add(columns, [(0, epoch)])
-    with clock.timing("table"):
-        counter.table()
-    clock.report("counting Arrow columns", rounds * size)
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--events", type=int, default=10_000_000, help="events in all")
@@ -132,11 +110,10 @@ def main() -> None:
     parser.add_argument("--partitions", type=int, default=6, help="folds that the events are spread over")
     parser.add_argument("--shape", choices=SHAPES, default="standard", help="kind of traffic")
     parser.add_argument("--long-lists", action="store_true", help="100,000 values in each block list")
-    parser.add_argument("--replay", action="store_true", help="count dictionary columns, as a replay does")
     parser.add_argument("--seed", type=int, default=1, help="for the traffic")
     options = parser.parse_args()
     source = EventSource(SHAPES[options.shape], seed=options.seed)
-    (replay if options.replay else live)(options, source, make_epoch(options.long_lists))
+    live(options, source, make_epoch(options.long_lists))
 
 
 if __name__ == "__main__":

@@ -14,9 +14,6 @@ from kestrel.counting.versions import version
 
 @version(2)
 class CapAnonymousClicks(Definition):
-    def fields(self) -> set[str]:
-        return super().fields() | {"ip"}
-
     def clicker(self, clicks: Columns) -> Text:
         table = clicks.to_arrow(["user", "ip"])
         user, ip = (pc.binary_join_element_wise(name, table[name], ":") for name in ("user", "ip"))

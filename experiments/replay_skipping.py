@@ -42,7 +42,7 @@ def count_difference(partition: Partition, new: Rules) -> float:
         reading = selection.open(part)
         # Blocking one click can let another under the cap, so all clicks are judged again.
         if not part.group.clicks:
-            rows = touched.blocked(reading.events()).nonzero()[0] if touched.fields() else np.empty(0)
+            rows = touched.blocked(reading.events()).nonzero()[0] if any(lists.values()) else np.empty(0)
             if not len(rows):
                 skipped += len(reading)
                 continue

@@ -12,7 +12,7 @@ import examples.anonymous_clicks
 import examples.quick_clicks
 from kestrel.counting.columns import Columns
 from kestrel.counting.custom import rule
-from kestrel.counting.definition import Counter, check, needed_columns
+from kestrel.counting.definition import Counter, check
 from kestrel.counting.versions import definition_of
 from kestrel.errors import Invalid
 from tests.counting.traffic import MINUTE, NOW, any_columns, columns_of, counts_of, epoch, event
@@ -39,8 +39,8 @@ def returns_numbers(events):
 
 
 def count(schedule, events):
-    counter, needed = Counter(), {name for _, each in schedule for name in needed_columns(each)}
-    counter.add(Columns.from_arrow(columns_of(events).to_arrow(needed)), schedule)
+    counter = Counter()
+    counter.add(Columns.from_arrow(columns_of(events).to_arrow()), schedule)
     return counts_of(counter.table())
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from kestrel import limits
 from kestrel.counting.columns import Columns
-from kestrel.counting.definition import Counter, check, needed_columns, supports
+from kestrel.counting.definition import Counter, check, supports
 from kestrel.counting.versions import definition_of
 from kestrel.errors import Invalid
 from tests.counting import naive
@@ -87,8 +87,7 @@ def test_unusable_epochs_name_their_cause(settings, cause):
 
 def test_only_the_needed_columns_are_read_and_a_missing_one_is_an_error():
     rules = epoch(block_ips=["::1"], max_clicks_per_user=1)
-    assert needed_columns(rules) == ["type", "advertiser", "campaign", "time", "user", "ip"]
-    table = columns_of([event(type="click")]).to_arrow(needed_columns(rules))
+    table = columns_of([event(type="click")]).to_arrow(["type", "advertiser", "campaign", "time", "user", "ip"])
     Counter().add(Columns.from_arrow(table), [(0, rules)])
     with pytest.raises(KeyError):
         Counter().add(Columns.from_arrow(table.drop_columns("ip")), [(0, rules)])

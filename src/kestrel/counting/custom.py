@@ -57,7 +57,6 @@ class BoundRule:
         self._function, self._fields = _RULES.find(name)
         self._parameters = {} if parameters is None else parameters
         self._failures = 0
-        self.columns = {field if field in SCHEMA.names else "extra" for field in self._fields}
         router = Router(1)
         router.add(_BARE_EVENT, array=False)
         try:

@@ -10,7 +10,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from kestrel.counting import _native
-from kestrel.counting.columns import SCHEMA, Columns
+from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.rules import Definition
 from kestrel.counting.text import Keys, Mask, Text, hash_keys, utf8
@@ -38,12 +38,6 @@ def supports(epoch: Epoch) -> bool:
     except Invalid:
         return False
     return True
-
-
-def needed_columns(epoch: Epoch) -> list[str]:
-    """The columns that stage 2 reads under the epoch."""
-    needed = {"type", "advertiser", "campaign", "time"} | definition_of(epoch).fields()
-    return [name for name in SCHEMA.names if name in needed]
 
 
 def id_keys(columns: Columns) -> Keys:

@@ -38,11 +38,6 @@ class Definition:
         ]
         self._custom = [BoundRule(name, parameters) for name, parameters in rules.custom.items()]
 
-    def fields(self) -> set[str]:
-        """The columns that the other methods read."""
-        fields = {field for field, _ in self._lists}.union(*(rule.columns for rule in self._custom))
-        return fields if self.click_cap is None else fields | {"user"}
-
     def blocked(self, events: Columns) -> Mask:
         """The events that fail a rule other than the click cap."""
         blocked = np.zeros(len(events), np.bool_)
