@@ -204,7 +204,10 @@ class Background:
     async def spend(self, size, essential):
         pass
 
-    async def spread(self, files, nodes):
+    def require_room(self, size):
+        pass
+
+    async def spread_or_delete(self, files, nodes):
         await asyncio.sleep(self.world.latency())
         if self.world.random.random() < self.world.loss:
             raise Unavailable("the files could not be copied")

@@ -70,7 +70,7 @@ async def _file(node: Node, partition: Partition) -> None:
     async def attempt() -> None:
         if partition.leading and (job := plan_filing(partition.timeline, partition.number)):
             filed = await read_files(node, partition, "compact", job.blocks + job.volumes, file_books, job)
-            added = await node.files.spread(filed.added, partition.replica.route.nodes)
+            added = await node.files.spread_or_delete(filed.added, partition.replica.route.nodes)
             await partition.propose(replace(filed, added=added))
 
     await with_new_snapshots(attempt)

@@ -93,6 +93,7 @@ async def compact_once(node: Node, partition: Partition) -> bool:
     job = plan_compaction(partition.timeline)
     if job is None:
         return False
+    node.files.require_room(sum(file.size for file in job.files))
     rewrite = await node.workers.run("compact", compact, job)
     return await partition.propose(replace(rewrite, added=await _spread(node, partition, rewrite.added)))
 
@@ -105,4 +106,4 @@ async def expire(node: Node, partition: Partition) -> bool:
 
 
 async def _spread(node: Node, partition: Partition, files: Iterable[FileRef]) -> tuple[FileRef, ...]:
-    return tuple(await node.files.spread(list(files), partition.replica.route.nodes))
+    return tuple(await node.files.spread_or_delete(list(files), partition.replica.route.nodes))

@@ -56,13 +56,15 @@ async def run_task(node: Node, task: Task, lane: Lane = "replay") -> Staged:
         raise _lacking(node, task.epoch)
     if task.start >= task.governs:
         return Staged(task.epoch.number, task.after, task.through, task.start, task.end)
+    if lane == "replay":
+        node.files.require_room(0)
     scope = (task.after, task.through, task.start, min(task.end, task.governs))
     blocks, events = await node.workers.run(
         lane, count_range, task.partition, task.settings, task.files, task.epoch, *scope
     )
     if lane == "replay":
         await node.pacer.spend(2 * sum(block.size for block in blocks), essential=False)
-    files = tuple(await node.files.spread(list(blocks), task.replicas))
+    files = tuple(await node.files.spread_or_delete(list(blocks), task.replicas))
     return Staged(task.epoch.number, task.after, task.through, task.start, task.end, files, events)
 
 

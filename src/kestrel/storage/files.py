@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from kestrel import limits
 from kestrel.errors import KestrelError, NotLeader, Overloaded, Unavailable
 from kestrel.storage.copies import DAMAGED, Copies
 from kestrel.storage.duties import Duties
@@ -90,6 +91,19 @@ class Files:
             await asyncio.wait(awaited, timeout=STRAGGLER_S)
         self._late = (self._late | calls.keys()) - set(holders())
         return tuple(replace(ref, holders=holders()) for ref in refs)
+
+    async def spread_or_delete(self, refs: Sequence[FileRef], nodes: Iterable[str]) -> tuple[FileRef, ...]:
+        """`spread` for a job's output. A retry writes new files, so failed attempts would pile up until collected."""
+        try:
+            return await self.spread(refs, nodes)
+        except KestrelError:
+            await self._copies.run(lambda: [self.shelf.path(ref.name).unlink(missing_ok=True) for ref in refs])
+            raise
+
+    def require_room(self, size: int) -> None:
+        """Work that can wait must leave the disk to the log, with as much again to spare."""
+        if self._node.wal.free_bytes < 2 * (size + limits.FREE_DISK_BYTES):
+            raise Unavailable(f"the disk of {self._node.name} is too full for this; free some space, or add machines")
 
     async def receive(self, ref: FileRef, offset: int, data: bytes | memoryview) -> int:
         """Takes a piece of a file from outside the cluster. Returns how much of the file this node has."""
