@@ -131,6 +131,9 @@ def test_the_log_is_whole_and_in_order_across_archive_and_tail(cluster: Cluster)
     records = [json.loads(line) for line in reply.body.splitlines()]
     assert [record["event"] for record in records] == archived + recent
     assert [record["position"] for record in records] == sorted({record["position"] for record in records})
+    for start, end, expected in (now - 1, now + 1, 2), (now + 1, now + 2, 0):
+        lines = cluster.get("/v1/log", between("logged", start, end)).body.splitlines()
+        assert sum("colour" not in json.loads(line)["event"] for line in lines) == expected
     assert cluster.get("/v1/log", between("nobody", now - MINUTE, now)).body == b""
 
 

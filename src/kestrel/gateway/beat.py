@@ -13,10 +13,12 @@ from kestrel.node.submit import Submit
 
 BEAT_S = 0.075
 _TIMER_ERROR_S = 0.005
-_FEWEST_REQUESTS = 24
+_FEWEST_REQUESTS = 12
 """In one beat. Fewer don't save enough to be worth the wait."""
 _MOST_OF_CONNECTIONS = 0.6
 """With more of them waiting for answers, the beat would limit how fast their senders can go."""
+_MANY_LEADERS = 10
+"""Flushes to so many are far apart anyway, and leaving the beat would slow the answers further."""
 
 
 class SubmitOnBeat(Submit):
@@ -38,6 +40,10 @@ class Beat:
 
     def __init__(self) -> None:
         self.kept = False
+        self.strained = False
+        """The gateway is refusing work by a budget that assumes an even flow, so it reads without waiting."""
+        self.leaders = 0
+        """How many the last flush went to."""
         self.requests = 0
         """Since the last review."""
         self.answer_s = 0.0
@@ -50,8 +56,13 @@ class Beat:
         """`connections` are those that may be sending events."""
         rate = self.requests / max(BEAT_S, now - self._reviewed_at)
         waiting = rate * (BEAT_S + self.answer_s)
-        self.kept = rate * BEAT_S >= _FEWEST_REQUESTS and waiting <= _MOST_OF_CONNECTIONS * connections
+        affordable = self.leaders >= _MANY_LEADERS or waiting <= _MOST_OF_CONNECTIONS * connections
+        self.kept = rate * BEAT_S >= _FEWEST_REQUESTS and affordable
         self.requests, self._reviewed_at = 0, now
+
+    @property
+    def parks(self) -> bool:
+        return self.kept and not self.strained
 
     @property
     def has_parked(self) -> bool:
@@ -69,8 +80,8 @@ class Beat:
                 self._poller.unregister(descriptor)
 
     def collect(self) -> None:
-        """Reads each parked connection that has input. Once the beat is no longer kept, they all leave."""
-        if self.kept:
+        """Reads each parked connection that has input. Once it no longer parks, they all leave."""
+        if self.parks:
             ready = [descriptor for descriptor, _ in self._poller.poll(0, len(self._parked) + 1)]
         else:
             ready = list(self._parked)

@@ -96,7 +96,7 @@ class Connection(asyncio.Protocol):
             can_wait = False
         else:
             head = self._repeatable
-            can_wait = self._server.beat.kept and head is not None and head.length <= _PARKED_BODY_BYTES
+            can_wait = self._server.beat.parks and head is not None and head.length <= _PARKED_BODY_BYTES
         if can_wait != self.out.parked:
             self.out.park() if can_wait else self.out.unpark()
 

@@ -55,7 +55,7 @@ class Ingest:
         self._lanes_are_full = False
         self._gathered_bytes = 0
         self._first_at = 0.0
-        self._last_requests = self._last_messages = 0
+        self._last_requests = 0
         self._flush_timer: asyncio.Handle | None = None
 
     def admit(self, sender: Sender, size: int) -> None:
@@ -91,9 +91,7 @@ class Ingest:
                 now = time.monotonic()
                 metrics.LOOP_LAG_SECONDS.observe(max(0.0, now - before - _TICK_S))
                 self._admission.tick(now - before, self._dispatcher.take_excess())
-                self._beat.answer_s = self._dispatcher.answer_s
-                if not self._admission.is_calm:
-                    self._beat.requests, self._beat.kept = 0, False  # Its budget is for an even flow.
+                self._beat.answer_s, self._beat.strained = self._dispatcher.answer_s, not self._admission.is_calm
                 self._lanes_are_full = self._dispatcher.was_full_lately
                 self._dispatcher.watch()
         finally:
@@ -111,7 +109,7 @@ class Ingest:
             return
         company = self._last_requests - 1 if self._dispatcher.idle else self._last_requests + 1
         if company > 0:
-            full = min(_LONGEST_DELAY_S, max(_FULL_DELAY_S, self._last_messages * _DELAY_PER_LEADER_S))
+            full = min(_LONGEST_DELAY_S, max(_FULL_DELAY_S, self._beat.leaders * _DELAY_PER_LEADER_S))
             self._flush_timer = loop.call_later(min(full, company * _DELAY_PER_REQUEST_S), self._flush)
         else:
             self._flush_timer = loop.call_soon(self._flush)
@@ -133,7 +131,7 @@ class Ingest:
                 batch = Batch(tickets, chunks, self._settings, self._receipts.issue, self._first_at)
                 batch.answer()  # Some requests may hold no valid event.
                 self._dispatcher.offer([Parcel(batch, chunk) for chunk in chunks], gathering is self._favoured)
-        self._last_messages = self._dispatcher.pump(on_beat)
+        self._beat.leaders = self._dispatcher.pump(on_beat)
         self._beat.requests += self._last_requests
         if self._beat.kept or self._beat.has_parked:
             self._plan_flush()

@@ -75,7 +75,7 @@ OPERATIONS = {
     "GET /v1/log": Operation(
         "Read raw records",
         said(TEXT, 'Lines of `{"position": …, "event": {…}}` in log order, duplicates included.'),
-        required={"advertiser": NAME, **_RANGE},
+        required={"advertiser": NAME, "from": GIVEN_TIME, "to": GIVEN_TIME},
         media_type=NDJSON,
     ),
     "GET /v1/advertisers": Operation(

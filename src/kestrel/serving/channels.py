@@ -32,8 +32,11 @@ if TYPE_CHECKING:
 
 POLL_S = 2 * BEAT_S
 """Most of a stream's delay, and the price of its messages. `journal/streams.md` has the trade-off."""
-LOOP_SHARE = 0.3
-"""Polls slow down, as far as the pace of heartbeats, rather than take more than this of a gateway's time."""
+LOOP_SHARE = 0.12
+"""Polls slow down, as far as the pace of heartbeats, rather than take more than this of a gateway's time.
+
+The leaders spend about as much again.
+"""
 HEARTBEAT_S = 0.7
 SWEEP_S = 0.15
 """A silent stream gets a message after `HEARTBEAT_S`, plus this much at most."""

@@ -11,20 +11,23 @@ from collections.abc import AsyncIterator
 from functools import partial
 from typing import TYPE_CHECKING
 
+import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel.counting.decode import partition_of
-from kestrel.errors import Damaged
+from kestrel.errors import Damaged, Invalid
 from kestrel.gateway.http import Download, Request
 from kestrel.history.raw import read_log
 from kestrel.serving import source
 from kestrel.serving.calendar import check_range
 from kestrel.serving.files import Superseded, read_files, with_new_snapshots
 from kestrel.serving.windows import check_kept
+from kestrel.settings import MINUTE_MS
 from kestrel.storage.shelf import Shelf
 from kestrel.storage.wal import Located
 from kestrel.timeline.files import FileRef
+from kestrel.times import parse_time
 
 if TYPE_CHECKING:
     from kestrel.node.node import Node
@@ -39,6 +42,19 @@ class ReadPage(Struct, frozen=True):
     end: int
     after: int = 0
     through: int | None = None
+    within: tuple[int, int] | None = None
+    """The range in milliseconds, if it cuts a minute."""
+
+
+class _Timed(Struct, gc=False):
+    time: int
+
+
+class _Line(Struct, gc=False):
+    event: _Timed
+
+
+_decode_line = msgspec.json.Decoder(_Line).decode
 
 
 class Page(Struct, frozen=True):
@@ -53,11 +69,14 @@ def install(node: Node) -> None:
 
 
 async def _get(node: Node, request: Request) -> Download:
-    advertiser, start, end = request.advertiser, request.minute("from"), request.minute("to")
+    advertiser, times = request.advertiser, tuple(parse_time(request.required(name), name) for name in ("from", "to"))
+    start, end = times[0] // MINUTE_MS, -(-times[1] // MINUTE_MS)
+    if times[1] < times[0]:
+        raise Invalid("to lies before from")
     check_range(start, end)
-    return Download(
-        _pages(node, ReadPage(partition_of(advertiser, node.view.settings.partitions), advertiser, start, end))
-    )
+    partition = partition_of(advertiser, node.view.settings.partitions)
+    within = (times[0], times[1]) if any(time % MINUTE_MS for time in times) else None
+    return Download(_pages(node, ReadPage(partition, advertiser, start, end, within=within)))
 
 
 async def _pages(node: Node, request: ReadPage | None) -> AsyncIterator[bytes]:
@@ -92,10 +111,15 @@ async def _read_page(node: Node, request: ReadPage) -> Page:
 def write_page(shelf: Shelf, request: ReadPage, through: int, files: list[FileRef], tail: Located | None) -> Page:
     """Runs in a worker."""
     page = read_log(shelf, files, request.advertiser, request.start, request.end, request.after, PAGE_RECORDS, tail)
-    if page.last <= through:
-        return Page(page.lines, replace(request, after=page.last, through=through) if page.more else None)
+    following = replace(request, after=page.last, through=through) if page.more and page.last <= through else None
+    if page.last <= through and request.within is None:
+        return Page(page.lines, following)
     lines = page.lines.splitlines(keepends=True)
-    return Page(b"".join(lines[: bisect_right(lines, through, key=_position_of)]), None)
+    del lines[bisect_right(lines, through, key=_position_of) :]
+    if request.within is not None:
+        first, end = request.within
+        lines = [line for line in lines if first <= _decode_line(line).event.time < end]
+    return Page(b"".join(lines), following)
 
 
 def _position_of(line: bytes) -> int:
