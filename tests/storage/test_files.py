@@ -2,6 +2,7 @@ import asyncio
 import pickle
 import random
 import shutil
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -249,3 +250,20 @@ async def test_no_file_is_lost_while_it_is_moved_collected_and_damaged_at_once(r
     async with asyncio.timeout(60):
         while not all(len(rig.holders(ref)) == 3 and rig.holders(ref) == rig.copies(ref) for ref in refs):
             await rounds(rig, rig.nodes, 1)
+
+
+async def test_a_jobs_output_that_found_no_second_machine_is_deleted_at_once(rig):
+    await rig.stop("b")
+    await rig.stop("c")
+    files, ref = rig.nodes["a"].files, rig.write()
+    with pytest.raises(Unavailable):
+        await files.spread_or_delete([ref], "abc")
+    assert not files.shelf.has(ref)
+
+
+async def test_work_that_can_wait_leaves_room_for_the_log(rig, monkeypatch):
+    node = rig.nodes["a"]
+    monkeypatch.setattr(node, "wal", SimpleNamespace(free_bytes=1 << 30), raising=False)
+    node.files.require_room(100 << 20)
+    with pytest.raises(Unavailable, match="too full"):
+        node.files.require_room(500 << 20)

@@ -97,7 +97,8 @@ class Files:
         try:
             return await self.spread(refs, nodes)
         except KestrelError:
-            await self._copies.run(lambda: [self.shelf.path(ref.name).unlink(missing_ok=True) for ref in refs])
+            for ref in refs:
+                await self._copies.run(self.shelf.path(ref.name).unlink, True)
             raise
 
     def require_room(self, size: int) -> None:
