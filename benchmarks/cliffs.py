@@ -22,12 +22,17 @@ def unique(field: bytes) -> Callable[[bytes], bytes]:
     return lambda body: re.sub(b'"%b":"' % field, lambda found: b"%b%d " % (found[0], next(_serials)), body)
 
 
+def many_agents(body: bytes) -> bytes:
+    return re.sub(b'"user_agent":"', lambda found: b"%b%d " % (found[0], next(_serials) % 100), body)
+
+
 def all_clicks(body: bytes) -> bytes:
     return body.replace(b'"impression"', b'"click"')
 
 
 SHAPES: dict[str, Callable[[bytes], bytes]] = {
     "standard": lambda body: body,
+    "20,000 user agents": many_agents,
     "every user agent differs": unique(b"user_agent"),
     "every campaign differs": unique(b"campaign"),
     "clicks only, by different users": lambda body: unique(b"user")(all_clicks(body)),

@@ -43,9 +43,11 @@ form for old minutes; neither was built.
 | Prefetch the exact entry just before storing it, not a guess from the home slot | 175–270 ns to 75–140 ns, in a loop over random keys |
 | 64 shards on huge pages, not 256 on small ones | No clear change. Kept, so that large tables get huge pages. |
 | Tags beside their entries, so that one TLB miss serves both | Fold 452–494 ns against 438–491 ns, three pairs run side by side. Dropped. |
+| Hold back 32 new entries and store them in one tight loop, so that their page walks overlap | 117, 192 and 128 ns to 101, 152 and 115, run alternately over 10 million random keys. Kept. |
+| Link-time optimisation | 2% in two pairs of whole runs, and 22% in a third that looks like noise. Dropped. |
 
 The wrong guess was 45 to 80 ns a probe. Half of the probe's samples sit on the prefetch of the entry, which suggests
-page walks, but neither change aimed at those helped on this machine.
+page walks, but only storing in a tight loop helped on this machine.
 
 ## Tallying and rules
 
@@ -61,7 +63,8 @@ them as the archive's numbers gave 11 and 18 million in two runs, of 3 and 10 mi
 
 ## Where it stands
 
-The fast path reached 1.2 to 1.55 million events per CPU-second, so the required 1.5 million is not shown. A profile
+The fast path reached 1.2 to 1.55 million events per CPU-second at a load average of 20 to 30, and 1.75 to 1.88 million
+at 6 to 14. Nearly all of that gap is the machine. The aim of 3 million is far off. A profile at the higher load
 gives, in ns an event: scanning JSON 190, probing and rebuilding the id table 145, tallying 75, rules 60, reading rows
 30, hashing ids 25. Python costs 8 to 14 µs a batch with warm caches, and about 30 µs as the benchmark runs it. Moving
 a whole fold into C could save at most 70 ns an event, at the price of a definition that no longer reads as Python.

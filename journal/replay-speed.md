@@ -16,9 +16,6 @@ Under a profiler, at a load average of 20 to 30.
 Without the profiler the last is 13.2, and reading Parquet is over half of it. Reading columns one by one costs about 3 ns
 more for each event than reading them together. Keeping the allocators from returning memory changed nothing (7.9 and 8.2).
 
-Skipping row groups that a changed rule can't touch was not built. Rows are sorted by advertiser, so every large row group
-holds nearly every publisher and user agent. Only a change to the click cap alone could skip much.
-
 ## Quiet minutes
 
 With 1,400 events a minute, about four in ten make a row of counts. The tally's maps for each minute then cost 110 ns for
@@ -29,8 +26,73 @@ each event, against 14 on busy minutes.
 | Tally | 2.9 | 3.5 | 2.5 |
 | **A row for each record, summed by one sort** | 4.4 | 4.5 | 2.2 |
 
-Sorting each row group by minute before tallying gained only 20 to 30% of that stage. Quiet history is still far from the
-15 million of the target. What is left is spread evenly over reading, sorting and writing blocks.
+Sorting each row group by minute before tallying gained only 20 to 30% of that stage. The next section replaced both.
+
+## One way to sum, at any density
+
+A billion events in 90 days are only about 1,300 a minute in each of six partitions, so quiet minutes are what a large
+test measures. Each row adds to those above it. Four lists and the click cap, at a load average of 16 to 26:
+
+| Change | Busy minutes | 1,400 a minute | 13 a minute |
+|---|---|---|---|
+| Start: a tally for busy minutes, an Arrow row for each record of quiet ones | 13.9 to 17.2 | 3.8 | 2.8 |
+| One word for each record (campaign's rank, minute, kind), sorted and counted; roll-ups counted before they are summed | 12.8 | 5.5 | 3.9 |
+| Bands of 500,000 records, not 65,000; one page for each column; no I/O thread; one zstd context for blocks | 16.5 to 21.0 | 10.8 | 5.1 to 5.9 |
+| Rows of 32 bits; campaigns numbered without branches; `time` unread in a group of one minute; a smaller zstd table | 21.9 | 12.3 | 5.2 |
+| Quiet tasks end with their 32 days, so they split no archive (another run, on a quieter machine) | 22.3 | 11.2 | 8.0 |
+
+Sorting is no quicker than the tally on busy minutes, but it leaves one path instead of two. Run alternately with the
+standard four rules at 1,400 a minute, the start gave 5.6 and 5.1, and the end 13.0 and 13.8.
+
+The third row held three surprises, all found with `perf` and invisible to a Python profiler:
+
+- Arrow makes a zstd context for every page. That took 4 to 5% of a replay, probably because it runs `cpuid`, which traps
+  in a virtual machine. Parquet's default of 20,000 rows in a page multiplied it.
+- `ParquetReader.open` buffers ahead by default, through another thread. Switching to it and back took 4 to 6%.
+- A row group of 65,000 quiet records named 12,000 campaigns, each of which is decompressed, hashed by Arrow and hashed
+  again by Kestrel. A larger band is cut by advertiser, so each group names fewer.
+
+At 1,400 a minute, reading Parquet is now 28% of a replay, writing blocks about 35%, and summing about 20%. The target of
+15 million is met on busy minutes and missed there. These would each close part of the gap:
+
+| Not taken | Gain for each event | Price |
+|---|---|---|
+| LZ4 for `publisher` and `server` | 3.5 ns of 85 | 0.3 bytes an event, in three copies for 90 days |
+| LZ4 for block pages (28 ms against 68) | 7 ns | Pages 42% larger, and a second block format |
+| zstd level -5 for block pages (48 ms) | 3 ns | Pages 50% larger |
+| No compression for the five dictionary columns | 4.7 ns | 2 bytes an event |
+
+A dictionary over 1 MiB made Parquet fall back to plain text. Lifting that limit took a step with unique user agents from
+2,059 to 1,532 ns an event, and its replay from 560 to 486, in a pair of runs whose standard rows differed by 5 and 17%.
+
+## Skipping, and counting only the difference
+
+`experiments/replay_skipping.py` reads only the columns of the changed rules, skips a row group in which they match
+nothing, and judges the matching records and all clicks under both epochs. It writes nothing, so its rates are upper bounds.
+
+| Change to the standard rules | Records skipped | Busy minutes: in full; difference | 1,400 a minute: in full; difference |
+|---|---|---|---|
+| The click cap alone | 98% | 21.8; 97.2 | 14.2; 96.7 |
+| A publisher that never occurs | 98% | 18.4; 68.8 | 14.2; 53.0 |
+| The rarest of 5,000 publishers | 0 to 1% | 26.8; 41.0 | 14.1; 29.1 |
+| Every rule, as in `kestrel bench` | 0% | 24.9; 27.1 | 11.6; 18.8 |
+
+Rows are sorted by advertiser, so every row group holds nearly every publisher, and a fix for real fraud skips nothing.
+What is left of the gain is from not writing blocks. But a difference must either be merged with the old blocks, which
+costs that writing after all, or stay on top of them. Then an epoch's counts would depend on all epochs before it, a switch
+could no longer retract by hiding, and a replay would keep any error in the old blocks. Replays therefore count in full.
+Operators who mostly change the click cap would gain four to seven times, and it would be worth building for them.
+
+## A step's list of files
+
+With a full-size catalog of 38,000 entries, selecting and pickling them all held the node's loop for 64 ms in every step.
+
+| Option | |
+|---|---|
+| The worker keeps the catalog, and is sent changes | Not built: a second copy to keep right across restarts and changes of holders |
+| **Send the last hour's files; the step asks for older minutes, and keeps its records meanwhile** | 1.0 ms, which is one pass over the catalog |
+
+Planning a compaction (10 ms) and encoding a checkpoint (7 ms) still walk all of it.
 
 ## Full recount
 

@@ -67,6 +67,7 @@ def open_writer(path: Path) -> pq.ParquetWriter:
         write_page_checksum=True,
         store_schema=False,
         write_batch_size=8192,
+        dictionary_pagesize_limit=2**30,  # Past this a column is stored as text, and a reader must hash every row.
         max_rows_per_page=2**20,  # Readers take whole row groups, and each page costs them a new zstd context.
     )
 

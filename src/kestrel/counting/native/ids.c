@@ -7,7 +7,7 @@
 /* As in definition.py. */
 enum { DUPLICATE = 1, ECHOES_LATE = 4 };
 
-#define PREFETCH_AHEAD 16
+#define BLOCK 32
 /* Past this many bytes for each live id, shards are rebuilt before they are full, this many bytes in each call. */
 #define SWEEP_ABOVE 27
 #define SWEEP_BYTES (1 << 20)
@@ -41,9 +41,22 @@ static void sweep(IdSet *self) {
     }
 }
 
+/* New entries, whose tags are in place. Each store misses the TLB, and only in a tight loop do the misses overlap. */
+typedef struct {
+    size_t count;
+    Entry *places[BLOCK], entries[BLOCK];
+} Pending;
+
+static inline void store(Pending *pending) {
+    for (size_t i = 0; i < pending->count; i++) __builtin_prefetch(pending->places[i], 1);
+    for (size_t i = 0; i < pending->count; i++) *pending->places[i] = pending->entries[i];
+    pending->count = 0;
+}
+
 /* Gives the record's flags, and remembers it unless it has expired. The shard must have a free slot. */
-static inline uint8_t probe(IdSet *self, Shard *shard, Key key, int32_t minute, bool late, bool *added) {
+static inline uint8_t probe(IdSet *self, Pending *pending, Key key, int32_t minute, bool late, bool *added) {
     int64_t from = Py_MAX((int64_t)minute - self->window, self->floor), to = (int64_t)minute + self->window;
+    Shard *shard = &self->shards[shard_number(key)];
     uint8_t tag = shard_tag(key), flags = 0;
     bool known = minute < self->floor;
     for (size_t group = shard_home(shard, shard_hash(key));; group = shard_next(shard, group)) {
@@ -51,6 +64,8 @@ static inline uint8_t probe(IdSet *self, Shard *shard, Key key, int32_t minute, 
         for (uint64_t alike = bytes_equal(tags, tag); alike; alike &= alike - 1) {
             size_t slot = group + first_byte(alike);
             Entry *entry = &shard->entries[slot];
+            for (size_t i = 0; i < pending->count; i++)
+                if (pending->places[i] == entry) entry = &pending->entries[i];
             int64_t seen = entry->stamp / 2;
             if (shard->tags[slot] != tag || entry->low != key.low || entry->high != shard_hash(key)) continue;
             if (seen < from || seen > to) continue;
@@ -60,9 +75,9 @@ static inline uint8_t probe(IdSet *self, Shard *shard, Key key, int32_t minute, 
         if (!vacant) continue;
         if ((*added = !known)) {
             size_t slot = group + first_byte(vacant);
-            __builtin_prefetch(&shard->entries[slot], 1); /* Stores miss the cache one by one; prefetches overlap. */
             shard->tags[slot] = tag;
-            shard->entries[slot] = (Entry){key.low, shard_hash(key), (uint32_t)minute * 2 + late};
+            pending->places[pending->count] = &shard->entries[slot];
+            pending->entries[pending->count++] = (Entry){key.low, shard_hash(key), (uint32_t)minute * 2 + late};
             shard->used++;
             shard->oldest = Py_MIN(shard->oldest, minute);
             shard->newest = Py_MAX(shard->newest, minute);
@@ -98,14 +113,22 @@ static PyObject *ids_mark(IdSet *self, PyObject *args) {
 
     self->busy = true;
     PyThreadState *thread = unlock_if_long(records);
+    Pending pending = {0};
     for (size_t ahead = 0; done < records; done++) {
-        while (ahead < Py_MIN(done + PREFETCH_AHEAD, records)) prefetch(self, keys[ahead++]);
-        Shard *shard = &self->shards[shard_number(keys[done])];
-        if (shard->used >= shard->limit && !rebuild(self, shard_number(keys[done]))) break;
+        if (done % BLOCK == 0) {
+            store(&pending);
+            while (ahead < Py_MIN(done + 2 * BLOCK, records)) prefetch(self, keys[ahead++]);
+        }
+        size_t number = shard_number(keys[done]);
+        if (self->shards[number].used >= self->shards[number].limit) {
+            store(&pending);
+            if (!rebuild(self, number)) break;
+        }
         bool added;
-        flags[done] = probe(self, shard, keys[done], (int32_t)minute[done], late && late[done], &added);
+        flags[done] = probe(self, &pending, keys[done], (int32_t)minute[done], late && late[done], &added);
         flags[done] |= added ? ADDED : 0;
     }
+    store(&pending);
     relock(thread);
     self->busy = false;
     if (done < records) return PyErr_NoMemory();
