@@ -92,8 +92,8 @@ def test_only_a_crowd_that_does_not_wait_for_answers_keeps_the_beat(requests_per
     gateway.review(connections, 100.0)
     gateway.requests, gateway.answer_s = round(requests_per_s), answer_s
     gateway.review(connections, 101.0)
-    gateway.close()
     assert gateway.kept == kept
+    gateway.close()
 
 
 @pytest.mark.parametrize(("now", "wait"), [(10.25, 0.75), (10.999, 1.001), (11.001, 0.999)])

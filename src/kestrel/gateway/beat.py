@@ -90,5 +90,6 @@ class Beat:
                 read()
 
     def close(self) -> None:
+        self.kept = False
         self._parked.clear()
         self._poller.close()

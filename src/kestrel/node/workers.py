@@ -48,9 +48,13 @@ class _Worker:
         self.queued = 0
         self.used = 0.0
         self.prepared = float("-inf")
-        self.warm = False
-        """Its process has started, and has finished a job."""
+        self._has_answered = False
         self.turn = asyncio.Lock()
+
+    @property
+    def warm(self) -> bool:
+        """Its process is running, and has finished a job."""
+        return self._has_answered and self.process is not None and self.process.returncode is None
 
     async def run(self, job: bytes) -> Any:
         if self.queued >= QUEUED_JOBS:
@@ -68,7 +72,7 @@ class _Worker:
 
     async def start(self) -> asyncio.subprocess.Process:
         if self.process is None or self.process.returncode is not None:
-            self.warm = False
+            self._has_answered = False
             command = (sys.executable, "-m", "kestrel.node.worker", self.lane, str(self.node.files.shelf.root))
             pipe = asyncio.subprocess.PIPE
             self.process = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe, limit=1 << 22)
@@ -78,7 +82,7 @@ class _Worker:
         if self.process:
             with contextlib.suppress(ProcessLookupError):
                 self.process.kill()
-        self.process, self.warm = None, False
+        self.process = None
 
     async def _exchange(self, job: bytes) -> tuple[bool, Any]:
         try:
@@ -90,7 +94,7 @@ class _Worker:
             ):
                 jobs.writelines((LENGTH.pack(len(job)), job))
                 (length,) = LENGTH.unpack(await replies.readexactly(LENGTH.size))
-                self.warm = True
+                self._has_answered = True
                 return cast(tuple[bool, Any], pickle.loads(await replies.readexactly(length)))
         except (OSError, RuntimeError, asyncio.IncompleteReadError) as error:
             self.stop()
