@@ -1,14 +1,16 @@
+import random
+
 from kestrel.node.budget import MIB, Budget
 
 TICK = 0.02
 
 
-def run(budget, disk_rate, seconds, start=0.0, overloaded=False):
+def run(budget, disk_rate, seconds, start=0.0, overloaded=False, usual=0.005):
     """A greedy reader on a disk that live work shares. Returns the bytes a second read, and live work's delays."""
-    queue, read, delays = 0.0, 0.0, []
+    queue, read, delays, noise = 0.0, 0.0, [], random.Random(1)
     for step in range(int(seconds / TICK)):
         queue = max(0.0, queue - disk_rate * TICK)
-        delays.append(0.005 + queue / disk_rate)
+        delays.append(noise.expovariate(1 / usual) + queue / disk_rate)
         budget.observe(start + step * TICK, delays[-1], overloaded)
         for _ in range(100):
             if budget.available:
@@ -28,6 +30,11 @@ def test_it_pauses_under_overload_and_comes_back():
     budget = Budget()
     assert run(budget, 100 * MIB, 10, overloaded=True)[0] == 0
     assert run(budget, 100 * MIB, 30, start=10)[0] > 40 * MIB
+
+
+def test_it_is_not_starved_where_live_work_is_slow_by_itself():
+    rate, _ = run(Budget(), 50 * MIB, 120, usual=0.05)
+    assert rate > 15 * MIB
 
 
 def test_a_fixed_rate_is_kept():

@@ -1,17 +1,22 @@
 """How many bytes a second background work may move. Pure: the caller supplies the time and live work's delay."""
 
+import math
+
 MIB = 1 << 20
 FLOOR = 1 * MIB
 CEILING = 4096 * MIB
-START = 8 * MIB
+START = 4 * MIB
 BURST_S = 0.05
+ROUND_S = 0.25
+"""Live work's delay is judged by its worst moment in each round."""
 HEALTHY_DELAY_S = 0.06
-"""Live work that waits longer than this, or than twice its usual time, is being held up."""
+TOLERANCE = 1.3
+"""On slower hardware the aim is this many times the delay that live work has by itself."""
 OVERLOADED_DELAY_S = 0.5
-CUT_EVERY_S = 0.25
-GROWTH_PER_S = 1.0
-CAUTIOUS_GROWTH_PER_S = 0.05
-"""Near the rate that last hurt."""
+GAIN = 0.15
+"""The rate grows by this share in a round without any delay, holds at the aim, and falls above it."""
+DEEPEST_CUT = 0.5
+LEARNING_ROUNDS = 20
 
 
 class Budget:
@@ -22,15 +27,13 @@ class Budget:
         self.paused = False
         self._adaptive = fixed is None
         self._tokens = 0.0
-        self._time: float | None = None
-        self._cut = float("-inf")
-        self._hurt_at = float("inf")
-        self._usual_delay = 0.0
-        self._last_spent = float("-inf")
+        self._time = self._round_began = self._last_spent = -math.inf
+        self._worst = self._usual_delay = 0.0
+        self._wanted_more = False
 
     def spend(self, size: int) -> None:
         self._tokens -= size
-        if size and self._time is not None:
+        if size:
             self._last_spent = self._time
 
     @property
@@ -38,21 +41,24 @@ class Budget:
         return self._tokens >= 0 and not self.paused
 
     def observe(self, now: float, delay: float, overloaded: bool) -> None:
-        elapsed = 0.0 if self._time is None else min(now - self._time, 1.0)
-        self._time = now
+        elapsed, self._time = min(now - self._time, 1.0), now
         if self._adaptive:
-            self._adapt(now, elapsed, delay, overloaded)
+            self.paused = overloaded or delay > max(OVERLOADED_DELAY_S, 4 * self._usual_delay)
+            self._worst = max(self._worst, delay)
+            self._wanted_more |= self._tokens < 0
+            if now - self._round_began >= ROUND_S:
+                self._adapt(idle=now - self._last_spent > 1.0)
+                self._round_began, self._worst, self._wanted_more = now, 0.0, False
         # Debt is forgiven after a while, so that one large read at a high rate can't stop work for minutes after a cut.
-        self._tokens = min(max(self._tokens, -10 * self.rate) + self.rate * elapsed, self.rate * BURST_S)
+        self._tokens = min(max(self._tokens, -2 * self.rate) + self.rate * elapsed, self.rate * BURST_S)
 
-    def _adapt(self, now: float, elapsed: float, delay: float, overloaded: bool) -> None:
-        self.paused = overloaded or delay > max(OVERLOADED_DELAY_S, 4 * self._usual_delay)
-        if now - self._last_spent > 1.0:
-            self._usual_delay += (delay - self._usual_delay) * min(1.0, elapsed / 10)
-        elif delay > max(HEALTHY_DELAY_S, 2 * self._usual_delay):
-            if now - self._cut >= CUT_EVERY_S:
-                self._hurt_at = self.rate if now - self._cut > 4 * CUT_EVERY_S else self._hurt_at
-                self._cut, self.rate = now, max(FLOOR, self.rate * 0.7)
-        elif self._tokens < 0:
-            cautious = 0.7 * self._hurt_at <= self.rate <= 1.2 * self._hurt_at
-            self.rate = min(CEILING, self.rate * (1 + elapsed * (CAUTIOUS_GROWTH_PER_S if cautious else GROWTH_PER_S)))
+    def _adapt(self, idle: bool) -> None:
+        # Delay that remains when background work is at its least is not that work's doing.
+        if idle or self.rate <= 2 * FLOOR:
+            self._usual_delay += (self._worst - self._usual_delay) / LEARNING_ROUNDS
+        elif self._worst < self._usual_delay:
+            self._usual_delay += (self._worst - self._usual_delay) / (10 * LEARNING_ROUNDS)
+        aim = max(HEALTHY_DELAY_S, TOLERANCE * self._usual_delay)
+        factor = max(DEEPEST_CUT, 1 + GAIN * (1 - self._worst / aim))
+        if self._wanted_more if factor > 1 else not idle:
+            self.rate = min(CEILING, max(FLOOR, self.rate * factor))

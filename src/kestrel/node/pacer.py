@@ -64,10 +64,11 @@ class Pacer:
         self._paced: list[_Paced] = []
 
     async def spend(self, size: int, essential: bool) -> None:
-        """Closing, amending and repair are essential: they never wait, and what they use is not there for the rest."""
-        while not essential and not self.budget.available:
-            await asyncio.sleep(BUSY_TICK_S)
-        self.budget.spend(size)
+        """Closing, amending and repair are essential: they never wait, and their debt could starve the rest."""
+        if not essential:
+            while not self.budget.available:
+                await asyncio.sleep(BUSY_TICK_S)
+            self.budget.spend(size)
 
     @contextlib.asynccontextmanager
     async def pacing(self, pid: int, guaranteed: bool) -> AsyncIterator[None]:
