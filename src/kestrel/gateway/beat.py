@@ -12,6 +12,8 @@ from collections.abc import Callable
 from kestrel.node.submit import Submit
 
 BEAT_S = 0.075
+LARGE_BEAT_S = 0.04
+"""With many partitions each answer waits for the slowest of many bursts, so the bursts must be shorter."""
 _TIMER_ERROR_S = 0.005
 _FEWEST_REQUESTS = 12
 """In one beat. Fewer don't save enough to be worth the wait."""
@@ -27,6 +29,10 @@ class SubmitOnBeat(Submit):
     gateway: str
 
 
+def period_for(partitions: int) -> float:
+    return LARGE_BEAT_S if partitions >= _MANY_LEADERS else BEAT_S
+
+
 def until_next(period_s: float, offset_s: float = 0.0) -> float:
     """Seconds until the wall clock is next `offset_s` past a multiple of the period. A timer may fire early."""
     return (offset_s - time.time() - _TIMER_ERROR_S) % period_s + _TIMER_ERROR_S
@@ -38,7 +44,8 @@ class Beat:
     Their requests would wait for the flush anyway. Left in the kernel until then, they don't wake the process.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, period_s: float = BEAT_S) -> None:
+        self.period_s = period_s
         self.kept = False
         self.strained = False
         """The gateway is refusing work by a budget that assumes an even flow, so it reads without waiting."""
@@ -54,10 +61,10 @@ class Beat:
 
     def review(self, connections: int, now: float) -> None:
         """`connections` are those that may be sending events."""
-        rate = self.requests / max(BEAT_S, now - self._reviewed_at)
-        waiting = rate * (BEAT_S + self.answer_s)
+        rate = self.requests / max(self.period_s, now - self._reviewed_at)
+        waiting = rate * (self.period_s + self.answer_s)
         affordable = self.leaders >= _MANY_LEADERS or waiting <= _MOST_OF_CONNECTIONS * connections
-        self.kept = rate * BEAT_S >= _FEWEST_REQUESTS and affordable
+        self.kept = rate * self.period_s >= _FEWEST_REQUESTS and affordable
         self.requests, self._reviewed_at = 0, now
 
     @property

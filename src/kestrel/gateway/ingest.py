@@ -11,7 +11,7 @@ from kestrel.errors import Overloaded
 from kestrel.gateway.admission import Admission
 from kestrel.gateway.api import Exchange, Sender
 from kestrel.gateway.batch import Answer, Batch, Parcel, Ticket
-from kestrel.gateway.beat import BEAT_S, Beat, until_next
+from kestrel.gateway.beat import Beat, until_next
 from kestrel.gateway.dispatch import Dispatcher
 from kestrel.gateway.http import JSON, NDJSON, Request, Response, UnsupportedType
 from kestrel.gateway.large import LargeBodies
@@ -105,7 +105,7 @@ class Ingest:
         self._first_at = time.monotonic()
         loop = asyncio.get_running_loop()
         if self._beat.kept or self._beat.has_parked:
-            self._flush_timer = loop.call_later(until_next(BEAT_S), self._flush_on_beat)
+            self._flush_timer = loop.call_later(until_next(self._beat.period_s), self._flush_on_beat)
             return
         company = self._last_requests - 1 if self._dispatcher.idle else self._last_requests + 1
         if company > 0:

@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING
 from kestrel.counting.decode import partition_of
 from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.gateway.api import Access
-from kestrel.gateway.beat import BEAT_S, until_next
+from kestrel.gateway.beat import period_for, until_next
 from kestrel.gateway.http import Feed, Request
 from kestrel.serving import source
 from kestrel.serving.calendar import check_range
@@ -30,7 +30,7 @@ from kestrel.serving.stream import Groups, Stream, deliver
 if TYPE_CHECKING:
     from kestrel.node.node import Node
 
-POLL_S = 2 * BEAT_S
+BEATS_IN_POLL = 2
 """Most of a stream's delay, and the price of its messages. `journal/streams.md` has the trade-off."""
 LOOP_SHARE = 0.12
 """Polls slow down, as far as the pace of heartbeats, rather than take more than this of a gateway's time.
@@ -54,7 +54,8 @@ Pool = dict[Stream, None]
 class Pace:
     """How often a gateway's channels poll. Saving events comes first, and a longer wait merges more changes."""
 
-    def __init__(self) -> None:
+    def __init__(self, beat_s: float) -> None:
+        self._beat_s = beat_s
         self._round_s: dict[int, float] = {}
 
     def note(self, partition: int, seconds: float) -> None:
@@ -66,12 +67,12 @@ class Pace:
 
     @property
     def interval_s(self) -> float:
-        return min(max(POLL_S, sum(self._round_s.values()) / LOOP_SHARE), HEARTBEAT_S - SWEEP_S)
+        return min(max(BEATS_IN_POLL * self._beat_s, sum(self._round_s.values()) / LOOP_SHARE), HEARTBEAT_S - SWEEP_S)
 
     def wait_s(self, round_s: float) -> float:
         """From the end of a round that took so long until the next, which begins just after a flush."""
-        interval = math.ceil(self.interval_s / BEAT_S - 0.01) * BEAT_S
-        return until_next(interval if round_s < interval - BEAT_S / 4 else BEAT_S, _AFTER_FLUSH_S)
+        interval = math.ceil(self.interval_s / self._beat_s - 0.01) * self._beat_s
+        return until_next(interval if round_s < interval - self._beat_s / 4 else self._beat_s, _AFTER_FLUSH_S)
 
 
 class Channel:
@@ -209,7 +210,7 @@ class _Queue:
 
 def install(node: Node) -> None:
     channels: dict[int, Channel] = {}
-    pace = Pace()
+    pace = Pace(period_for(node.view.settings.partitions))
 
     async def get(request: Request) -> Feed:
         start = LAST_HOUR
