@@ -52,6 +52,10 @@ class Leader:
         up = [p for p in self.peers.values() if p.node in nodes and self._reviewed - p.heard <= timing.STALL]
         return bool(up) and all(peer.fitness is Fitness.FULL for peer in up)
 
+    def undisputed(self, now: Now) -> bool:
+        heard = self._second(self.replica.route, ALWAYS, lambda peer: peer.heard, NEVER)
+        return self.accepting(now) and self.fenced_since is None and now.monotonic - heard < timing.AGREE_SILENCE
+
     def clocks(self, now: Now) -> Reading:
         nodes = self.replica.route.nodes
         return read_clocks(now, (peer.clock for peer in self.peers.values() if peer.clock and peer.node in nodes))
@@ -98,7 +102,7 @@ class Leader:
         if now.monotonic - self._reviewed >= timing.HEARTBEAT:
             self._review(now)
         if self._successor and replica.commit == self.log.last:
-            replica.send(self._successor, Handover(replica.route))
+            replica.send(self._successor, Handover(replica.route, self.log.last))
             self._successor = ""
         if now.monotonic - self._appended >= timing.TICK and self.accepting(now):
             self.append(now, self.stamp(now))

@@ -79,6 +79,9 @@ class Pull(_Message, frozen=True):
 class Handover(_Message, frozen=True):
     """The leader asks the receiver to take over."""
 
+    last: int
+    """Where the leader stopped writing. A receiver that holds more knows that it has since given up waiting."""
+
 
 class Moved(_Message, frozen=True):
     """The answer to a message from an older term."""

@@ -89,10 +89,11 @@ class Replica:
         return self.leader is not None or self.node in self._standbys
 
     def in_touch(self, now: Now) -> bool:
-        """Seated in a term whose leader is heard, with all that it has committed."""
+        """Seated, with all that is committed, and hearing the leader so well that no takeover is near."""
         if self.leader:
-            return not self.leader.stalled
-        heard = now.monotonic - self._heard <= timing.STALL and self._leader_commit is not None
+            return self.leader.undisputed(now)
+        heard = now.monotonic - self._heard < timing.AGREE_SILENCE and self._leader_commit is not None
+        heard = heard and self.candidate is None
         return self.seated and not self.fenced and heard and self.commit >= (self._leader_commit or 0)
 
     def waiting(self) -> str | None:
@@ -162,7 +163,7 @@ class Replica:
             case Pull():
                 snapshot, entries = read_after(self.log, message.after)
                 self.send(sender, Append(self.route, message.after, self.commit, NEVER, entries, snapshot, True))
-            case Handover() if self.eligible and not self.candidate:
+            case Handover() if self.log.last <= message.last and self.eligible and not self.candidate:
                 self.candidate = Candidate(self, now, Phase.READ)
 
     def poll(self, now: Now) -> None:

@@ -89,9 +89,8 @@ class Partition:
     @property
     def caught_up(self) -> bool:
         replica = self.replica
-        if replica.leader:
-            return self.leading
-        return replica.in_touch(self.node.now()) and (replica.warm or not replica.should_fold)
+        working = self.leading if replica.leader else replica.warm or not replica.should_fold
+        return working and replica.in_touch(self.node.now())
 
     def age_ms(self) -> int:
         """An upper bound on the age of `timeline.time` that no single wrong clock can lower."""
