@@ -112,7 +112,7 @@ async def _story(world):
 
 
 def _settled(world, epoch):
-    """Every partition is where its plan wants it and knows so, has three seats taken, and has finished the epoch."""
+    """Every partition is where its plan wants it, on three up-to-date replicas, and has finished the epoch."""
     for number, route in world.routes.items():
         plan = world.plans[number]
         if route.leader != plan.nodes[0] or set(route.nodes) != set(plan.nodes):
@@ -120,7 +120,7 @@ def _settled(world, epoch):
         partitions = [world.processes[name].partitions.get(number) for name in plan.nodes]
         if not all(partition and partition.caught_up for partition in partitions):
             return False
-        if any(partition.replica.plan != plan for partition in partitions):
+        if any(p.replica.plan != plan or p.replica.fitness != p.node.fitness for p in partitions):
             return False
         require(not any(p.state.differences for p in partitions), "P6: the alarm says that the two paths differed")
         if partitions[0].timeline.last_epoch != epoch or partitions[0].timeline.replay:
