@@ -37,5 +37,12 @@ def test_it_is_not_starved_where_live_work_is_slow_by_itself():
     assert rate > 15 * MIB
 
 
+def test_one_stall_does_not_excuse_later_delay():
+    budget = Budget()
+    budget.observe(0.0, 20.0, False)
+    _, delays = run(budget, 50 * MIB, 60, start=TICK)
+    assert delays[len(delays) * 99 // 100] < 0.3
+
+
 def test_a_fixed_rate_is_kept():
     assert 9.5 * MIB < run(Budget(10 * MIB), 100 * MIB, 20)[0] < 10.5 * MIB

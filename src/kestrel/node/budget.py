@@ -49,16 +49,19 @@ class Budget:
             if now - self._round_began >= ROUND_S:
                 self._adapt(idle=now - self._last_spent > 1.0)
                 self._round_began, self._worst, self._wanted_more = now, 0.0, False
-        # Debt is forgiven after a while, so that one large read at a high rate can't stop work for minutes after a cut.
-        self._tokens = min(max(self._tokens, -2 * self.rate) + self.rate * elapsed, self.rate * BURST_S)
+        self._tokens = min(self._tokens + self.rate * elapsed, self.rate * BURST_S)
 
     def _adapt(self, idle: bool) -> None:
         # Delay that remains when background work is at its least is not that work's doing.
         if idle or self.rate <= 2 * FLOOR:
-            self._usual_delay += (self._worst - self._usual_delay) / LEARNING_ROUNDS
+            # One long stall must not pass for the usual.
+            sample = min(self._worst, 2 * max(self._usual_delay, HEALTHY_DELAY_S))
+            self._usual_delay += (sample - self._usual_delay) / LEARNING_ROUNDS
         elif self._worst < self._usual_delay:
             self._usual_delay += (self._worst - self._usual_delay) / (10 * LEARNING_ROUNDS)
         aim = max(HEALTHY_DELAY_S, TOLERANCE * self._usual_delay)
         factor = max(DEEPEST_CUT, 1 + GAIN * (1 - self._worst / aim))
         if self._wanted_more if factor > 1 else not idle:
-            self.rate = min(CEILING, max(FLOOR, self.rate * factor))
+            rate = min(CEILING, max(FLOOR, self.rate * factor))
+            # A debt keeps its length in seconds, or one read at a high rate would stop work for minutes after a cut.
+            self._tokens, self.rate = self._tokens * rate / self.rate, rate
