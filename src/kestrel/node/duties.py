@@ -93,7 +93,8 @@ async def compact_once(node: Node, partition: Partition) -> bool:
     job = plan_compaction(partition.timeline)
     if job is None:
         return False
-    node.files.require_room(sum(file.size for file in job.files))
+    if size := sum(file.size for file in job.files if file.overlaps(job.start, job.end)):
+        node.files.require_room(size)
     rewrite = await node.workers.run("compact", compact, job)
     return await partition.propose(replace(rewrite, added=await _spread(node, partition, rewrite.added)))
 
