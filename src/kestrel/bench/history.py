@@ -93,6 +93,8 @@ async def _send(history: History, lane: Lane, sender: Sender, progress: _Progres
             tally.add(events)
         batch = Batch(events, source.render(events), range(len(events)), time.time())
         await progress.wait(sender, (_IN_FLIGHT - 1) * size)
+        # With a distant --start-at, the end of the history has not happened yet.
+        await asyncio.sleep(max(0.0, events.time[-1] / 1000 - time.time()))
         sender.submit(batch)
         if lane.number == 0 and time.time() - reported > _REPORT_S:
             reported, sent = time.time(), progress.events * lane.total
