@@ -76,6 +76,21 @@ since it takes the old run's tasks with it.
 
 Each planted bug was caught within the first six seeds. After the fix, seeds 704 to 1,143 passed.
 
+## Ten thousand seeds
+
+The first run of seeds 10,000 to 19,999 broke no promise, but in 11 the last read or invoice was refused, always within
+milliseconds of the cluster calling itself healthy. There were three causes.
+
+- **The system's:** a replica said it was caught up while it was campaigning, or while its leader had been silent for
+  long enough to start a takeover. `/healthz` and `kestrel cluster wait` rest on that word. It now means that no takeover
+  is near. That cured six seeds.
+- **The test's, twice:** it took the cluster for settled while a leader's watch had not delivered the last plan, or
+  before the leader had noticed that its disk had healed. Handing over was right in both cases. The test now waits for
+  both, within the same deadline.
+
+My first guess for the last five was a delayed `Handover` message. It wasn't, but a replica did obey an outdated one, and
+no longer does.
+
 ## Known, and left
 
 - If two of three clocks jump forward, log time follows and never returns, and retention follows it. Nodes on one machine
