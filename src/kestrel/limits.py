@@ -1,4 +1,4 @@
-"""Every limit that a user can meet. `docs/limits.md` lists them."""
+"""The limits on requests, answers, gateways, partitions and nodes. `docs/limits.md` lists them."""
 
 KIB = 1024
 MIB = 1024 * KIB

@@ -10,7 +10,7 @@ class PartitionReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=
     term: int = 0
     leading: bool = False
     caught_up: bool = False
-    """It holds a seat in the current term, and has applied about all that is committed."""
+    """It holds a seat in the current term, has about all that is committed, and sees no takeover coming."""
     warm: bool = False
     """It keeps the fast path's counts, so it could lead at once."""
     position: int = 0
@@ -34,7 +34,7 @@ class PartitionReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=
     """Copies of archives and result blocks that are still to be made."""
     epoch: int = 1
     background: tuple[str, ...] = ()
-    """Work under way, in words: "replay of epoch 2: 40%", "compaction"."""
+    """Work under way, in words: "replay of epoch 2: 1,000 events"."""
     alarms: tuple[str, ...] = ()
     """Whatever else an operator must know, in words: the two paths differed, events are refused, clocks disagree."""
 

@@ -1,4 +1,4 @@
-"""Run one node. `kestrel machine` starts one of these for each core, and is the usual way to deploy.
+"""Run one node. `kestrel machine` starts one of these for every two cores, and is the usual way to deploy.
 
   kestrel node --name a-0 --dir /var/lib/kestrel/a-0 --secret-file /etc/kestrel/secret \\
       --etcd http://10.0.0.1:2379,http://10.0.0.2:2379,http://10.0.0.3:2379 --host 10.0.0.1

@@ -13,7 +13,7 @@ class Fitness(IntEnum):
 
     FIT = 0
     AILING = 1
-    """Its disk is very slow, or it was lately slow or full."""
+    """Its disk is or was lately slow or full, its closings were stuck, or it lacks an unfinished epoch's code."""
     FULL = 2
 
 

@@ -64,7 +64,7 @@ class Pacer:
         self._paced: list[_Paced] = []
 
     async def spend(self, size: int, essential: bool) -> None:
-        """Closing, amending and repair are essential: they never wait, and their debt could starve the rest."""
+        """Essential work, such as closing, never waits. Nor is it charged, since its debt could starve the rest."""
         if not essential:
             while not self.budget.available:
                 await asyncio.sleep(BUSY_TICK_S)
