@@ -204,6 +204,9 @@ class Background:
     async def spend(self, size, essential):
         pass
 
+    def note_wait(self, seconds):
+        pass
+
     def require_room(self, size):
         pass
 

@@ -26,7 +26,7 @@ _MANY_LEADERS = 10
 class SubmitOnBeat(Submit):
     """A leader waits for one of these from each gateway that has been sending them."""
 
-    gateway: str
+    gateway: str = ""
 
 
 def period_for(partitions: int) -> float:

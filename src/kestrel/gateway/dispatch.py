@@ -15,6 +15,7 @@ from kestrel.net.rpc import Network
 from kestrel.node.submit import Part, Result, Submit, Submitted
 
 _SUBMIT_BYTES = 4 * limits.MIB
+_SLOWEST_FOR_S = 0.2
 _OVERDUE_S = 0.1
 """A leader that hands over in good order answers within this, so there is no need to send again."""
 _LATELY_S = 2.0
@@ -41,9 +42,15 @@ class Dispatcher:
         self._flights: dict[_Flight, asyncio.Task[None]] = {}
         self._touched: dict[Batch, None] = {}
         self._full_at = float("-inf")
+        self._slowest_s = self._slowest_at = 0.0
         self.answer_s = 0.0
         """The recent mean time of a message's round trip."""
         self._offered_bytes = self._excess_bytes = 0
+
+    @property
+    def slowest_s(self) -> float:
+        """The longest that a leader has taken to answer in the last moments."""
+        return self._slowest_s if time.monotonic() < self._slowest_at + _SLOWEST_FOR_S else 0.0
 
     @property
     def queued_bytes(self) -> int:
@@ -141,6 +148,8 @@ class Dispatcher:
         del self._flights[flight]
         now = time.monotonic()
         self.answer_s += (now - flight.sent_at - self.answer_s) / 64
+        if now - flight.sent_at > self.slowest_s:
+            self._slowest_s, self._slowest_at = now - flight.sent_at, now
         for parcel, result in zip(flight.parcels, results, strict=True):
             lane = self._lanes[parcel.chunk.partition]
             if parcel in flight.recalled:
@@ -158,7 +167,8 @@ class Dispatcher:
     async def _submit(self, flight: _Flight) -> list[Result]:
         chunks = (parcel.chunk for parcel in flight.parcels)
         parts = [Part(c.partition, c.rows, c.count, c.min_time, c.max_time) for c in chunks]
-        submit = SubmitOnBeat(parts, self._network.name) if flight.on_beat else Submit(parts)
+        slowest_s = self.slowest_s
+        submit = SubmitOnBeat(parts, slowest_s, self._network.name) if flight.on_beat else Submit(parts, slowest_s)
         try:
             return (await self._network.call(flight.leader, submit, Submitted, 2 * limits.INGEST_DEADLINE_S)).results
         except (Unreachable, NotLeader):

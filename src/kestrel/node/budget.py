@@ -12,6 +12,10 @@ ROUND_S = 0.25
 HEALTHY_DELAY_S = 0.06
 TOLERANCE = 1.3
 """On slower hardware the aim is this many times the delay that live work has by itself."""
+SLOW_DELAY_S = 0.15
+SLOW_TOLERANCE = 1.1
+"""Senders fall behind when answers take 250 ms, so above `SLOW_DELAY_S` the aim leaves less room."""
+FORGET_AFTER_S = 5.0
 OVERLOADED_DELAY_S = 0.5
 GAIN = 0.15
 """The rate grows by this share in a round without any delay, holds at the aim, and falls above it."""
@@ -46,6 +50,9 @@ class Budget:
             self.paused = overloaded or delay > max(OVERLOADED_DELAY_S, 4 * self._usual_delay)
             self._worst = max(self._worst, delay)
             self._wanted_more |= self._tokens < 0
+            if self._tokens >= 0 and now - self._last_spent > FORGET_AFTER_S:
+                # What was harmless under an earlier load says nothing about the next.
+                self.rate = min(self.rate, START)
             if now - self._round_began >= ROUND_S:
                 self._adapt(idle=now - self._last_spent > 1.0)
                 self._round_began, self._worst, self._wanted_more = now, 0.0, False
@@ -59,7 +66,8 @@ class Budget:
             self._usual_delay += (sample - self._usual_delay) / LEARNING_ROUNDS
         elif self._worst < self._usual_delay:
             self._usual_delay += (self._worst - self._usual_delay) / (10 * LEARNING_ROUNDS)
-        aim = max(HEALTHY_DELAY_S, TOLERANCE * self._usual_delay)
+        usual = self._usual_delay
+        aim = max(HEALTHY_DELAY_S, min(TOLERANCE * usual, SLOW_DELAY_S), SLOW_TOLERANCE * usual)
         factor = max(DEEPEST_CUT, 1 + GAIN * (1 - self._worst / aim))
         if self._wanted_more if factor > 1 else not idle:
             rate = min(CEILING, max(FLOOR, self.rate * factor))

@@ -22,6 +22,8 @@ if TYPE_CHECKING:
 
 BUSY_TICK_S = 0.02
 IDLE_TICK_S = 0.1
+BYTES_FOR_CPU_SECOND = 32 * MIB
+"""Idle priority doesn't stop a worker from sharing a core's caches and its sibling thread, so its CPU is charged too."""
 GUARANTEED_SHARE = 0.5
 """Of each second, in which compaction runs whatever the budget says, so that files can't pile up without end."""
 
@@ -43,8 +45,9 @@ class _Paced:
     stopped: bool = False
 
     def newly_moved(self) -> int:
-        counters = self.process.io_counters()
-        before, self.moved = self.moved, counters.read_bytes + counters.write_bytes
+        counters, cpu = self.process.io_counters(), self.process.cpu_times()
+        before = self.moved
+        self.moved = counters.read_bytes + counters.write_bytes + int((cpu.user + cpu.system) * BYTES_FOR_CPU_SECOND)
         return self.moved - before
 
     def allow(self, running: bool) -> None:
@@ -60,8 +63,12 @@ class Pacer:
         self.node = node
         rate = _fixed_rate(os.environ.get("KESTREL_PACING", "adaptive"))
         self.budget = Budget(rate if rate is None else min(rate, 1e15))
-        self.loop_lag = 0.0
+        self._noted_wait = 0.0
         self._paced: list[_Paced] = []
+
+    def note_wait(self, seconds: float) -> None:
+        """A request waits for its slowest partition, which this node's work can hold up without being slow itself."""
+        self._noted_wait = max(self._noted_wait, seconds)
 
     async def spend(self, size: int, essential: bool) -> None:
         """Essential work, such as closing, never waits. Nor is it charged, since its debt could starve the rest."""
@@ -92,11 +99,12 @@ class Pacer:
             began = time.monotonic()
             await asyncio.sleep(tick)
             now = self.node.now()
-            self.loop_lag = max(0.0, now.monotonic - began - tick)
+            self.note_wait(now.monotonic - began - tick)
             partitions = self.node.partitions.values()
             waits = [partition.intake.waited(now) for partition in partitions]
             overloaded = any(partition.leading and partition.pressure().level >= 0.5 for partition in partitions)
-            self.budget.observe(now.monotonic, max(self.loop_lag, self.node.wal.sync_seconds, *waits), overloaded)
+            self.budget.observe(now.monotonic, max(self._noted_wait, self.node.wal.sync_seconds, *waits), overloaded)
+            self._noted_wait = 0.0
             metrics.REPLAY_BUDGET.set(0 if self.budget.paused else self.budget.rate)
             for paced in self._paced:
                 with contextlib.suppress(psutil.Error):

@@ -139,6 +139,7 @@ class Replication:
             for part in request.parts
         ]
         self._gathered += 1
+        self.node.pacer.note_wait(request.slowest_s)
         self._plan_write(request.gateway if isinstance(request, SubmitOnBeat) else "")
         self._unanswered += 1
         try:

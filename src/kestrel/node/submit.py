@@ -40,6 +40,8 @@ class Result(Struct, array_like=True, gc=False):
 
 class Submit(Struct):
     parts: list[Part]
+    slowest_s: float = 0.0
+    """How long the gateway's slowest leader has just taken to answer. Background work everywhere yields to it."""
 
 
 class Submitted(Struct):

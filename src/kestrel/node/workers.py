@@ -73,7 +73,7 @@ class _Worker:
     async def start(self) -> asyncio.subprocess.Process:
         if self.process is None or self.process.returncode is not None:
             self._has_answered = False
-            command = (sys.executable, "-m", "kestrel.node.worker", self.lane, str(self.node.files.shelf.root))
+            command = (sys.executable, "-P", "-m", "kestrel.node.worker", self.lane, str(self.node.files.shelf.root))
             pipe = asyncio.subprocess.PIPE
             self.process = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe, limit=1 << 22)
         return self.process
