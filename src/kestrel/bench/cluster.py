@@ -51,7 +51,7 @@ class LocalCluster:
 async def local_cluster(directory: Path, flags: list[str]) -> AsyncIterator[LocalCluster]:
     directory.mkdir(parents=True, exist_ok=True)
     log, began = directory / "bench-cluster.log", time.time()
-    command = [sys.executable, "-m", "kestrel", "up", "--dir", str(directory), *flags]
+    command = [sys.executable, "-P", "-m", "kestrel", "up", "--dir", str(directory), *flags]
     with log.open("wb") as output:
         process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.STDOUT)
     try:

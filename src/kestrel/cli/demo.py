@@ -73,7 +73,7 @@ async def _until_signalled(folder: Path, port: int, once: bool) -> None:
 
 @asynccontextmanager
 async def _cluster(folder: Path, port: int) -> AsyncIterator[asyncio.subprocess.Process]:
-    command = ["-m", "kestrel", "up", "--dir", str(folder / "data"), "--nodes", str(NODES), "--port", str(port)]
+    command = ["-P", "-m", "kestrel", "up", "--dir", str(folder / "data"), "--nodes", str(NODES), "--port", str(port)]
     with (folder / "up.log").open("wb") as log:
         up = await asyncio.create_subprocess_exec(
             sys.executable, *command, *SETTINGS, stdin=asyncio.subprocess.DEVNULL, stdout=log, stderr=log
