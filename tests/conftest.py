@@ -2,12 +2,16 @@
 
 import contextlib
 import shutil
+import signal
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 
 import pytest
 
 from tests.cluster import Cluster, Etcd
+
+# A shell that starts the tests in the background ignores Ctrl-C, and the commands under test would inherit that.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 _running: list[Cluster] = []
 
