@@ -5,15 +5,16 @@ each leader writes, replicates and folds once for all of them. Clocks that disag
 """
 
 import contextlib
+import os
 import select
 import time
 from collections.abc import Callable
+from functools import cache
 
+from kestrel.errors import Invalid
 from kestrel.node.submit import Submit
 
 BEAT_S = 0.075
-LARGE_BEAT_S = 0.04
-"""With many partitions each answer waits for the slowest of many bursts, so the bursts must be shorter."""
 _TIMER_ERROR_S = 0.005
 _FEWEST_REQUESTS = 12
 """In one beat. Fewer don't save enough to be worth the wait."""
@@ -29,13 +30,18 @@ class SubmitOnBeat(Submit):
     gateway: str = ""
 
 
-def period_for(partitions: int) -> float:
-    return LARGE_BEAT_S if partitions >= _MANY_LEADERS else BEAT_S
+@cache
+def period_s() -> float:
+    """A shorter beat answers sooner, and costs each pair of gateway and leader more messages."""
+    setting = os.environ.get("KESTREL_BEAT_MS")
+    if setting is not None and not (setting.isascii() and setting.isdecimal() and 20 <= int(setting) <= 200):
+        raise Invalid(f"KESTREL_BEAT_MS is {setting!r}; give 20 to 200 milliseconds, the same on every node")
+    return BEAT_S if setting is None else int(setting) / 1000
 
 
-def until_next(period_s: float, offset_s: float = 0.0) -> float:
+def until_next(every_s: float, offset_s: float = 0.0) -> float:
     """Seconds until the wall clock is next `offset_s` past a multiple of the period. A timer may fire early."""
-    return (offset_s - time.time() - _TIMER_ERROR_S) % period_s + _TIMER_ERROR_S
+    return (offset_s - time.time() - _TIMER_ERROR_S) % every_s + _TIMER_ERROR_S
 
 
 class Beat:
@@ -44,8 +50,8 @@ class Beat:
     Their requests would wait for the flush anyway. Left in the kernel until then, they don't wake the process.
     """
 
-    def __init__(self, period_s: float = BEAT_S) -> None:
-        self.period_s = period_s
+    def __init__(self) -> None:
+        self.period_s = period_s()
         self.kept = False
         self.strained = False
         """The gateway is refusing work by a budget that assumes an even flow, so it reads without waiting."""

@@ -15,7 +15,6 @@ from kestrel import metrics
 from kestrel.errors import Conflict, Unavailable
 from kestrel.gateway import issuing, openapi
 from kestrel.gateway.api import Access, Api
-from kestrel.gateway.beat import Beat, period_for
 from kestrel.gateway.dispatch import Dispatcher
 from kestrel.gateway.gauges import from_report, reading
 from kestrel.gateway.http import Request, Response, json_response
@@ -38,8 +37,7 @@ class Front:
     def __init__(self, node: Node) -> None:
         self._node = node
         api = node.api or Api()
-        beat = Beat(period_for(node.view.settings.partitions))
-        self.server = Server(api, tls_context(tls.cert, tls.key) if (tls := node.config.tls) else None, beat)
+        self.server = Server(api, tls_context(tls.cert, tls.key) if (tls := node.config.tls) else None)
         self._dispatcher = Dispatcher(node.leaders, node.network, node.view.settings.partitions)
         self._ingest: Ingest | None = None
         api.route("GET", "/healthz", self._health, Access.PUBLIC)

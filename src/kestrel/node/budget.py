@@ -12,9 +12,6 @@ ROUND_S = 0.25
 HEALTHY_DELAY_S = 0.06
 TOLERANCE = 1.3
 """On slower hardware the aim is this many times the delay that live work has by itself."""
-SLOW_DELAY_S = 0.15
-SLOW_TOLERANCE = 1.1
-"""Senders fall behind when answers take 250 ms, so above `SLOW_DELAY_S` the aim leaves less room."""
 FORGET_AFTER_S = 5.0
 OVERLOADED_DELAY_S = 0.5
 GAIN = 0.15
@@ -66,8 +63,7 @@ class Budget:
             self._usual_delay += (sample - self._usual_delay) / LEARNING_ROUNDS
         elif self._worst < self._usual_delay:
             self._usual_delay += (self._worst - self._usual_delay) / (10 * LEARNING_ROUNDS)
-        usual = self._usual_delay
-        aim = max(HEALTHY_DELAY_S, min(TOLERANCE * usual, SLOW_DELAY_S), SLOW_TOLERANCE * usual)
+        aim = max(HEALTHY_DELAY_S, TOLERANCE * self._usual_delay)
         factor = max(DEEPEST_CUT, 1 + GAIN * (1 - self._worst / aim))
         if self._wanted_more if factor > 1 else not idle:
             rate = min(CEILING, max(FLOOR, self.rate * factor))

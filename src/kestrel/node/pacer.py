@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 BUSY_TICK_S = 0.02
 IDLE_TICK_S = 0.1
 BYTES_FOR_CPU_SECOND = 32 * MIB
-"""Idle priority doesn't stop a worker from sharing a core's caches and its sibling thread, so its CPU is charged too."""
+"""A worker at idle priority still shares a core's caches and its sibling thread, so its CPU is charged too."""
 GUARANTEED_SHARE = 0.5
 """Of each second, in which compaction runs whatever the budget says, so that files can't pile up without end."""
 

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 
 from kestrel.errors import Conflict, Damaged, KestrelError
-from kestrel.gateway.beat import SubmitOnBeat, period_for
+from kestrel.gateway.beat import SubmitOnBeat, period_s
 from kestrel.log.messages import Append, Canvass, Fence, Message, MetaRequest, SwapRoute
 from kestrel.log.route import Route
 from kestrel.node.partition import Partition
@@ -150,7 +150,7 @@ class Replication:
     def _plan_write(self, on_beat: str) -> None:
         now = self.node.now().monotonic
         if on_beat:
-            beat_s = period_for(self.node.view.settings.partitions)
+            beat_s = period_s()
             self._on_beat = {name: at for name, at in self._on_beat.items() if now - at < 2 * beat_s} | {on_beat: now}
             due = now if min(self._on_beat.values()) > now - beat_s / 2 else now + GATHER_S
         else:

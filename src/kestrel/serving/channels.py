@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING
 from kestrel.counting.decode import partition_of
 from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.gateway.api import Access
-from kestrel.gateway.beat import period_for, until_next
+from kestrel.gateway.beat import period_s, until_next
 from kestrel.gateway.http import Feed, Request
 from kestrel.serving import source
 from kestrel.serving.calendar import check_range
@@ -210,7 +210,7 @@ class _Queue:
 
 def install(node: Node) -> None:
     channels: dict[int, Channel] = {}
-    pace = Pace(period_for(node.view.settings.partitions))
+    pace = Pace(period_s())
 
     async def get(request: Request) -> Feed:
         start = LAST_HOUR
