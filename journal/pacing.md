@@ -2,7 +2,7 @@
 
 ## The problem
 
-A replay reads as fast as the disk allows, and live commits wait behind it. The brief expects freshness to fall from
+A replay reads as fast as the disk allows, and live commits wait behind it. Freshness can then fall from
 1 s to 20 s. I wanted to see that happen before claiming to prevent it.
 
 ## How work is held back
