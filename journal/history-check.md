@@ -54,6 +54,51 @@ answer was wrong, and status named the cause.
 - About 20 s after a fault, leaders are balanced again and partitions show as degraded for a moment, so
   `kestrel cluster wait` can take 30 s.
 
+## Repeated after the fixes, and with the beat
+
+Nineteen runs, up to five at once on the shared machine, with 190 faults of all 25 kinds and 44 million durable events.
+All passed, and no check was changed. Seed 22 was run twice, to keep the logs of a slow recovery.
+
+| Seeds | Commits | Cluster | Requests/s | Events/s |
+|---|---|---|---|---|
+| 25 | b06c6bb | 3 nodes, SQLite | 50 | 2,900 |
+| 24, 34, 38 | b06c6bb, f67d018, f7b68e6 | 6 nodes in 3 zones; etcd, and SQLite for 38 | 50 | 1,900 |
+| 23, 26, 29, 31, 37 | b06c6bb (two), 56b0ec4, f67d018, f7b68e6 | 3 nodes, etcd; rolling restarts only | 50 | 58,600 |
+| 21, 30, 33, 36 | b06c6bb, 56b0ec4, f67d018, f7b68e6 | 3 nodes, SQLite | 1,200 | 5,200 |
+| 22, 27, 22, 32, 35 | b06c6bb (two), 56b0ec4, f67d018, f7b68e6 | 3 nodes, 12 partitions, etcd | 1,500 | 6,400 |
+| 28 | b06c6bb | 6 nodes in 3 zones, etcd | 1,800 | 4,300 |
+
+The last three rows had the beat on, and between them met every kind of fault. A line added to `Beat.review` in the
+tested copy logged it each second: it was kept in 58 to 90% of the gateways' seconds, counting restarts and the idle end,
+and nearly always with parked connections.
+
+- **Planned moves at 58,600 events/s with etcd.** Each rolling restart is three SIGTERMs. The 1.08 s did not return.
+  The 0.91 s came before a SIGTERM, while the machine was overloaded and another cluster stalled in the same seconds. The
+  other three pauses over 250 ms are unexplained.
+
+  | Seed | Longest pause in each rolling restart, s |
+  |---|---|
+  | 23 | 0.27, 0.91, 0.13 |
+  | 26 | 0.14, 0.21, 0.09 |
+  | 29 | 0.13, 0.38, 0.10 |
+  | 31 | 0.06, 0.25, 0.34 |
+  | 37 | 0.07, 0.17, 0.06 |
+
+- **`kestrel cluster wait` took 112, 51 and 50 s** after three faults with 12 partitions at 1,500 requests a second.
+  It wants six steady seconds, and partitions kept turning `degraded`. Status in seed 32 showed a few missing copies at
+  such moments, with every replica in step. The likely cause is new files whose third copy is late; it is not confirmed.
+- Two pauses of 2.7 s in seed 22 were the checker's own: it sent nothing for 2.6 s.
+
+## Changed tests
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Two planted bugs and the seal checks, 8a1914c | Yes. At 7171908 they ended in a `TypeError` in the stand-in and an `IndexError`. | Stricter. The test is unchanged and the oracle only gained checks, waived only for a `trust-disks` loss. The bugs now break P3 and P1. |
+| The planted replay that erases an amendment, 615e549 | Not rerun | It still breaks P3, at seed 0. |
+| `end <= used` after `trust-disks` | Yes. The earlier form was never committed; `end < used` fails at 8a1914c, seed 8, where the survivor held every record. | Yes. Without the skip all 12 seeds fail; without dropping a strayed replica, 6 do. |
+| The stale banner, a10e1f5 | Too weak: it passed on a hidden banner and on a frozen age. | Stricter: visible, and at least 6 s. |
+| No `time` column in a replay, d1c5987 | It described the old reads. | Yes: still an equality, with a smaller set. |
+
 ## The simulator's last read
 
 Commit 5855d85 sends that read to the stored leader. The old step was wrong. At e6b4501, seed 8, it followed the view of

@@ -20,6 +20,7 @@ from .faults import ETCD_FAULTS, NODE_FAULTS, ZONE_FAULTS, Faults
 from .local import PORTS, Local
 from .record import Record
 from .run import Plan, run, say
+from .senders import REQUESTS_PER_S
 from .verdict import check, report
 
 
@@ -31,6 +32,7 @@ def _arguments() -> argparse.Namespace:
     add("--seed", type=int, default=1)
     add("--duration", type=float, default=240, help="seconds of load (default 240)")
     add("--rate", type=int, default=3000, help="events a second (default 3000)")
+    add("--requests", type=int, default=REQUESTS_PER_S, help=f"requests a second (default {REQUESTS_PER_S})")
     add("--advertisers", type=int, help="default: 4 for each partition, and at least 24")
     add("--readers", type=int, default=6, help="polling readers, and as many streams (default 6)")
     add("--settle", type=float, default=120, help="seconds allowed for finishing, once the last window can close")
@@ -43,6 +45,7 @@ def _arguments() -> argparse.Namespace:
     add = parser.add_argument_group("a local cluster").add_argument
     add("--nodes", type=int, default=3)
     add("--zones", type=int, default=0)
+    add("--partitions", type=int, help="default: as for `kestrel up`")
     add("--etcd", action="store_true", help="start and fail a real etcd")
     add("--port", type=int, default=14000, help=f"the first of {PORTS} (default 14000)")
     add("--keep", action="store_true", help="keep the cluster's folder, also if the run passes")
@@ -52,6 +55,8 @@ def _arguments() -> argparse.Namespace:
     options.faults = possible if not options.faults else [k for k in options.faults.split(",") if k != "none"]
     if unknown := set(options.faults) - set(possible):
         parser.error(f"{', '.join(unknown)}: no such fault, or it needs --etcd or --zones 3")
+    if options.requests < 1:
+        parser.error("--requests must be at least 1")
     if options.url and not os.environ.get("KESTREL_TOKEN"):
         parser.error("--url needs an admin token in KESTREL_TOKEN")
     return options
@@ -61,7 +66,7 @@ async def _record(options: argparse.Namespace, folder: Path) -> Record:
     if task := asyncio.current_task():
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     error = options.clock_error if options.clock_error is not None else 250 if options.url else 10
-    load = options.seed, options.duration, options.rate, options.advertisers, options.readers
+    load = options.seed, options.duration, options.rate, options.requests, options.advertisers, options.readers
     plan = Plan(*load, options.settle, error, options.may_wait)
     if options.url:
         urls = [url.rstrip("/") for each in options.url for url in each.split(",") if url]
@@ -69,7 +74,7 @@ async def _record(options: argparse.Namespace, folder: Path) -> Record:
     cluster = Local(folder / "cluster", options.port)
     say(f"starting a cluster in {cluster.folder}")
     try:
-        await cluster.start(options.nodes, options.zones, options.etcd)
+        await cluster.start(options.nodes, options.zones, options.etcd, options.partitions)
         record = await run(cluster.urls, cluster.token, plan, lambda *it: Faults(cluster, options.faults, *it).run())
         record.troubles += [("recovery", f"{node.name} ended by itself") for node in cluster.nodes if not node.running]
         return record

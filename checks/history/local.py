@@ -80,12 +80,13 @@ class Local:
         self.made = 0
         self._up: Process | None = None
 
-    async def start(self, nodes: int, zones: int, etcd: bool) -> None:
+    async def start(self, nodes: int, zones: int, etcd: bool, partitions: int | None) -> None:
         logs = self.folder / "logs"
         logs.mkdir(parents=True)
         command = [*KESTREL, "up", "--dir", str(self.folder), "--port", str(self._port), "--nodes", str(nodes)]
         command += ["--no-restart", "--gone-after", f"{GONE_AFTER_S}s", *COUNTING]
         command += ["--zones", str(zones)] if zones else []
+        command += ["--partitions", str(partitions)] if partitions else []
         if etcd:
             command += ["--etcd", ",".join(self._start_etcd())]
         self._up = Process("up", command, logs / "up.log")

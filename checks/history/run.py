@@ -27,6 +27,7 @@ class Plan:
     seed: int
     duration: float
     rate: int
+    requests: int
     advertisers: int | None
     readers: int
     settle: float
@@ -43,9 +44,10 @@ async def run(urls: list[str], token: str, plan: Plan, inject: Injector | None) 
     async with gateways.session:
         record = _begin(await _settings(gateways), plan)
         say(f"seed {plan.seed}: {plan.rate:,} events/s for {plan.duration:g} s, {len(record.advertisers)} advertisers")
-        senders, operators = Senders(record, gateways, plan.rate), Operators(record, gateways)
+        senders, operators = Senders(record, gateways, plan.rate, plan.requests), Operators(record, gateways)
         async with asyncio.TaskGroup() as group:
             watchers = [group.create_task(senders.follow_receipts()) for _ in range(2)]
+            watchers.append(group.create_task(senders.stay_connected()))
             for n in range(plan.readers):
                 polling, streaming = Reader(record, gateways, f"poll{n}"), Reader(record, gateways, f"stream{n}")
                 watchers.append(group.create_task(polling.poll(cursors=n % 3 / 2)))

@@ -1,9 +1,11 @@
 """Ad servers: they send at a steady rate, resend what is in doubt, and follow receipts."""
 
 import asyncio
+import contextlib
 import gzip
 import random
 from collections import deque
+from urllib.parse import SplitResult, urlsplit
 
 from msgspec import DecodeError, json
 
@@ -11,8 +13,12 @@ from .events import Workload
 from .gateways import Gateways
 from .record import NOT_SENT, Column, Outcomes, Post, Record, now
 
-_REQUESTS_PER_S = 50
+REQUESTS_PER_S = 50
+_MOST_TICKS_PER_S = 200
 _MOST_IN_FLIGHT = 600
+"""Or two seconds' requests, if that is more."""
+_IDLE_S = 0.25
+"""Above the default rate, each gateway gets an idle connection for each request that it gets in this time."""
 _BACKLOG_S = 20
 _SEND_AGAIN = 0.02
 """The share of bodies that are sent again whole, whatever the answer."""
@@ -20,9 +26,16 @@ _GIVE_UP = 0.1
 """Some events are never resent. Only they can show that `refused` wrote nothing, and that doubt does no harm."""
 
 
+async def _connect(address: SplitResult) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    secure = address.scheme == "https"
+    return await asyncio.open_connection(address.hostname, address.port or (443 if secure else 80), ssl=secure)
+
+
 class Senders:
-    def __init__(self, record: Record, gateways: Gateways, rate: int) -> None:
-        self._record, self._gateways, self._rate = record, gateways, rate
+    def __init__(self, record: Record, gateways: Gateways, rate: int, requests: int) -> None:
+        self._record, self._gateways, self._rate, self._requests = record, gateways, rate, requests
+        self._per_tick = -(-requests // _MOST_TICKS_PER_S)
+        self._most_in_flight = max(_MOST_IN_FLIGHT, 2 * requests)
         self._workload = Workload(record)
         self._draw = random.Random(f"senders {record.seed}")
         self._tasks: set[asyncio.Task[None]] = set()
@@ -32,24 +45,47 @@ class Senders:
     async def run(self) -> None:
         last = now()
         while now() < self._record.ended:
-            await asyncio.sleep(1 / _REQUESTS_PER_S)
-            if size := int(min(now() - last, 200) * self._rate / 1000):
+            await asyncio.sleep(self._per_tick / self._requests)
+            elapsed = min(now() - last, 200) / 1000
+            count = max(1, round(elapsed * self._requests)) if self._per_tick > 1 else 1
+            if size := int(elapsed * self._rate / count):
                 last = now()
-                if len(self._tasks) < _MOST_IN_FLIGHT:
+                for _ in range(min(count, self._most_in_flight - len(self._tasks))):
                     self._start(self._workload.batch(size, int(last)))
                     self._resend(size)
+
+    async def stay_connected(self) -> None:
+        """Many senders leave most of their connections idle, and gateways batch differently when they see that."""
+        held: dict[str, list[tuple[asyncio.StreamReader, asyncio.StreamWriter]]] = {}
+        try:
+            while self._requests > REQUESTS_PER_S:
+                for url in list(self._gateways.urls):
+                    address, links = urlsplit(url), held.setdefault(url, [])
+                    for reader, writer in list(links):
+                        if reader.at_eof() or writer.is_closing():
+                            writer.close()
+                            links.remove((reader, writer))
+                    with contextlib.suppress(OSError):
+                        async with asyncio.timeout(0.5):
+                            while len(links) < _IDLE_S * self._requests / len(self._gateways.urls):
+                                links.append(await _connect(address))
+                await asyncio.sleep(0.5)
+        finally:
+            for links in held.values():
+                for _, writer in links:
+                    writer.close()
 
     async def drain(self) -> None:
         try:
             while self._tasks or self._backlog:
-                await asyncio.sleep(1 / _REQUESTS_PER_S)
-                self._resend(1 + self._rate // _REQUESTS_PER_S)
+                await asyncio.sleep(1 / REQUESTS_PER_S)
+                self._resend(1 + self._rate // REQUESTS_PER_S)
         finally:
             for task in self._tasks:
                 task.cancel()
 
     def _resend(self, size: int) -> None:
-        if self._backlog and len(self._tasks) < _MOST_IN_FLIGHT:
+        if self._backlog and len(self._tasks) < self._most_in_flight:
             self._start([self._backlog.popleft() for _ in range(min(2 * size, len(self._backlog)))])
 
     def _start(self, serials: list[int]) -> None:
