@@ -1,0 +1,79 @@
+# Final timing
+
+Every run is here, each with a new seed. Unless stated, the machine was an otherwise idle 32-core virtual machine (AMD
+EPYC) whose host had other tenants; it also ran the generators. *Stolen* is the time that its CPUs waited for the host.
+Each checkout was built with `python3 -m venv .venv && .venv/bin/pip install -q -e . zstandard`.
+
+## The standard load, with a replay
+
+    kestrel bench --nodes 6 --duration 60s --history 2e6 --start-at now
+    python benchmarks/fast_path.py --seed $RANDOM
+
+`baseline` (`f05bcfe`) and `b06c6bb` ran alternately: B1, C1, B2, C2, B3, C3. D is one later run of `2fc3c82`, which
+paces background work differently, on a fresh machine of the same kind, straight after the second peak below.
+
+| | B1 | B3 | C1 | C2 | C3 | D |
+|---|---|---|---|---|---|---|
+| Every count right, of 30 million events | yes | yes | yes | yes | yes | yes |
+| Saved events per CPU-second | 50,089 | 49,796 | 92,845 | 102,417 | 100,714 | 86,396 |
+| Freshness p50, ms | 135 | 148 | 124 | 119 | 119 | 129 |
+| Freshness p99, ms | 375 | 411 | 214 | 210 | 208 | 230 |
+| Freshness max, ms | 738 | 1,151 | 376 | 372 | 367 | 383 |
+| Refused, % | 0.026 | 0.027 | 0 | 0 | 0 | 0 |
+| Acknowledgement p99, ms | 364 | 372 | 140 | 135 | 135 | 167 |
+| Read p99, hour by minute, ms | 445 | 779 | 73 | 58 | 66 | 91 |
+| Read p99, day by hour, ms | 482 | 795 | 76 | 59 | 56 | 83 |
+| Read p99, 90 days by day, ms | 502 | 787 | 85 | 63 | 69 | 90 |
+| Closed to exact p99, s | 3.2 | 3.1 | 1.2 | 1.5 | 1.4 | 1.7 |
+| Pending to saved p99, s | 10.9 | 12.6 | 10.9 | 10.8 | 10.8 | 11.0 |
+| Replay, million events/s | 1.41 | 1.66 | 8.25 | 9.01 | 11.31 | 0.41 |
+| Replay, million per CPU-second | 1.30 | 1.29 | 7.46 | 7.84 | 6.57 | 5.95 |
+| Replay progressing, % | 90 | 97 | 70 | 70 | 100 | 30 |
+| Cutover at, s | 113 | 125 | 24 | 21 | 78 | 26 |
+| Cores: nodes | 5.30 | 5.33 | 3.37 | 3.03 | 3.13 | 3.58 |
+| Cores: reads and streams | 1.62 | 1.66 | 0.28 | 0.26 | 0.24 | 0.30 |
+| Cores: slow path and compaction | 1.07 | 1.05 | 0.66 | 0.62 | 0.60 | 0.74 |
+| Cores: replay | 1.09 | 1.28 | 1.11 | 1.15 | 1.72 | 0.07 |
+| Fast path alone, million per CPU-second | | | 1.51 | 1.35 | 1.39 | |
+| Stolen, s | 0.8 | 2.5 | 0.5 | 0.3 | 2.1 | 0.8 |
+
+- **B2 has no figures.** The timing's own limit of 235 s stopped it while it checked counts; 76 s were stolen. B3 met
+  the same limit, but had printed its whole report.
+- At the median, `b06c6bb` saves twice as many events per CPU-second as the baseline, and nearly halves freshness p99.
+- **Targets missed by `b06c6bb`:** the last hour's read (50 ms) in all three runs, the fast path (1.5 million) in two,
+  and 100,000 events per CPU-second in one. Its replay workers did about half of the 15 million set for a rule change.
+- **D's replay was over 20 times slower** than in the C runs, and it missed 100,000 events per CPU-second too.
+- Each commit ran its own generator. The later one has user agents about 20 bytes shorter and uses more processes, so
+  the loads are not quite the same. The baseline has no `fast_path.py`.
+
+Seeds: B1 44122985883416, B2 1400411804992, B3 148899932394936, C1 273001684867183, C2 164963035632804,
+C3 267273425066543, D 204610031083427.
+
+## The peak, with a replay
+
+    kestrel bench --scale 3 --nodes 12 --duration 2m --history 2e6 --start-at now
+
+**Neither run shows the target of 1 s met for the full two minutes.** Neither had a quiet machine throughout.
+
+**`b06c6bb`**, seed 252031732218710, on a shared 32-core machine. Builds and other clusters started on it during the
+run, and its load average, with the benchmark's own, rose from 1.5 to 55. How much of the late delay they caused is unknown.
+
+| From second | 0 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 | 110 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Saved, million/s | 1.20 | 1.20 | 1.20 | 1.20 | 1.20 | 1.20 | 1.19 | 1.20 | 1.21 | 1.20 | 1.11 | 0.78 |
+| Freshness p99, ms | 314 | 307 | 310 | 314 | 317 | 326 | 869 | 644 | 691 | 361 | 1,150 | 4,807 |
+
+| Figure | |
+|---|---|
+| Saved | 1,157,228 events/s, none refused; 158 million events checked, every count right |
+| Freshness | p50 212 ms, p99 4,393 ms, max 5,640 ms; the generator fell behind, by 185 ms at p99 |
+| Saved events per CPU-second | 111,845 |
+| Replay | 11.3 million events/s, 8.8 million per CPU-second, progressing 77% of the time; cutover at 127 s |
+| Closed to exact; pending to saved | p99 4.2 s; 12.8 s |
+| Reads at p99: an hour; a day; 90 days | 403 ms; 399 ms; 419 ms |
+| Cores | nodes 8.48, slow path and compaction 1.53, reads and streams 0.34, replay 1.28 |
+| Memory; disk | 20.8 GiB; 35.6 GiB at most |
+
+**`2fc3c82`**, seed 233512963615255, on the idle machine, **has no figures, and its counts were not checked.** About
+70 s after the load ended it was still waiting for pending events, closings or the replay, and the timing's limit of
+220 s stopped it. 463 s were stolen. The first run had its cutover 7 s after the load.
