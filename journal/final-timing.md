@@ -77,3 +77,18 @@ run, and its load average, with the benchmark's own, rose from 1.5 to 55. How mu
 **`2fc3c82`**, seed 233512963615255, on the idle machine, **has no figures, and its counts were not checked.** About
 70 s after the load ended it was still waiting for pending events, closings or the replay, and the timing's limit of
 220 s stopped it. 463 s were stolen. The first run had its cutover 7 s after the load.
+
+## The final code
+
+Three further runs of the same command on `d4f3fdc`, on the same kind of idle machine, without the baseline between them.
+Every count was right, and nothing was refused.
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| Saved events per CPU-second | 90,840 | 103,572 | 104,845 |
+| Freshness p99, ms | 214 | 206 | 208 |
+| Reading the last hour, p99, ms | 63 | 61 | 61 |
+| Replay, million events a second; per CPU-second | 0.45; 5.3 | 1.9; 5.4 | 8.7; 7.0 |
+| Replay progressing; cutover at | 30%; 27 s | 47%; 40 s | 100%; 113 s |
+
+`pacing.md` says why the replay is slower than on `b06c6bb`.

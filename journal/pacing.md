@@ -28,7 +28,8 @@ With 400 disk operations a second, 100 MiB/s of disk and 400 Mbit/s on each mach
 | Off | 1,822 ms | 6.4× | 3,920,000 | 18 s |
 | Fixed, 4 MiB/s a node | 361 ms | 1.27× | 408,000 | 175 s |
 | Adaptive, first design | 301 ms | 1.06× | 0 | For ever |
-| Adaptive, second design: **kept** | 350 ms | 1.23× | 956,000 | 75 s |
+| Adaptive, second design | 350 ms | 1.23× | 956,000 | 75 s |
+| Adaptive, third design: **kept** | 330 ms | 1.16× | 206,000 in the first 50 s | Not measured under load |
 
 A fixed rate works only if someone has tuned it to this disk and this load, and it stays slow at night.
 
@@ -57,3 +58,24 @@ compaction and replay wait for room.
 
 A later review found, in a model, that one long stall before a replay passed for "the usual" and widened the aim for
 minutes, and that forgiving debt let a fixed rate be exceeded tenfold. Both were fixed after the runs above.
+
+## A billion events: the blast that the budget missed
+
+On ten 4-core machines under the full load, a replay at 18 to 26 million events a second took freshness p99 from about
+0.3 s to 3.4 and 4.0 s. Disks were not the limit there. Reading the code gave three gaps, which I closed together, so I
+don't know which mattered most:
+
+- **Each node watched only itself.** A request waits for its slowest partition, and other nodes' replays can slow that one
+  by sharing its machine and sending it blocks. Gateways now put their slowest answer in every message to every leader.
+- **Cached reads were free.** A worker that reads no disk was never stopped, and idle priority doesn't keep it off a
+  sibling thread. CPU time is now charged.
+- **The rate outlived its load.** It stayed wherever the last replay had left it. It now starts low after five idle seconds.
+
+That gave 411 ms against 262 ms with no replay, at 9.9 million events a second. It is 1.57 times, and the target is 1.5. I
+also tried an aim of 1.1 times the usual delay once that passes 150 ms. In the model of a noisy disk it cut the replay from
+32 to 2 MiB/s and failed the test against starvation, so I took it out before measuring it to the end on a cluster.
+
+**The price is a slow start.** The usual delay must be learned at the floor rate first. On one machine, three runs of the
+standard load replayed 0.4, 1.9 and 8.7 million events a second, where the second design gave 8.3 to 11.3 at the same
+freshness. The two slow ones also spent part of their minute waiting for a cutover. Learning the usual delay faster is the
+next thing to try. History-only nodes hear from no gateway, and still watch only themselves.

@@ -62,4 +62,18 @@ The first run was lost to the benchmark itself: it ended the history at its dist
 rejected events from the future. With them went its check of that history, so `kestrel audit` recounted it instead.
 
 The second run had one 4-core generator, which fell 1.8 s behind; freshness p99 was 3.4 s, and the replay ran at 26.5
-million events a second. Without a replay the same generator lagged by 85 ms, and p99 was 336 ms. The third used four.
+million events a second. Without a replay the same generator lagged by 85 ms, and p99 was 336 ms. I blamed the generator.
+
+**That was wrong.** With four generator machines, which kept up, and an audit running too, p99 was 4.0 s, against 265 ms
+with neither. The replay really did stall live counting, and the budget had not noticed: see `pacing.md`. After the fix it
+is 411 ms against 262, at 9.9 million events a second.
+
+A profile of one node in that run showed only ordinary work, spread thinly: 950 messages a second each way, for 20,000
+events. Twenty gateways times twenty leaders is a poor layout for this load. I had just shortened the beat for every
+cluster with ten partitions or more, on the evidence of the 24 machines; seeing these nodes 70% busy, I blamed that and made
+it a setting. They were as busy at 75 ms, so that guess was wrong too, but no one beat has been shown right for all layouts.
+
+## Not run
+
+The run on 1,000 machines. It is rehearsed on 24 machines with 72 nodes, most of them history nodes, which formed within
+about 12 s and took 100,000 events/s at a freshness p99 of 247 ms, with replays at 5.8 million events a second.
