@@ -46,3 +46,12 @@ def test_one_stall_does_not_excuse_later_delay():
 
 def test_a_fixed_rate_is_kept():
     assert 9.5 * MIB < run(Budget(10 * MIB), 100 * MIB, 20)[0] < 10.5 * MIB
+
+
+def test_a_rate_learned_under_one_load_is_not_carried_into_the_next():
+    budget = Budget()
+    run(budget, 400 * MIB, 60)
+    assert budget.rate > 100 * MIB
+    for step in range(500):
+        budget.observe(60 + step * TICK, 0.005, False)
+    assert budget.rate <= 4 * MIB
