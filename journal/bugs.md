@@ -91,8 +91,18 @@ milliseconds of the cluster calling itself healthy. There were three causes.
 My first guess for the last five was a delayed `Handover` message. It wasn't, but a replica did obey an outdated one, and
 no longer does.
 
+## Two thousand more
+
+**Seed 21,332 counted a whole window twice.** A step had archived right up to a closing, so the cutover that closed the
+window covered no positions. It was proposed again while its first proposal was in doubt. `after` is what stops a repeat,
+and for an empty range it had not moved, so the second block was added too. A cutover must now move the archive or the
+watermark. Twelve thousand earlier seeds and every history check had missed it.
+
 ## Known, and left
 
+- Seeds 20,147 and 21,719 make no progress after healing: the partition waits, saying that too few replicas can vouch for
+  the log. No answer is wrong. Both runs lose or damage several disks in turn. I have not found out whether the simulator
+  went past its limit of one lost disk at a time, or the takeover rule is stricter than it should be.
 - If two of three clocks jump forward, log time follows and never returns, and retention follows it. Nodes on one machine
   share one clock.
 - If every copy of an archive of the last few minutes is lost, no fast path can be built, and the partition waits for

@@ -75,6 +75,16 @@ def test_a_window_becomes_exact_only_at_the_position_where_it_closed(script):
     assert span.through == through and span.version > closed_version
 
 
+def test_a_closing_with_nothing_left_to_archive_counts_once(script):
+    script.write()
+    through = script.timeline.position
+    script.next_minute()
+    assert script.cutover(through, NOW)
+    assert script.cutover(through, NOW + 1, files=(block("first", 1, NOW),))
+    assert not script.cutover(through, NOW + 1, files=(block("again", 1, NOW),))
+    assert list(script.timeline.files) == ["first"]
+
+
 def test_a_switch_waits_for_closing_and_for_what_was_archived_since_staging(script):
     script.cutover(script.timeline.position, NOW, files=(block("old", 1),))
     script.write(records.BeginEpoch(Epoch(2), NOW - 10))

@@ -181,6 +181,9 @@ class Timeline(Struct):
             return False
         if not record.after <= record.through < self.position:
             return False
+        if (record.through, record.exact_until) == (self.archived, self.exact_until):
+            # A closing with no records left to archive has the same `after` when it is proposed a second time.
+            return False
         closing = self.closings[0] if self.closings else None
         if closing and record.through > closing.through:
             return False
