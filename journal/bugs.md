@@ -101,8 +101,9 @@ watermark. Twelve thousand earlier seeds and every history check had missed it.
 ## Known, and left
 
 - Seeds 20,147 and 21,719 make no progress after healing: the partition waits, saying that too few replicas can vouch for
-  the log. No answer is wrong. Both runs lose or damage several disks in turn. I have not found out whether the simulator
-  went past its limit of one lost disk at a time, or the takeover rule is stricter than it should be.
+  the log. No answer is wrong. Both runs lose or damage several disks in turn, and end with two seats whose disks both
+  say that they are not sound. I have not found out whether the simulator went past its limit of one lost disk at a time,
+  or a replica is seated again before its mark of damage has been cleared on disk.
 - If two of three clocks jump forward, log time follows and never returns, and retention follows it. Nodes on one machine
   share one clock.
 - If every copy of an archive of the last few minutes is lost, no fast path can be built, and the partition waits for
