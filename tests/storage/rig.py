@@ -68,7 +68,9 @@ class Rig:
 
     async def publish(self, *refs):
         refs = await self.nodes["a"].files.spread(refs, self.replica.route.nodes)
-        assert await self.propose(Cutover(0, 0, 0, self.timeline.exact_until, 0, refs))
+        timeline = self.timeline
+        timeline.apply(Entry(timeline.position + 1, 1, 0, False, b""))  # A cutover must archive something.
+        assert await self.propose(Cutover(timeline.archived, timeline.position, 0, timeline.exact_until, 0, refs))
         return refs[0]
 
     def path(self, node, ref):
