@@ -71,7 +71,10 @@ class Log:
     term = property(lambda self: self.memory.term)
     base = property(lambda self: self.memory.base)
     last = property(lambda self: self.memory.last)
-    synced = property(lambda self: self.durable.last if self.durable.term == self.term else 0)
+
+    @property
+    def synced(self):
+        return self.durable.last if (self.durable.term, self.durable.damaged) == (self.term, self.damaged) else 0
 
     @property
     def last_time(self):

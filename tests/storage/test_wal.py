@@ -116,7 +116,11 @@ async def test_old_entries_come_from_disk_and_are_checked(open_wal, monkeypatch)
     assert log.cut_damaged()
     assert (log.last, log.synced, log.damaged) == (7, 7, True)
     assert open_wal().log(0).damaged
-    open_wal().log(0).mend()
+    wal = open_wal()
+    wal.log(0).mend()
+    assert wal.log(0).synced == 0
+    await settle(wal)
+    assert wal.log(0).synced == 7
     assert (open_wal().log(0).damaged, open_wal().log(0).last) == (False, 7)
 
 

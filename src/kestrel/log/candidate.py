@@ -121,18 +121,22 @@ class Candidate:
 
     def _spread(self, now: Now) -> None:
         replica, log = self.replica, self.log
+        # A log that an operator merely trusts may lack committed records, so it clears nobody's mark of damage.
+        whole = covers(replica.route, self._replies)
+        if whole:
+            replica.mend()
         for peer in self.peers.values():
             after = log.last if peer.sent is None else peer.sent
             snapshot, entries = peer.next_batch(log)
             if entries or snapshot or now.monotonic - peer.told >= timing.RESEND:
                 peer.told = max(now.monotonic, peer.told + 1e-6)
-                replica.send(
-                    peer.node, Append(replica.route, after, replica.commit, peer.told, entries, snapshot, True)
-                )
-        seats = self._seats()
+                mend = peer.mend(log) if whole else None
+                append = Append(replica.route, after, replica.commit, peer.told, entries, snapshot, True, mend=mend)
+                replica.send(peer.node, append)
+        seats = self._seats(whole)
         if log.synced == log.last and sum(bool(seat.incarnation) for seat in seats) >= 2:
             old = replica.route
-            loss = old.loss if covers(old, self._replies) else self._loss()
+            loss = old.loss if whole else self._loss()
             self._next = Route(old.partition, seats, old.term + 1, replica.node, log.last + 1, old.change + 1, loss)
             self._enter(Phase.SWAP, now)
             self._ask(now)
@@ -142,13 +146,13 @@ class Candidate:
         used = max(end, route.start, route.loss.resume if route.loss else 0)
         return Loss(route.term + 1, end, max(end, self.replica.checkpoint_reach), used + LOST_POSITIONS)
 
-    def _seats(self) -> tuple[Seat, ...]:
+    def _seats(self, whole: bool) -> tuple[Seat, ...]:
         """This replica, then those that hold the whole log, then vacant seats; each on a machine of its own."""
         replica, last = self.replica, self.log.last
         ready = [
             Seat(peer.node, peer.incarnation, last)
             for peer in self.peers.values()
-            if peer.incarnation and peer.synced >= last
+            if peer.incarnation and peer.synced >= last and not (whole and peer.marked)
         ]
         by_machine: dict[str, Seat] = {}
         for seat in (Seat(replica.node, replica.incarnation, last), *ready, *map(Seat, self.peers)):

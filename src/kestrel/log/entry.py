@@ -55,7 +55,7 @@ class Log(Protocol):
 
     @property
     def synced(self) -> int:
-        """The last durable position. It is 0 from an `adopt` until that itself is durable."""
+        """The last durable position. It is 0 from an `adopt` or a `mend` until that itself is durable."""
 
     @property
     def damaged(self) -> bool:
@@ -65,6 +65,9 @@ class Log(Protocol):
 
     def adopt(self, term: int, keep: int) -> None:
         """Drop the entries after position `keep` (`base` <= `keep`), and set the term, atomically."""
+
+    def mend(self) -> None:
+        """Clear the mark of damage, if there is one: the log again holds all that this replica ever acknowledged."""
 
     def read(self, position: int, max_bytes: int) -> list[Entry]:
         """The entries from the one that starts at `position` (> `base`): at least one if any. Raises `Damaged`."""

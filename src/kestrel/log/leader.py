@@ -143,6 +143,7 @@ class Leader:
                         urgent=urgent,
                         stalled=self.stalled,
                         standbys=self.standbys,
+                        mend=peer.mend(self.log),
                     ),
                 )
 
@@ -153,7 +154,7 @@ class Leader:
         heard = self._second(replica.route, ALWAYS, lambda peer: peer.heard, NEVER)
         self.stalled = now.monotonic - max(heard, self._began) > timing.STALL
         up = {node: peer for node, peer in self.peers.items() if now.monotonic - peer.heard <= timing.STALL}
-        current = [peer for peer in up.values() if peer.synced >= self._recent_commit]
+        current = [peer for peer in up.values() if peer.synced >= self._recent_commit and not peer.marked]
         self._recent_commit = replica.commit
         seats = {(seat.node, seat.incarnation) for seat in replica.route.seats}
         seated = {node: peer for node, peer in up.items() if (node, peer.incarnation) in seats}

@@ -39,6 +39,8 @@ class Append(_Message, frozen=True):
     stalled: bool = False
     """The leader hears no quorum, so this is no reason to keep it."""
     standbys: tuple[str, ...] = ()
+    mend: tuple[str, int] | None = None
+    """This run of the receiver may clear its disk's mark of damage, once it holds the log up to this position."""
 
 
 class Ack(_Message, frozen=True):
@@ -51,6 +53,8 @@ class Ack(_Message, frozen=True):
     fenced: bool
     warm: bool
     fitness: Fitness
+    marked: bool = False
+    """A restart may still find the mark of damage on its disk, so it must not be seated yet."""
 
 
 class Canvass(_Message, frozen=True):

@@ -26,7 +26,7 @@ class Peer:
         self.round = float("-inf")
         self.heard = float("-inf")
         self.told = float("-inf")
-        self.warm = False
+        self.warm = self.marked = False
         self.fitness = Fitness.FIT
         self.clock: Sample | None = None
         self.sent: int | None = None
@@ -44,12 +44,16 @@ class Peer:
         elif self.sent is None or (ack.gap and ack.round > self._rewound):
             self._rewind(ack.last)
         self.synced, self.round, self.heard = max(self.synced, ack.synced), ack.round, now
-        self.warm, self.fitness = ack.warm, ack.fitness
+        self.warm, self.fitness, self.marked = ack.warm, ack.fitness, ack.marked
         while self._unsynced and self._unsynced[0][0] <= self.synced:
             self._unsynced_bytes -= self._unsynced.popleft()[1]
         sample = Sample(ack.clock, ack.round, now)
         if sample.replaces(self.clock):
             self.clock = sample
+
+    def mend(self, log: Log) -> tuple[str, int] | None:
+        """Naming the run shows that `log` was read after the damage, and so holds all that the damage took."""
+        return (self.incarnation, log.last) if self.marked else None
 
     def enter_term(self, shared: int) -> None:
         """What the peer holds beyond the old term's sealed end is not the new term's, and it will drop it."""

@@ -184,6 +184,11 @@ class Replica:
         intact = term >= max(1, self.route.term - 1) and last >= floor
         return Fenced(self.route, self.incarnation, self.log.last, intact)
 
+    def mend(self) -> None:
+        if self.log.damaged:
+            self.log.mend()
+            self._found = (self.log.term, self.log.last)
+
     def _adopt(self) -> None:
         """Make the log a prefix of the route's term."""
         log, route, loss = self.log, self.route, self.route.loss
@@ -213,6 +218,8 @@ class Replica:
                 if entry.position == log.last + 1:
                     log.append(entry)
             self.commit = max(self.commit, log.base, min(message.commit, log.last))
+            if message.mend and message.mend[0] == self.incarnation and message.mend[1] <= log.last:
+                self.mend()
         if message.round == NEVER:
             if self.candidate and log.last > before:
                 self.candidate.pulled(now)
@@ -228,7 +235,8 @@ class Replica:
         for node, source in self._sources.items():
             if source.due or source.synced != log.synced:
                 source.due, source.told, source.synced = False, now.monotonic, log.synced
-                state = (source.round, now.wall_ms, source.gap, self.fenced, self.warm, self.fitness)
+                marked = log.damaged or log.synced == 0 < log.last
+                state = (source.round, now.wall_ms, source.gap, self.fenced, self.warm, self.fitness, marked)
                 self.send(node, Ack(self.route, self.incarnation, log.last, log.synced, *state))
 
     def _finds_leader_silent(self, now: Now) -> bool:

@@ -164,8 +164,6 @@ class Partition:
         if self.log.base < self.timeline.archived and not self._warming:
             self._checkpoint(now)
         self._manage_fold(now, behind)
-        if self.log.damaged and replica.seated:
-            self.log.mend()
         replica.fitness = self._fitness(now)
         leader = replica.leader
         if leader and not self._serving and self.fold and not leader.stalled and self._applied_own_term():

@@ -129,9 +129,9 @@ class PartitionLog:
         return False
 
     def mend(self) -> None:
-        """The log again holds everything that this replica may ever have acknowledged."""
         if self.head.damaged:
-            self.head.damaged = False
+            self._cut(self.last)
+            self.head.damaged, self._synced = False, 0
             self.write_head()
 
     def reset(self, dropped: bool) -> None:
