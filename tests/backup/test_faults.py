@@ -145,7 +145,11 @@ def test_a_killed_backup_leaves_the_last_one_whole_and_goes_on_where_it_was(star
     cluster, start, folder = start_cluster(*FLAGS), story.days_ago(5), tmp_path / "backup"
     story.fill(cluster, start)
     first = run(cluster, "backup", folder)
-    assert run(cluster, "backup", folder)["copied_bytes"] == 0
+    held = set(folder.glob("files/*/*"))
+    copied = run(cluster, "backup", folder)["copied_bytes"]
+    # Compaction may have made a file in between. Nothing else is copied again.
+    new = [path for path in folder.glob("files/*/*") if path not in held and path.suffix != ".timeline"]
+    assert copied == sum(path.stat().st_size for path in new)
     before = {path: path.read_bytes() for path in [folder / "manifest.json", *folder.glob("files/*/*")]}
     save(cluster, bulky(start + 3 * DAY, "big"))
 
