@@ -98,16 +98,37 @@ window covered no positions. It was proposed again while its first proposal was 
 and for an empty range it had not moved, so the second block was added too. A cutover must now move the archive or the
 watermark. Twelve thousand earlier seeds and every history check had missed it.
 
+**Seeds 20,147 and 21,719 waited for ever with all their data.** A trace of seats and durable disks showed the same
+thing in both. A damaged replica caught up and was seated, and only then cleared its mark of damage. It died before that
+write was synced, a second disk was harmed, and now both seats of a pair said "not sound". The simulator had kept to its
+limit: the first disk really was whole.
+
+| Option | Verdict |
+|---|---|
+| Let the simulator wait for the mark before it harms another disk | It would hide a real window, which a slow disk stretches to seconds. |
+| Record where the cut was, and trust a mark that lies below the seat's floor | Wrong: a disk cut below its floor and half refilled looks the same. |
+| Store the incarnation in the mark | Right, but a new disk format. |
+| **Clear the mark first, and seat only when that is synced** | Two optional message fields. Chosen. |
+
+The leader names the damaged run when it tells it to clear the mark. Without that, a message delayed from before the
+damage could vouch for a shorter log.
+
+## Losses outside the assumed failures
+
+**Clocks that jump together deleted the history.** The design covers one wrong clock of three, but under `kestrel up` all
+three are one clock. A jump past `retention` moved the floor over everything in one record. Refusing to follow a jump was
+rejected on paper: after a restart, a jump and downtime look alike, and a cluster must come back from downtime by itself.
+So the floor now rises at most ten times as fast as the monotonic clock. With the default retention, the ten days beyond
+the 90-day replay span last a day, during which the cluster rejects every event and is hard to overlook.
+
+**A hung worker held its lane for ever.** It is now killed after a minute without CPU time or I/O. A deadline for each job
+was the alternative, but an audit may rightly take hours.
+
 ## Known, and left
 
-- Seeds 20,147 and 21,719 make no progress after healing: the partition waits, saying that too few replicas can vouch for
-  the log. No answer is wrong. Both runs lose or damage several disks in turn, and end with two seats whose disks both
-  say that they are not sound. I have not found out whether the simulator went past its limit of one lost disk at a time,
-  or a replica is seated again before its mark of damage has been cleared on disk.
-- If two of three clocks jump forward, log time follows and never returns, and retention follows it. Nodes on one machine
-  share one clock.
+- If two of three clocks jump forward, log time follows and never returns.
 - If every copy of an archive of the last few minutes is lost, no fast path can be built, and the partition waits for
   that file or for a restore.
 - After `trust-disks` on an old copy, newer files are collected as unknown, and older ones that it names may be gone.
-- A worker process that hangs is never killed. Only the step process has a way round it.
+- A custom rule that spins for ever uses CPU time, so its worker is not taken for hung.
 - Epoch orders stay in the metadata store for ever, at up to 1 MiB each.

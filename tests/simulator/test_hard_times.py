@@ -12,6 +12,7 @@ from kestrel.counting.decode import partition_of
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.errors import Damaged, KestrelError, Unavailable
 from kestrel.history.replay import count_range
+from kestrel.log.messages import Ack
 from kestrel.log.route import Plan
 from kestrel.node import orders, replay, warming
 from kestrel.node.submit import Outcome
@@ -346,5 +347,54 @@ def test_large_books_are_not_rewritten_with_every_step():
             bases.add(partition.log.base)
         assert len(bases) <= 3
         await soon(lambda: partition.log.base == partition.timeline.archived)
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("by_takeover", [False, True])
+def test_a_repaired_replica_is_not_seated_while_its_disk_says_damaged(by_takeover):
+    """If it restarted then, and another disk were harmed, the partition would wait for ever with all its data."""
+
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("a", "b")
+        await soon(lambda: all(map(world.recovered, world.names)))
+        leader, number = scene.leader, scene.number
+        victim = world.processes[next(name for name in world.routes[number].nodes if name != leader.name)]
+        victim.partitions[number].log.rot(0)
+        victim.context.run(victim.replication.rejoin, victim.partitions[number], Damaged("a checksum failed"))
+        if by_takeover:
+            leader.crash()
+            world.start(leader.name)
+            # It answers the fence, but takes no seat, so the takeover needs the victim.
+            replication = world.processes[leader.name].replication
+            send = replication._send
+            replication._send = lambda peer, messages: send(peer, [m for m in messages if not isinstance(m, Ack)])
+        swap, incarnation, marks = world.swap_route, victim.partitions[number].replica.incarnation, []
+
+        def noting(old, new):
+            if any(seat.incarnation == incarnation for seat in new.seats):
+                marks.append(world.disks[victim.name].image(number).damaged)
+            return swap(old, new)
+
+        world.swap_route = noting
+        world.disks[victim.name].slow = True
+        await soon(lambda: marks)
+        assert not any(marks)
+
+    simulate(SEED, story)
+
+
+def test_clocks_that_all_jump_ahead_do_not_take_the_history_with_them():
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("a", "b")
+        await scene.watch_until_exact()
+        floor = leading(world, scene.number).timeline.floor
+        world.start_ms += 2 * world.settings.retention_ms
+        await asyncio.sleep(600)
+        timeline = leading(world, scene.number).timeline
+        assert floor < timeline.floor <= floor + 200
+        assert sum(file.rows for file in timeline.select("archive")) == 2
 
     simulate(SEED, story)

@@ -25,6 +25,8 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 RETRY_S = 1.0
+EXPIRY_SPEED = 10
+"""The retention floor rises at most this many times as fast as time passes, so clocks that jump delete little."""
 Duty = Callable[["Node", "Partition"], Awaitable[bool]]
 """Does one piece of work, and returns whether there was any."""
 
@@ -103,6 +105,8 @@ async def expire(node: Node, partition: Partition) -> bool:
     timeline = partition.timeline
     floor = min(timeline.expirable(), timeline.replay.start) if timeline.replay else timeline.expirable()
     stride = min(60, max(1, timeline.settings.retention_ms // MINUTE_MS // 100))
+    earned = int(EXPIRY_SPEED * (node.now().monotonic - partition.expired_at) / 60)
+    floor = min(floor, timeline.floor + earned)
     return floor >= timeline.floor + stride and await partition.propose(Expire(floor))
 
 

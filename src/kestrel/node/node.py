@@ -104,7 +104,7 @@ class Node:
         await self.network.start(self.config.host, self.config.peer_port)
         for work in self.view.run(), self.replication.run(), self.pacer.run(), self.files.run(), self._watch_health():
             self.spawn(work)
-        for work in self.workers.retire_idle(), run_control(self), service.serve(self):
+        for work in self.workers.retire(), run_control(self), service.serve(self):
             self.spawn(work)
 
     async def stop(self) -> None:

@@ -37,6 +37,12 @@ def _fixed_rate(setting: str) -> float | None:
         raise Invalid(f"KESTREL_PACING is {setting!r}; use adaptive, off, or a number of MiB a second") from None
 
 
+def effort_of(process: psutil.Process) -> int:
+    """What the process has read, written and computed so far, in bytes."""
+    counters, cpu = process.io_counters(), process.cpu_times()
+    return counters.read_bytes + counters.write_bytes + int((cpu.user + cpu.system) * BYTES_FOR_CPU_SECOND)
+
+
 @dataclass
 class _Paced:
     process: psutil.Process
@@ -45,9 +51,7 @@ class _Paced:
     stopped: bool = False
 
     def newly_moved(self) -> int:
-        counters, cpu = self.process.io_counters(), self.process.cpu_times()
-        before = self.moved
-        self.moved = counters.read_bytes + counters.write_bytes + int((cpu.user + cpu.system) * BYTES_FOR_CPU_SECOND)
+        before, self.moved = self.moved, effort_of(self.process)
         return self.moved - before
 
     def allow(self, running: bool) -> None:
@@ -69,6 +73,9 @@ class Pacer:
     def note_wait(self, seconds: float) -> None:
         """A request waits for its slowest partition, which this node's work can hold up without being slow itself."""
         self._noted_wait = max(self._noted_wait, seconds)
+
+    def holds(self, pid: int) -> bool:
+        return any(paced.stopped and paced.process.pid == pid for paced in self._paced)
 
     async def spend(self, size: int, essential: bool) -> None:
         """Essential work, such as closing, never waits. Nor is it charged, since its debt could starve the rest."""

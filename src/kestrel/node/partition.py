@@ -26,7 +26,7 @@ from kestrel.node.rate import Rate
 from kestrel.node.submit import Part, Result
 from kestrel.node.warming import warm_up
 from kestrel.storage.wal import Located
-from kestrel.timeline.records import Cutover, Record, Restore, encode_record
+from kestrel.timeline.records import Cutover, Expire, Record, Restore, encode_record
 from kestrel.timeline.state import State
 from kestrel.timeline.timeline import Timeline
 
@@ -66,6 +66,8 @@ class Partition:
         self.trouble: dict[str, str] = {}
         """Why each background duty that is failing does so."""
         self.missing_copies = 0
+        self.expired_at = node.now().monotonic
+        """When the retention floor last rose, or this run began."""
         self.rate = Rate(self.node.now().monotonic)
         self._serving: Leader | None = None
         self._duties: asyncio.Task[None] | None = None
@@ -213,6 +215,8 @@ class Partition:
                 observer(outcome)
             if isinstance(outcome, Cutover):
                 self._stepped = self.node.now().monotonic
+            elif isinstance(outcome, Expire):
+                self.expired_at = self.node.now().monotonic
             elif isinstance(outcome, Restore):
                 self._stop_folding()
         if self.state.differences > differences:

@@ -10,7 +10,10 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, Any, Literal, TypeVar, cast, get_args
 
+import psutil
+
 from kestrel.errors import KestrelError, Overloaded, Unavailable
+from kestrel.node.pacer import effort_of
 from kestrel.node.worker import LENGTH, load_readers
 from kestrel.storage.shelf import DamagedFile, MissingFiles
 
@@ -26,6 +29,9 @@ QUEUED_JOBS = 1024
 IDLE_EXIT_S = 180.0
 PREPARE_EVERY_S = 5.0
 FETCH_ROUNDS = 32
+REVIEW_S = 5.0
+HUNG_S = 60.0
+"""A process that has a job, and neither computes nor reads nor writes for this long, is replaced."""
 
 
 async def with_files(files: Files, job: Callable[[], Awaitable[T]]) -> T:
@@ -49,6 +55,7 @@ class _Worker:
         self.used = 0.0
         self.prepared = float("-inf")
         self._has_answered = False
+        self._effort, self._stirred = 0, 0.0
         self.turn = asyncio.Lock()
 
     @property
@@ -83,6 +90,15 @@ class _Worker:
             with contextlib.suppress(ProcessLookupError):
                 self.process.kill()
         self.process = None
+
+    def is_hung(self, now: float) -> bool:
+        effort = None
+        if self.turn.locked() and self.process and not self.node.pacer.holds(self.process.pid):
+            with contextlib.suppress(psutil.Error):
+                effort = effort_of(psutil.Process(self.process.pid))
+        if effort != self._effort or self.used > self._stirred:
+            self._effort, self._stirred = effort or 0, now
+        return now - self._stirred > HUNG_S
 
     async def _exchange(self, job: bytes) -> tuple[bool, Any]:
         try:
@@ -139,16 +155,17 @@ class Workers:
         if self._lanes[lane].process:
             self.node.spawn(tell())
 
-    async def retire_idle(self) -> None:
-        """A leader keeps its reader, which a dashboard would otherwise wait for. Other idle processes end."""
+    async def retire(self) -> None:
+        """A leader keeps its reader, which a dashboard would otherwise wait for. Idle and hung processes end."""
         try:
             while True:
                 if any(partition.leading for partition in self.node.partitions.values()):
                     self.prepare("read")
                 for worker in self._lanes.values():
-                    if not worker.turn.locked() and time.monotonic() - worker.used > IDLE_EXIT_S:
+                    now = time.monotonic()
+                    if worker.is_hung(now) or (not worker.turn.locked() and now - worker.used > IDLE_EXIT_S):
                         worker.stop()
-                await asyncio.sleep(5)
+                await asyncio.sleep(REVIEW_S)
         finally:
             for worker in self._lanes.values():
                 worker.stop()
