@@ -152,7 +152,7 @@ def recount(task: Task, epoch: int, start: int, end: int) -> Iterator[tuple[str,
         raise SystemExit(f"epoch {epoch} has rules written in Python, which the query does not know")
     variables = {name: rules.get(name, []) for name in LISTS} | {"advertisers": [task.low, task.high]}
     with duckdb.connect(config={"threads": 1, "temp_directory": ""}) as database:
-        database.execute(SET_UP)
+        database.execute(f"SET enable_progress_bar = false; {SET_UP}")
         for name, texts in (variables | {"files": task.files}).items():
             database.execute(f"SET VARIABLE {name} = $1::VARCHAR[]", [texts])
         database.execute("SET VARIABLE minutes = $1", [[start, end]])
