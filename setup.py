@@ -7,7 +7,8 @@ import pyarrow
 from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 
-SOURCES = Path("src/kestrel/counting/native")
+COUNTING = Path("src/kestrel/counting/native")
+HISTORY = Path("src/kestrel/history/native")
 
 
 class BuildExtension(build_ext):
@@ -18,16 +19,24 @@ class BuildExtension(build_ext):
         return result
 
 
+def extension(name, sources, headers):
+    return Extension(
+        name,
+        sources=sorted(map(str, sources)),
+        depends=sorted(map(str, headers)),
+        include_dirs=[str(COUNTING), pyarrow.get_include()],  # the second for the xxHash header that Arrow ships
+        extra_compile_args=["-std=gnu11", "-Wall", "-fvisibility=hidden"],
+    )
+
+
 setup(
     cmdclass={"build_ext": BuildExtension},
     ext_modules=[
-        Extension(
-            "kestrel.counting._native",
-            sources=sorted(map(str, SOURCES.glob("*.c"))),
-            depends=sorted(map(str, SOURCES.glob("*.h"))),
-            include_dirs=[pyarrow.get_include()],  # for the xxHash header that Arrow ships
-            extra_compile_args=["-std=gnu11", "-Wall", "-fvisibility=hidden"],
+        extension("kestrel.counting._native", COUNTING.glob("*.c"), COUNTING.glob("*.h")),
+        extension(
+            "kestrel.history._kernels",
+            [*HISTORY.glob("*.c"), COUNTING / "views.c"],
+            [*HISTORY.glob("*.h"), *COUNTING.glob("*.h")],
         ),
-        Extension("kestrel.history._pack", sources=["src/kestrel/history/_pack.c"]),
     ],
 )

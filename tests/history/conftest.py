@@ -40,6 +40,7 @@ def tiny_sizes(monkeypatch: pytest.MonkeyPatch) -> None:
         (restore, "SLICE_ROWS", 5),
         (series.Sum, "SLACK_ROWS", 20),
         (series.Sum, "SMALL_ROWS", 2),
+        (step, "FOLD_ROWS", 7),
         (step, "RECENT_MINUTES", 1),
         (step, "SLICE_BYTES", 1500),
         (step, "STEP_BYTES", 6000),

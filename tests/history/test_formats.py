@@ -12,8 +12,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from kestrel.counting.epoch import Epoch
+from kestrel.counting.text import Text
 from kestrel.errors import Unavailable
-from kestrel.history import _pack, archive, block, index, thrift
+from kestrel.history import _kernels, archive, block, index, thrift
 from kestrel.history.frames import FrameReader, FrameWriter
 from kestrel.history.query import read_log, recount
 from kestrel.history.schema import PACKED
@@ -27,7 +28,7 @@ OLD = MIDNIGHT - 100
 
 
 def forget_files() -> None:
-    for cached in (archive._footer, archive.groups_of, block._header, block._section, index.filters_of):
+    for cached in (archive._contents, block._header, block._section, index.filters_of):
         cached.cache_clear()
 
 
@@ -55,11 +56,13 @@ def test_only_canonical_text_is_packed_and_all_text_comes_back(field: str) -> No
 
 
 def test_the_packer_checks_its_buffers() -> None:
-    for offsets in ([0], [0, 99], [-1, 0], [5, 2]):
-        with pytest.raises(ValueError, match="do not fit"):
-            _pack.pack_uuids(np.array(offsets, np.int32), bytes(36), bytearray(16), bytearray(1))
-    with pytest.raises(ValueError, match="do not fit"):
-        _pack.unpack_ips(bytes(8), bytearray(12), bytearray(30))
+    text = Text.from_arrow(pa.array([str(uuid.UUID(int=1))] * 2))
+    for values, flags in ((31, 2), (32, 1)):
+        with pytest.raises(TypeError, match="wrong length"):
+            _kernels.pack_uuids(text, bytearray(values), bytearray(flags))
+    for offsets, room in ((11, 31), (12, 30)):
+        with pytest.raises(TypeError, match="wrong length"):
+            _kernels.unpack_ips(bytes(8), bytearray(offsets), bytearray(room))
 
 
 def test_large_events_make_small_pages_and_row_groups(world: World, monkeypatch: pytest.MonkeyPatch) -> None:

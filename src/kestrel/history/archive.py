@@ -1,23 +1,30 @@
 """The archive file: Parquet, with a checksummed list of what each row group holds. See `docs/archive.md`."""
 
+import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec import Struct
+from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest
 
+from kestrel.history import pages, thrift
 from kestrel.history.frames import check_format, file_name
 from kestrel.history.schema import DICTIONARIES, SCHEMA, whole
 from kestrel.storage.shelf import DamagedFile
 
 FORMAT = 1
+FILE_GROUPS, FILE_METADATA, GROUP_COLUMNS = 4, 5, 1
+"""Field numbers in parquet.thrift."""
 _LISTING, _CHECKSUM = "kestrel.listing", "kestrel.checksum"
-_CODED_PLACES = [SCHEMA.get_field_index(name) for name in DICTIONARIES]
+_FIELDS = {field.name: (place, field) for place, field in enumerate(SCHEMA)}
 _INCOMPRESSIBLE = ("id_uuid", "position", "time")
 _COMPRESSION = {name: "none" if name in _INCOMPRESSIBLE else "zstd" for name in SCHEMA.names}
 _ENCODING = {
@@ -64,7 +71,9 @@ def open_writer(path: Path) -> pq.ParquetWriter:
         use_dictionary=DICTIONARIES,
         column_encoding=_ENCODING,
         write_statistics=["position", "time", "advertiser"],
+        min_compression_savings=0.15,  # Packed codes shrink by a tenth, which is not worth a replay's time.
         write_page_checksum=True,
+        data_page_version="2.0",
         store_schema=False,
         write_batch_size=8192,
         dictionary_pagesize_limit=2**30,  # Past this a column is stored as text, and a reader must hash every row.
@@ -78,47 +87,63 @@ def _reporting_damage(path: Path) -> Iterator[None]:
         yield
     except (FileNotFoundError, MemoryError):
         raise
-    except (pa.ArrowException, OSError, KeyError, ValueError) as error:
-        _footer.cache_clear()
+    except (pa.ArrowException, OSError, *pages.FAILURES) as error:
+        _contents.cache_clear()
         raise DamagedFile(file_name(path)) from error
 
 
-@lru_cache(maxsize=32)
-def _footer(path: Path) -> pq.FileMetaData:
-    return pq.read_metadata(path)
+def read_footer(file: BinaryIO) -> tuple[thrift.Fields, int]:
+    """Parquet's footer, and the offset at which it begins."""
+    end = file.seek(-8, os.SEEK_END)
+    start = file.seek(end - int.from_bytes(file.read(4), "little"))
+    return thrift.decode(file.read(end - start)), start
 
 
 @lru_cache(maxsize=1024)
-def groups_of(path: Path) -> list[Group]:
-    with _reporting_damage(path):
-        metadata = _footer(path).metadata or {}
+def _contents(path: Path) -> tuple[list[Group], NDArray[np.int64]]:
+    """The row groups, and the `Chunk` of each column in each."""
+    with _reporting_damage(path), path.open("rb") as file:
+        footer, size = read_footer(file)
+        metadata = {entry[1][1]: entry[2][1] for entry in thrift.items(footer, FILE_METADATA)}
         text = metadata[_LISTING.encode()]
         if xxh3_64_hexdigest(text).encode() != metadata[_CHECKSUM.encode()]:
             raise ValueError("the list of row groups fails its checksum")
-    listing = msgspec.json.decode(text, type=_Listing)
-    check_format(path, listing.format, FORMAT)
-    return msgspec.json.decode(listing.groups, type=list[Group])
+        listing = msgspec.json.decode(text, type=_Listing)
+        check_format(path, listing.format, FORMAT)
+        groups = msgspec.json.decode(listing.groups, type=list[Group])
+        columns = (each for group in thrift.items(footer, FILE_GROUPS) for each in thrift.items(group, GROUP_COLUMNS))
+        chunks = np.array([*map(pages.Chunk.of, columns)], np.int64).reshape(len(groups), len(SCHEMA), -1)
+        if chunks.min() < 0 or chunks[..., :2].max() > size:
+            raise ValueError("a column lies outside the file")
+    return groups, chunks
+
+
+def groups_of(path: Path) -> list[Group]:
+    return _contents(path)[0]
 
 
 class GroupReader:
     """Reads one row group, a column at a time. The file stays open for as long as this object lives."""
 
     def __init__(self, path: Path, number: int) -> None:
-        self._path, self._number, self._rows = path, number, groups_of(path)[number].rows
-        self._reader = pq.ParquetReader()
+        groups, chunks = _contents(path)
+        self._path, self._number, self._rows, self._chunks = path, number, groups[number].rows, chunks[number].tolist()
         with _reporting_damage(path):
-            source, footer = pa.OSFile(str(path)), _footer(path)
-            self._reader.open(
-                source,
-                metadata=footer,
-                read_dictionary=_CODED_PLACES,
-                pre_buffer=False,
-                page_checksum_verification=True,
-            )
+            self._file = pa.OSFile(str(path))
 
     def column(self, name: str) -> pa.Array:
+        place, field = _FIELDS[name]
+        offset, size, codec = self._chunks[place]
         with _reporting_damage(self._path):
-            column = self._reader.read_row_group(self._number, [SCHEMA.get_field_index(name)], use_threads=False)[name]
-            if len(column) != self._rows or column.type != SCHEMA.field(name).type:
-                raise ValueError("the row group is not as listed")
-            return whole(column)
+            try:
+                return pages.decode(os.pread(self._file.fileno(), size, offset), codec, field, self._rows)
+            except pages.FAILURES:
+                return self._through_arrow(field)
+
+    def _through_arrow(self, field: pa.Field) -> pa.Array:
+        """Arrow has the last word on damage, since another release of it may write sound pages differently."""
+        file = pq.ParquetFile(self._file, read_dictionary=DICTIONARIES, page_checksum_verification=True)
+        column = file.read_row_group(self._number, [field.name], use_threads=False)[field.name]
+        if len(column) != self._rows or column.type != field.type:
+            raise ValueError("the row group is not as listed")
+        return whole(column)

@@ -2,7 +2,6 @@
 
 import math
 import struct
-import threading
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping
 from functools import lru_cache
@@ -12,12 +11,13 @@ from typing import Literal
 
 import msgspec
 import numpy as np
-import zstandard
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from kestrel.history import _kernels
+from kestrel.history.compression import zstd
 from kestrel.history.frames import Extent, FrameReader, FrameWriter
-from kestrel.history.series import Integers, Series, run_starts
+from kestrel.history.series import Integers, Series
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
@@ -36,7 +36,6 @@ Kind = Literal["counts", "marks"]
 COMBINE: dict[Kind, np.ufunc] = {"counts": np.add, "marks": np.maximum}
 
 _WIDTHS = {width: np.dtype(f"<u{width}") for width in (1, 2, 4, 8)}
-_QUICK = zstandard.ZstdCompressionParameters(strategy=zstandard.STRATEGY_FAST, min_match=7, hash_log=8)
 _EXTENT = struct.Struct("<qqq")
 
 
@@ -59,18 +58,8 @@ class _Section(Struct, array_like=True, gc=False):
 _Header = dict[Kind, dict[int, Extent]]
 """Where each section is described, by kind and by the minutes in one of its windows."""
 
+_encode_page = msgspec.msgpack.Encoder().encode
 _decode_page = msgspec.msgpack.Decoder(_Page).decode
-
-
-class _Zstd(threading.local):
-    """Arrow's codec makes a context for each call, which costs more than a page does."""
-
-    def __init__(self) -> None:
-        self.compress = zstandard.ZstdCompressor(compression_params=_QUICK).compress
-        self.decompress = zstandard.ZstdDecompressor().decompress
-
-
-_zstd = _Zstd()
 
 
 def write_block(
@@ -108,27 +97,23 @@ def _write_piece(file: FrameWriter, sections: dict[int, _Section], piece: Series
 
 
 def _write_pages(file: FrameWriter, section: _Section, series: Series) -> None:
-    key_rows = [*run_starts(series.key).tolist(), len(series)]
-    cuts = [0]
+    starts = series.key.searchsorted(np.arange(len(series.keys) + 1, dtype=series.key.dtype))
+    key_rows, cuts = starts.tolist(), [0]
     while (low := cuts[-1]) < len(series.keys):
         cuts.append(min(low + PAGE_KEYS, len(series.keys), bisect_left(key_rows, key_rows[low] + PAGE_ROWS)))
-    rows = [key_rows[cut] for cut in cuts]
-    first = int(series.minute.min())
-    columns = [_pack(column, rows) for column in (series.minute - first, *series.values)]
+    rows, first = starts.take(cuts), int(series.minute.min())
+    columns = [_pack(series.minute, rows, first), *(_pack(column, rows) for column in series.values)]
     for (low, high), lengths, minutes, *values in zip(
-        pairwise(cuts), _pack(np.diff(key_rows), cuts), *columns, strict=True
+        pairwise(cuts), _pack(np.diff(starts), np.array(cuts)), *columns, strict=True
     ):
         page = _Page(series.keys[low:high], key_rows[high] - key_rows[low], lengths, first, minutes, values)
-        raw = msgspec.msgpack.encode(page)
+        raw = _encode_page(page)
         section.last_keys.append(page.keys[-1])
-        section.extents += _EXTENT.pack(*file.write(_zstd.compress(raw)), len(raw))
+        section.extents += _EXTENT.pack(*file.write(zstd.compress(raw)), len(raw))
 
 
-def _pack(values: Integers, cuts: list[int]) -> Iterator[bytes]:
-    """Each stretch in the narrowest unsigned type that holds it, or as nothing if it is all zeros."""
-    for (begin, end), highest in zip(pairwise(cuts), np.maximum.reduceat(values, cuts[:-1]).tolist(), strict=True):
-        width = 1 if highest < 2**8 else 2 if highest < 2**16 else 4 if highest < 2**32 else 8
-        yield values[begin:end].astype(_WIDTHS[width]).tobytes() if highest else b""
+def _pack(values: Integers, cuts: NDArray[np.int64], base: int = 0) -> list[bytes]:
+    return _kernels.narrow(np.ascontiguousarray(values), values.dtype == np.int64, base, cuts)
 
 
 def _unpack(data: bytes, count: int) -> NDArray[np.unsignedinteger]:
@@ -174,7 +159,7 @@ def read_pages(
     with FrameReader(path) as file:
         for number in range(bisect_left(last_keys, low), min(bisect_left(last_keys, high) + 1, len(last_keys))):
             offset, size, raw_size = _EXTENT.unpack_from(section.extents, number * _EXTENT.size)
-            page = _decode_page(_zstd.decompress(file.read(offset, size), raw_size))
+            page = _decode_page(zstd.decompress(file.read(offset, size), raw_size))
             first, last = bisect_left(page.keys, low), bisect_left(page.keys, high)
             if first < last:
                 series = _rows_of(page, first, last)

@@ -4,18 +4,17 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import accumulate
 
-import pyarrow as pa
+import numpy as np
 from msgspec import Struct
 
-from kestrel.counting.definition import id_keys
 from kestrel.history import index
 from kestrel.history.block import COMBINE, Kind, read_pages, write_block
 from kestrel.history.epochs import governed
 from kestrel.history.layout import BAND_ROWS, write_archive
 from kestrel.history.merge import merge_pages
 from kestrel.history.minutes import Minutes
-from kestrel.history.records import CARRIED, Piece, Records
-from kestrel.history.scan import Reading, Selection
+from kestrel.history.records import Packer
+from kestrel.history.scan import Selection
 from kestrel.history.series import Series, sort_order
 from kestrel.history.sharing import ARCHIVE_PERIOD, BLOCK_PERIOD, pools
 from kestrel.history.splice import splice
@@ -146,12 +145,13 @@ def _merge_archives(shelf: Shelf, job: Job, partition: int, level: int) -> tuple
     quiet = rows < BAND_ROWS * (max(file.end for file in archives) - min(file.start for file in archives))
     if rows >= SPLICE_ROWS * (QUIET_SPLICE_FACTOR if quiet else 1) * len(archives) or size > REWRITE_BYTES:
         return splice(shelf, partition, archives, level)
-    records = Records([_piece(retained.open(part)) for part in parts])
+    packer, verdicts = Packer(), []
+    for reading in map(retained.open, parts):
+        packer.add(reading.events(), reading.stored("position").to_numpy())
+        verdicts.append(reading.duplicate())
+    if (records := packer.finish()) is None:
+        return ()
+    records.duplicate = np.concatenate(verdicts)
     versions = {part.group.definition for part in parts}
     definition = versions.pop() if len(versions) == 1 else 0
     return write_archive(shelf, partition, records, sort_order(records.position), definition, index.RICH_BITS, level)
-
-
-def _piece(reading: Reading) -> Piece:
-    events, table = reading.events(), pa.table({name: reading.stored(name) for name in CARRIED})
-    return Piece(table, id_keys(events), events.click, reading.stored("position").to_numpy(), reading.duplicate())

@@ -63,7 +63,7 @@ class Reading(schema.Fields):
 
         group = self.part.group
         minute = np.full(len(self), group.start) if group.end == group.start + 1 else time() // MINUTE_MS
-        return self.columns(time, minute, np.full(len(self), group.clicks))
+        return self.columns(time, minute, np.full(len(self), group.clicks), (group.start, group.end))
 
     def duplicate(self) -> Mask:
         return as_mask(self.stored("duplicate"))

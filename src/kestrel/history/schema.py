@@ -1,6 +1,6 @@
 """The archive's columns. An event's `id` and `ip` each become a binary column, and a text one for other forms."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cache
 
@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from kestrel.counting.columns import SCHEMA as EVENT_SCHEMA
 from kestrel.counting.columns import Columns
 from kestrel.counting.text import Mask, Text
-from kestrel.history import _pack
+from kestrel.history import _kernels
 from kestrel.history.series import Integers
 
 _CODED = pa.dictionary(pa.int32(), pa.string())
@@ -47,16 +47,19 @@ class _Packing:
     pack_column: Callable[..., None]
     unpack_column: Callable[..., None]
 
-    def pack(self, text: pa.Array) -> dict[str, pa.Array]:
-        kind, count = SCHEMA.field(self.binary).type, len(text)
+    def pack(self, column: Text | pa.Array) -> dict[str, pa.Array]:
+        text = column if isinstance(column, Text) else Text.from_arrow(column)
+        kind, count = SCHEMA.field(self.binary).type, text.records
         values, packed = pa.allocate_buffer(count * kind.byte_width), np.empty(count, np.bool_)
-        _, offsets, data = text.buffers()
-        self.pack_column(offsets[4 * text.offset :], data, values, packed)
-        if packed.all() and not text.null_count:
+        self.pack_column(text, values, packed)
+        if packed.all():
             return {self.binary: pa.Array.from_buffers(kind, count, [None, values]), self.text: pa.nulls(count, "str")}
-        is_packed = pc.and_(pa.array(packed), text.is_valid())
+        is_packed = pa.array(packed)
         binary = pa.Array.from_buffers(kind, count, [is_packed.buffers()[1], values])
-        return {self.binary: binary, self.text: pc.if_else(is_packed, None, text)}
+        return {
+            self.binary: binary,
+            self.text: pc.if_else(is_packed, None, text.to_arrow() if column is text else column),
+        }
 
     def unpack(self, stored: Callable[[str], pa.Array]) -> pa.Array:
         binary = stored(self.binary)
@@ -71,29 +74,13 @@ class _Packing:
 
 
 PACKED = {
-    "id": _Packing("id_uuid", "id_text", 36, _pack.pack_uuids, _pack.unpack_uuids),
-    "ip": _Packing("ip_v4", "ip_text", 15, _pack.pack_ips, _pack.unpack_ips),
+    "id": _Packing("id_uuid", "id_text", 36, _kernels.pack_uuids, _kernels.unpack_uuids),
+    "ip": _Packing("ip_v4", "ip_text", 15, _kernels.pack_ips, _kernels.unpack_ips),
 }
 
 
 def whole(column: pa.ChunkedArray) -> pa.Array:
     return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
-
-
-def stored_names(fields: Iterable[str]) -> list[str]:
-    """The columns that hold these fields."""
-    names = ((PACKED[field].binary, PACKED[field].text) if field in PACKED else (field,) for field in fields)
-    return list(dict.fromkeys(name for each in names for name in each))
-
-
-def pack(events: pa.Table) -> pa.Table:
-    """From event fields to the columns that store them."""
-    columns = {name: whole(events[name]) for name in events.column_names}
-    for field, packing in PACKED.items():
-        columns |= packing.pack(columns.pop(field))
-    # The one long field with few values. The others are coded later, when many records share one dictionary.
-    columns["user_agent"] = columns["user_agent"].dictionary_encode()
-    return pa.table(columns)
 
 
 class Fields:
@@ -111,8 +98,10 @@ class Fields:
             self._texts[field] = Text.from_arrow(self.array(field))
         return self._texts[field]
 
-    def columns(self, time: Callable[[], Integers], minute: Integers, click: Mask) -> Columns:
-        return Columns(time, minute, click, self.text, ipv4=self._ipv4)
+    def columns(
+        self, time: Callable[[], Integers], minute: Integers, click: Mask, span: tuple[int, int] | None = None
+    ) -> Columns:
+        return Columns(time, minute, click, self.text, span, self._ipv4)
 
     def _ipv4(self) -> NDArray[np.uint32] | None:
         addresses = self.stored("ip_v4")

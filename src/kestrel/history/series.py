@@ -9,7 +9,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from kestrel.counting.text import Mask, utf8
+from kestrel.counting.text import utf8
+from kestrel.history import _kernels
 
 SEPARATOR = b"\xff"
 """Stands between advertiser and campaign in a key. UTF-8 never holds this byte."""
@@ -44,8 +45,11 @@ def distinct(values: Integers) -> Integers:
 
 def sort_order(values: Integers) -> Integers:
     """A stable argsort of non-negative values. Sorting value and index as one word is several times quicker."""
-    index_bits = len(values).bit_length()
-    if int(values.max(initial=0)).bit_length() + index_bits > 63:
+    index_bits, highest = len(values).bit_length(), int(values.max(initial=0))
+    if highest < len(values):
+        _kernels.order_by(np.ascontiguousarray(values, np.int64), highest + 1, order := np.empty(len(values), np.int64))
+        return order
+    if highest.bit_length() + index_bits > 63:
         return np.argsort(values, kind="stable")
     words = np.left_shift(values, index_bits, dtype=np.int64)
     words |= np.arange(len(values))
@@ -132,34 +136,18 @@ class Series:
         return pa.table([*texts, self.minute, *self.values], schema=schema)
 
     def collapse(self, combine: np.ufunc) -> "Series":
-        """Combine neighbouring rows that share key and minute."""
-        return self._combine_runs(self._changes(self.minute).nonzero()[0], combine)
+        """Combine neighbouring rows that share key and minute, by `np.add` or `np.maximum`."""
+        return self.roll_up(1, combine, len(self) - 1) or self if len(self) else self
 
     def roll_up(self, step: int, combine: np.ufunc, most_rows: int) -> "Series | None":
         """A row for each window of `step` minutes, at its first minute, unless that makes too many."""
-        changes = self._changes(self.minute // step)
-        if np.count_nonzero(changes) > most_rows:
+        kind, columns = self.values.dtype, len(self.values)
+        key, minute, values = (np.ascontiguousarray(each, kind) for each in (self.key, self.minute, self.values))
+        top = combine is np.maximum
+        if not (rows := _kernels.combine_runs(key, minute, values, columns, kind == np.int64, step, most_rows, top)):
             return None
-        rolled = self._combine_runs(changes.nonzero()[0], combine)
-        return rolled.at(rolled.minute // step * step)
-
-    def _changes(self, window: Integers) -> Mask:
-        changes = np.ones(len(self), np.bool_)
-        np.not_equal(window[1:], window[:-1], out=changes[1:])
-        changes[1:] |= self.key[1:] != self.key[:-1]
-        return changes
-
-    def _combine_runs(self, starts: Integers, combine: np.ufunc) -> "Series":
-        if len(starts) == len(self):
-            return self
-        if combine is np.add and 4 * len(starts) > len(self):
-            # Far quicker than `reduceat` when the runs are short.
-            totals = self.values.cumsum(1, self.values.dtype).take(np.append(starts[1:], len(self)) - 1, axis=1)
-            values = totals.copy()
-            values[:, 1:] -= totals[:, :-1]
-        else:
-            values = combine.reduceat(self.values, starts, 1, self.values.dtype)
-        return Series(self.keys, self.key.take(starts), self.minute.take(starts), values)
+        table = np.frombuffer(rows, kind).reshape(2 + columns, -1)
+        return Series(self.keys, table[0], table[1], table[2:])
 
     def at(self, minute: Integers) -> "Series":
         """The same rows under other minutes, such as those of coarser windows."""

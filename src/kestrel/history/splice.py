@@ -1,12 +1,11 @@
 """Joins archives by copying their row groups as bytes. Only the footer is decoded."""
 
-import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import BinaryIO
 
 from kestrel.history import index, thrift
-from kestrel.history.archive import describe, groups_of
+from kestrel.history.archive import FILE_GROUPS, FILE_METADATA, GROUP_COLUMNS, describe, groups_of, read_footer
 from kestrel.history.frames import FrameReader, FrameWriter
 from kestrel.history.layout import seal_archive
 from kestrel.history.thrift import BINARY, I64, LIST, STRUCT, Fields
@@ -17,8 +16,8 @@ _MAGIC = b"PAR1"
 _COPY_BYTES = 1024 * 1024
 
 # Field numbers in parquet.thrift.
-_FILE_ROWS, _FILE_GROUPS, _FILE_METADATA = 3, 4, 5
-_GROUP_COLUMNS, _GROUP_OFFSETS, _GROUP_ORDINAL = 1, (5,), 7
+_FILE_ROWS = 3
+_GROUP_OFFSETS, _GROUP_ORDINAL = (5,), 7
 _COLUMN_DETAILS, _COLUMN_OFFSETS = 3, (2,)
 _DETAIL_OFFSETS = (9, 10, 11)
 
@@ -34,8 +33,8 @@ def splice(shelf: Shelf, partition: int, archives: Sequence[FileRef], level: int
         metadata = [{1: (BINARY, key.encode()), 2: (BINARY, text.encode())} for key, text in describe(groups).items()]
         joined: Fields = footers[0] | {
             _FILE_ROWS: (I64, sum(group.rows for group in groups)),
-            _FILE_GROUPS: (LIST, (STRUCT, [group for footer in footers for group in _items(footer, _FILE_GROUPS)])),
-            _FILE_METADATA: (LIST, (STRUCT, metadata)),
+            FILE_GROUPS: (LIST, (STRUCT, [group for footer in footers for group in thrift.items(footer, FILE_GROUPS)])),
+            FILE_METADATA: (LIST, (STRUCT, metadata)),
         }
         encoded = thrift.encode(joined)
         out.write(encoded + len(encoded).to_bytes(4, "little") + _MAGIC)
@@ -52,23 +51,16 @@ def _append(path: Path, out: BinaryIO) -> Fields:
     """Copies a file's row groups, and returns its footer as it reads for their new place."""
     shift = out.tell() - len(_MAGIC)
     with path.open("rb") as source:
-        footer_end = source.seek(-8, os.SEEK_END)
-        footer_start = footer_end - int.from_bytes(source.read(4), "little")
+        footer, footer_start = read_footer(source)
         for offset in range(source.seek(len(_MAGIC)), footer_start, _COPY_BYTES):
             out.write(source.read(min(_COPY_BYTES, footer_start - offset)))
-        footer = thrift.decode(source.read(footer_end - footer_start))
-    for group in _items(footer, _FILE_GROUPS):
+    for group in thrift.items(footer, FILE_GROUPS):
         group.pop(_GROUP_ORDINAL, None)
         _shift(group, _GROUP_OFFSETS, shift)
-        for column in _items(group, _GROUP_COLUMNS):
+        for column in thrift.items(group, GROUP_COLUMNS):
             _shift(column, _COLUMN_OFFSETS, shift)
             _shift(column[_COLUMN_DETAILS][1], _DETAIL_OFFSETS, shift)
     return footer
-
-
-def _items(fields: Fields, number: int) -> list[Fields]:
-    _, (_, items) = fields[number]
-    return list(items)
 
 
 def _shift(fields: Fields, numbers: Sequence[int], shift: int) -> None:

@@ -19,7 +19,7 @@ from kestrel.history.epochs import reigns
 from kestrel.history.late import LateRecords
 from kestrel.history.layout import write_archive
 from kestrel.history.minutes import Minutes
-from kestrel.history.records import Piece, Records
+from kestrel.history.records import Packer, Records
 from kestrel.history.restore import restore_fold
 from kestrel.history.series import Series, group_rows
 from kestrel.history.sharing import ARCHIVE_PERIOD, file_edges
@@ -35,7 +35,8 @@ from kestrel.timeline.timeline import Timeline
 STEP_BYTES = 384 * 1024 * 1024
 """A step holds its records in memory, so it stops early after this much of the log."""
 SLICE_BYTES = 2 * 1024 * 1024
-"""A slice of the log stays in the processor's cache while it is folded and packed."""
+"""A slice of the log stays in the processor's cache while it is packed."""
+FOLD_ROWS = 2**16
 RECENT_MINUTES = 60
 """A step is given the files of this many closed minutes unasked. Most late records fall there."""
 
@@ -164,26 +165,30 @@ def _resume(shelf: Shelf, step: Step, state: _Rolling | None) -> _Rolling:
 def _fold_log(step: Step, state: _Rolling) -> _Folded:
     """The step's records, and the position and log time that it reaches."""
     entries = (entry for entry in read_located(step.entries) if step.after < entry.position <= step.through)
-    pieces: list[Piece] = []
-    reached, events, size = step.after, 0, 0
+    packer, reached, through_time, size = Packer(), step.after, step.through_time, 0
     while gathered := gather(entries, SLICE_BYTES):
         if gathered[-1].last != (reached := reached + sum(entry.count for entry in gathered)):
+            raise _gap(step)
+        packer.add(*Batch.of(gathered))
+        size += sum(len(entry.payload) for entry in gathered)
+        if size >= STEP_BYTES and state.through <= reached < step.through:
+            through_time = gathered[-1].time
             break
-        columns, position = Batch.of(gathered)
-        unseen = position > state.through
-        if unseen.any():
-            flags = state.fold.add(columns if unseen[0] else columns.take(unseen), step.closed_until, step.schedule)
+    else:
+        if reached != step.through:
+            raise _gap(step)
+    if records := packer.finish():
+        # Folding comes after packing, so that a rule judges each distinct value once and not each record.
+        for start in range(records.position.searchsorted(state.through, "right"), len(records), FOLD_ROWS):
+            flags = state.fold.add(records.columns(slice(start, start + FOLD_ROWS)), step.closed_until, step.schedule)
             state.duplicate += (flags & DUPLICATE).tobytes()
-        state.through = max(state.through, reached)
-        if len(columns):
-            duplicate = np.frombuffer(state.duplicate[events : events + len(columns)], np.bool_)
-            pieces.append(Piece.of(columns, position, duplicate))
-        events, size = events + len(columns), size + sum(len(entry.payload) for entry in gathered)
-        if size >= STEP_BYTES and state.through == reached < step.through:
-            return _Folded(Records(pieces) if pieces else None, reached, gathered[-1].time)
-    if gathered or reached != step.through:
-        raise Damaged(f"partition {step.partition}'s log has a gap within positions {step.after + 1}-{step.through}")
-    return _Folded(Records(pieces) if pieces else None, step.through, step.through_time)
+        records.duplicate[:] = np.frombuffer(state.duplicate, np.bool_)
+    state.through = reached
+    return _Folded(records, reached, through_time)
+
+
+def _gap(step: Step) -> Damaged:
+    return Damaged(f"partition {step.partition}'s log has a gap within positions {step.after + 1}-{step.through}")
 
 
 def _archive(shelf: Shelf, step: Step, records: Records, late: NDArray[np.bool_]) -> list[FileRef]:

@@ -2,6 +2,8 @@
 
 from typing import Any
 
+from kestrel.history import _kernels
+
 TRUE, FALSE, BYTE, I16, I32, I64, DOUBLE, BINARY, LIST, SET, MAP, STRUCT = range(1, 13)
 
 Fields = dict[int, tuple[int, Any]]
@@ -9,40 +11,14 @@ Fields = dict[int, tuple[int, Any]]
 
 
 def decode(data: bytes) -> Fields:
-    fields: Fields = _Decoder(data).value(STRUCT)
-    return fields
+    """Raises `ValueError` unless the data begins with a struct."""
+    return _kernels.read_struct(data)[0]
 
 
-class _Decoder:
-    def __init__(self, data: bytes) -> None:
-        self._data, self._at = data, 0
-
-    def _byte(self) -> int:
-        self._at += 1
-        return self._data[self._at - 1]
-
-    def _unsigned(self) -> int:
-        number = shift = 0
-        while (byte := self._byte()) & 128:
-            number, shift = number | (byte & 127) << shift, shift + 7
-        return number | byte << shift
-
-    def value(self, kind: int) -> Any:
-        if kind in (I16, I32, I64):
-            number = self._unsigned()
-            return number >> 1 ^ -(number & 1)
-        if kind == STRUCT:
-            fields, number = {}, 0
-            while head := self._byte():
-                number = number + (head >> 4) if head >> 4 else self.value(I16)
-                fields[number] = head & 15, None if head & 15 in (TRUE, FALSE) else self.value(head & 15)
-            return fields
-        if kind in (LIST, SET):
-            head = self._byte()
-            return head & 15, [self.value(head & 15) for _ in range(head >> 4 if head < 240 else self._unsigned())]
-        size = self._unsigned() if kind == BINARY else {TRUE: 1, FALSE: 1, BYTE: 1, DOUBLE: 8}[kind]
-        self._at += size
-        return self._data[self._at - size : self._at]
+def items(fields: Fields, number: int) -> list[Fields]:
+    """Of a field that is a list of structs."""
+    _, (_, structs) = fields[number]
+    return list(structs)
 
 
 def encode(fields: Fields) -> bytes:

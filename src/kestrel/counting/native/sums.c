@@ -30,17 +30,17 @@ static uint32_t number_of(Pairs *self, Key key, Slice advertiser, Slice campaign
 
 /* A record's pair is that of its leader: the first with its campaign since that campaign last had another advertiser.
  * Archives are sorted by advertiser, so leaders are few. They are numbered from 1, and 0 stands for "not selected".
- * Returns how many there are. No branch depends on the data. */
+ * Returns how many there are. */
 static uint32_t find_leaders(const Text advertisers, const Text campaigns, const uint8_t *where, uint64_t *last,
-                             uint32_t *leaders, uint32_t *leader_of) {
+                             uint32_t *restrict leaders, uint32_t *restrict leader_of) {
     uint32_t count = 0;
     for (size_t i = 0; i < advertisers.records; i++) {
         uint64_t advertiser = text_code(&advertisers, i) + 1, *slot = &last[text_code(&campaigns, i)];
-        uint64_t selected = where[i] != 0, leads = selected & (*slot >> 32 != advertiser);
-        leaders[count + 1] = (uint32_t)i;
-        count += (uint32_t)leads;
-        *slot ^= (*slot ^ (advertiser << 32 | count)) & -leads;
-        leader_of[i] = (uint32_t)(*slot & -selected);
+        if (__builtin_expect(*slot >> 32 != advertiser, 0) && where[i]) {
+            leaders[++count] = (uint32_t)i;
+            *slot = advertiser << 32 | count;
+        }
+        leader_of[i] = (uint32_t)*slot & -(uint32_t)(where[i] != 0);
     }
     return count;
 }
