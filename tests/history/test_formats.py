@@ -14,13 +14,14 @@ import pytest
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.text import Text
 from kestrel.errors import Unavailable
-from kestrel.history import _kernels, archive, block, index, thrift
+from kestrel.history import _kernels, archive, block, index, pages, thrift
 from kestrel.history.frames import FrameReader, FrameWriter
 from kestrel.history.query import read_log, recount
-from kestrel.history.schema import PACKED
+from kestrel.history.schema import PACKED, SCHEMA
 from kestrel.history.splice import splice
 from kestrel.settings import END_OF_TIME
 from kestrel.storage.shelf import DamagedFile
+from tests.history import fuzz
 from tests.history.traffic import Traffic
 from tests.history.world import MIDNIGHT, World, as_table, event
 
@@ -63,6 +64,30 @@ def test_the_packer_checks_its_buffers() -> None:
     for offsets, room in ((11, 31), (12, 30)):
         with pytest.raises(TypeError, match="wrong length"):
             _kernels.unpack_ips(bytes(8), bytearray(offsets), bytearray(room))
+
+
+@pytest.mark.parametrize("first", range(0, 300, 100))
+def test_a_short_fuzzing_run(first: int) -> None:
+    for seed in range(first, first + 100):
+        print(seed)
+        fuzz.run(seed)
+
+
+def test_no_flipped_bit_in_a_column_changes_its_values(world: World) -> None:
+    """Page headers have no checksum."""
+    traffic = Traffic(2)
+    world.send(*(traffic.draw(OLD, OLD, OLD + 2) for _ in range(60)))
+    world.settle()
+    path = world.shelf.path(world.files("archive")[0].name)
+    (group, *_), (chunks, *_) = archive._contents(path)
+    for field, (offset, size, codec) in zip(SCHEMA, chunks.tolist(), strict=True):
+        intact = path.read_bytes()[offset : offset + size]
+        right = pages.decode(intact, codec, field, group.rows)
+        for bit in range(8 * size):
+            damaged = bytearray(intact)
+            damaged[bit // 8] ^= 1 << bit % 8
+            with contextlib.suppress(*pages.FAILURES):
+                assert pages.decode(bytes(damaged), codec, field, group.rows) == right, f"bit {bit} of {field.name}"
 
 
 def test_large_events_make_small_pages_and_row_groups(world: World, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -17,7 +17,7 @@ from xxhash import xxh3_64_hexdigest
 
 from kestrel.history import pages, thrift
 from kestrel.history.frames import check_format, file_name
-from kestrel.history.schema import DICTIONARIES, SCHEMA, whole
+from kestrel.history.schema import DICTIONARIES, SCHEMA
 from kestrel.storage.shelf import DamagedFile
 
 FORMAT = 1
@@ -26,13 +26,25 @@ FILE_GROUPS, FILE_METADATA, GROUP_COLUMNS = 4, 5, 1
 _LISTING, _CHECKSUM = "kestrel.listing", "kestrel.checksum"
 _FIELDS = {field.name: (place, field) for place, field in enumerate(SCHEMA)}
 _INCOMPRESSIBLE = ("id_uuid", "position", "time")
-_COMPRESSION = {name: "none" if name in _INCOMPRESSIBLE else "zstd" for name in SCHEMA.names}
-_ENCODING = {
-    "position": "DELTA_BINARY_PACKED",
-    "time": "DELTA_BINARY_PACKED",
-    "duplicate": "RLE",
-    "ip_v4": "BYTE_STREAM_SPLIT",
+WRITING = {
+    "compression": {name: "none" if name in _INCOMPRESSIBLE else "zstd" for name in SCHEMA.names},
+    "min_compression_savings": 0.15,  # Packed codes shrink by a tenth, which is not worth a replay's time.
+    "use_dictionary": DICTIONARIES,
+    "column_encoding": {
+        "position": "DELTA_BINARY_PACKED",
+        "time": "DELTA_BINARY_PACKED",
+        "duplicate": "RLE",
+        "ip_v4": "BYTE_STREAM_SPLIT",
+    },
+    "data_page_version": "2.0",
+    "write_statistics": ["position", "time", "advertiser"],
+    "write_page_checksum": True,
+    "store_schema": False,
+    "write_batch_size": 8192,
+    "dictionary_pagesize_limit": 2**30,  # Past this a column is stored as text, and a replay must judge every row.
+    "max_rows_per_page": 2**20,  # Readers take whole row groups, and would only have to join the pages.
 }
+"""Arrow's options. `pages.py` reads only what these produce, in this release and in older ones."""
 
 
 class Group(Struct, frozen=True, array_like=True, gc=False):
@@ -64,21 +76,7 @@ def describe(groups: Sequence[Group]) -> dict[str, str]:
 
 
 def open_writer(path: Path) -> pq.ParquetWriter:
-    return pq.ParquetWriter(
-        path,
-        SCHEMA,
-        compression=_COMPRESSION,
-        use_dictionary=DICTIONARIES,
-        column_encoding=_ENCODING,
-        write_statistics=["position", "time", "advertiser"],
-        min_compression_savings=0.15,  # Packed codes shrink by a tenth, which is not worth a replay's time.
-        write_page_checksum=True,
-        data_page_version="2.0",
-        store_schema=False,
-        write_batch_size=8192,
-        dictionary_pagesize_limit=2**30,  # Past this a column is stored as text, and a reader must hash every row.
-        max_rows_per_page=2**20,  # Readers take whole row groups, and each page costs them a new zstd context.
-    )
+    return pq.ParquetWriter(path, SCHEMA, **WRITING)
 
 
 @contextmanager
@@ -87,7 +85,7 @@ def _reporting_damage(path: Path) -> Iterator[None]:
         yield
     except (FileNotFoundError, MemoryError):
         raise
-    except (pa.ArrowException, OSError, *pages.FAILURES) as error:
+    except (OSError, *pages.FAILURES) as error:
         _contents.cache_clear()
         raise DamagedFile(file_name(path)) from error
 
@@ -135,15 +133,4 @@ class GroupReader:
         place, field = _FIELDS[name]
         offset, size, codec = self._chunks[place]
         with _reporting_damage(self._path):
-            try:
-                return pages.decode(os.pread(self._file.fileno(), size, offset), codec, field, self._rows)
-            except pages.FAILURES:
-                return self._through_arrow(field)
-
-    def _through_arrow(self, field: pa.Field) -> pa.Array:
-        """Arrow has the last word on damage, since another release of it may write sound pages differently."""
-        file = pq.ParquetFile(self._file, read_dictionary=DICTIONARIES, page_checksum_verification=True)
-        column = file.read_row_group(self._number, [field.name], use_threads=False)[field.name]
-        if len(column) != self._rows or column.type != field.type:
-            raise ValueError("the row group is not as listed")
-        return whole(column)
+            return pages.decode(os.pread(self._file.fileno(), size, offset), codec, field, self._rows)

@@ -145,7 +145,7 @@ def _merge_archives(shelf: Shelf, job: Job, partition: int, level: int) -> tuple
     quiet = rows < BAND_ROWS * (max(file.end for file in archives) - min(file.start for file in archives))
     if rows >= SPLICE_ROWS * (QUIET_SPLICE_FACTOR if quiet else 1) * len(archives) or size > REWRITE_BYTES:
         return splice(shelf, partition, archives, level)
-    packer, verdicts = Packer(), []
+    packer, verdicts = Packer(rows), []
     for reading in map(retained.open, parts):
         packer.add(reading.events(), reading.stored("position").to_numpy())
         verdicts.append(reading.duplicate())

@@ -1,7 +1,8 @@
 """Reads a column chunk of an archive straight from its Parquet pages.
 
 Arrow's reader hashes every dictionary again, makes a zstd context for every page and expands levels that are all
-ones, which together cost a replay more than judging does. This one knows only the pages that Kestrel has Arrow write.
+ones, which together cost a replay more than judging does. It can also return wrong values from a page whose header is
+damaged. This one knows only the encodings that `archive.py` asks for, and accounts for every byte.
 """
 
 import zlib
@@ -24,11 +25,11 @@ _DICTIONARY_PAGE = 2
 _PLAIN, _RLE, _DELTA_BINARY_PACKED, _RLE_DICTIONARY, _BYTE_STREAM_SPLIT = 0, 3, 5, 8, 9
 _PAGE_TYPE, _PAGE_RAW_SIZE, _PAGE_SIZE, _PAGE_CRC = 1, 2, 3, 4
 _DICTIONARY_DETAILS, _DATA_DETAILS = 7, 8
-_VALUES, _DICTIONARY_ENCODING, _DATA_ENCODING, _LEVEL_BYTES, _IS_COMPRESSED = 1, 2, 4, 5, 7
+_VALUES, _DICTIONARY_ENCODING, _NULLS, _DATA_ENCODING, _LEVEL_BYTES, _IS_COMPRESSED = 1, 2, 2, 4, 5, 7
 _COLUMN_DETAILS, _CODEC, _SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 3, 4, 7, 9, 11
 
 _BOOL, _INT64, _UINT32, _TEXT, _UUID = pa.bool_(), pa.int64(), pa.uint32(), pa.string(), pa.binary(16)
-_CODES = pa.int32()
+_CODES, _NO_TEXT = pa.int32(), pa.nulls(0, _TEXT)
 
 FAILURES = (ValueError, LookupError, TypeError, AttributeError, OverflowError, ZstdError)
 """A page's header has no checksum, so a damaged one can have any shape."""
@@ -49,38 +50,43 @@ class Chunk(NamedTuple):
 class _Page(NamedTuple):
     kind: int
     values: int
+    nulls: int
     encoding: int
     levels: memoryview
     body: memoryview
 
 
 def decode(data: bytes, codec: int, field: pa.Field, rows: int) -> pa.Array:
-    """Raises one of `FAILURES` if the data is damaged, or is written in some other way."""
-    kind, dictionary, pieces = field.type, None, []
-    coded = isinstance(kind, pa.DictionaryType)
+    """Raises one of `FAILURES` unless the data is exactly `rows` values of the field."""
+    coded = isinstance(field.type, pa.DictionaryType)
+    kind, dictionary, pieces = _CODES if coded else field.type, _NO_TEXT, []
     for page in _pages(memoryview(data), codec):
         if page.kind == _DICTIONARY_PAGE:
-            dictionary = _values(_TEXT, page.encoding, page.body, page.values, 0)
+            dictionary = _values(_TEXT, page, page.values)
             continue
         if not 0 < page.values <= rows:
             raise ValueError("a page holds more values than its row group")
         rows -= page.values
-        present = _flags(page.levels, page.values) if field.nullable or page.levels else None
+        present = _flags(page.levels, page.values) if field.nullable else None
         count = page.values if present is None else int(np.count_nonzero(present))
-        stored = _CODES if coded else kind
+        if page.nulls != page.values - count or bool(page.levels) != field.nullable:
+            raise ValueError("a page's levels contradict its header")
         if not count:
-            pieces.append(pa.nulls(page.values, stored))
+            pieces.append(pa.nulls(page.values, kind))
             continue
-        values = _values(stored, page.encoding, page.body, count, len(dictionary or ()))
+        if coded and page.encoding == _PLAIN:
+            # A writer may give up on its dictionary partway through.
+            values = pa.array(np.arange(len(dictionary), len(dictionary) + count, dtype=np.int32))
+            dictionary = pa.concat_arrays([dictionary, _values(_TEXT, page, count)])
+        else:
+            values = _values(kind, page, count, len(dictionary))
         if present is not None and count < page.values:
             values = values.take(pa.array(present.cumsum() - 1, mask=~present))
         pieces.append(values)
     if rows:
         raise ValueError("the pages hold fewer values than their row group")
     column = pieces[0] if len(pieces) == 1 else pa.concat_arrays(pieces)
-    if not coded:
-        return column
-    return pa.DictionaryArray.from_arrays(column, pa.nulls(0, _TEXT) if dictionary is None else dictionary, safe=False)
+    return pa.DictionaryArray.from_arrays(column, dictionary, safe=False) if coded else column
 
 
 def _pages(data: memoryview, codec: int) -> Iterator[_Page]:
@@ -92,17 +98,17 @@ def _pages(data: memoryview, codec: int) -> Iterator[_Page]:
             raise ValueError("a page fails its checksum")
         if kind == _DICTIONARY_PAGE:
             details = header[_DICTIONARY_DETAILS][1]
-            encoding, level_bytes, compressed = details[_DICTIONARY_ENCODING][1], 0, True
+            nulls, encoding, level_bytes, compressed = 0, details[_DICTIONARY_ENCODING][1], 0, True
         else:
             details = header[_DATA_DETAILS][1]
-            encoding, level_bytes = details[_DATA_ENCODING][1], details[_LEVEL_BYTES][1]
+            nulls, encoding, level_bytes = details[_NULLS][1], details[_DATA_ENCODING][1], details[_LEVEL_BYTES][1]
             compressed = details[_IS_COMPRESSED][0] == TRUE
         levels, body = body[:level_bytes], body[level_bytes:]
         if compressed and codec == _ZSTD:
             body = memoryview(zstd.decompress(body))
         if len(levels) + len(body) != raw_size:
             raise ValueError("a page has the wrong size")
-        yield _Page(kind, details[_VALUES][1], encoding, levels, body)
+        yield _Page(kind, details[_VALUES][1], nulls, encoding, levels, body)
 
 
 def _flags(runs: memoryview, count: int) -> Mask:
@@ -111,7 +117,8 @@ def _flags(runs: memoryview, count: int) -> Mask:
     return flags
 
 
-def _values(kind: pa.DataType, encoding: int, body: memoryview, count: int, dictionary_size: int) -> pa.Array:
+def _values(kind: pa.DataType, page: _Page, count: int, dictionary_size: int = 0) -> pa.Array:
+    encoding, body = page.encoding, page.body
     values: NDArray[Any]
     if encoding == _RLE_DICTIONARY and kind == _CODES and dictionary_size:
         _kernels.read_runs(body[1:], body[0], dictionary_size, values := np.empty(count, np.int32))

@@ -1,16 +1,15 @@
 """Records on their way into an archive: in its compact columns, so that reordering them moves few bytes."""
 
-from collections import defaultdict
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from numpy.typing import NDArray
+from numpy.typing import DTypeLike, NDArray
 
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import id_keys
-from kestrel.counting.text import Keys, Mask
+from kestrel.counting.text import Keys, Mask, Text
 from kestrel.history import _kernels, schema
 from kestrel.history.series import Integers, rank_texts
 from kestrel.settings import MINUTE_MS
@@ -18,38 +17,56 @@ from kestrel.settings import MINUTE_MS
 _TYPES = pa.array(["impression", "click"])
 _CODED = [name for name in schema.DICTIONARIES if name != "type"]
 _PLAIN = ("user", "extra")
+_TEXTS = (*_PLAIN, *(packing.text for packing in schema.PACKED.values()))
+_NUMBERS: dict[str, DTypeLike] = {
+    **{"time": np.int64, "position": np.int64, "click": np.bool_, "keys": (np.uint64, 2)},
+    **dict.fromkeys(_CODED, np.int32),
+    **{packing.binary: (np.uint8, packing.width) for packing in schema.PACKED.values()},
+    **dict.fromkeys(schema.PACKED, np.bool_),  # Whether the field was packed.
+}
 
 
 class Packer:
     """Takes records a batch at a time, while each batch is still in the processor's cache."""
 
-    def __init__(self) -> None:
+    def __init__(self, expected: int) -> None:
+        """Room for the expected records is taken at once, as huge pages if it is large. More may come."""
+        self._count = 0
         self._coders = {name: _kernels.Coder() for name in _CODED}
-        self._numbers: dict[str, list[NDArray[Any]]] = defaultdict(list)
-        self._arrays: dict[str, list[pa.Array]] = defaultdict(list)
+        self._numbers = {name: np.empty(expected, kind) for name, kind in _NUMBERS.items()}
+        self._texts: dict[str, dict[int, pa.Array]] = {name: {} for name in _TEXTS}
+        """Each batch that has any, under its first row."""
 
     def add(self, columns: Columns, position: Integers) -> None:
-        if not len(columns):
-            return
-        numbers = {"time": columns.time, "click": columns.click, "position": position, "keys": id_keys(columns)}
+        start, self._count = self._count, self._count + len(columns)
+        if self._count > len(self._numbers["time"]):
+            for name, old in self._numbers.items():
+                self._numbers[name] = np.empty(2 * self._count, _NUMBERS[name])
+                self._numbers[name][:start] = old[:start]
+        room = {name: numbers[start : self._count] for name, numbers in self._numbers.items()}
+        room["time"][:], room["click"][:], room["position"][:] = columns.time, columns.click, position
+        room["keys"][:] = id_keys(columns)
         for name, coder in self._coders.items():
-            coder.add(columns.text(name), codes := np.empty(len(columns), np.int32))
-            numbers[name] = codes
-        for name, values in numbers.items():
-            self._numbers[name].append(values)
+            coder.add(columns.text(name), room[name])
         for field, packing in schema.PACKED.items():
-            for name, array in packing.pack(columns.text(field)).items():
-                self._arrays[name].append(array)
+            packing.pack_column(columns.text(field), room[packing.binary], packed := room[field])
+            if not packed.all():
+                self._keep(packing.text, start, _without(columns.text(field), packed))
         for name in _PLAIN:
-            text = columns.text(name)
-            self._arrays[name].append(text.to_arrow() if text.present().any() else pa.nulls(len(columns), pa.string()))
+            self._keep(name, start, columns.text(name))
+
+    def _keep(self, name: str, start: int, text: Text) -> None:
+        if text.present().any():
+            self._texts[name][start] = text.to_arrow()
 
     def finish(self) -> "Records | None":
-        """None if there are no records. Call it once."""
-        if not self._numbers:
+        """None if there are no records."""
+        if not self._count:
             return None
-        numbers = {name: np.concatenate(self._numbers.pop(name)) for name in list(self._numbers)}
-        arrays = {name: _joined(self._arrays.pop(name)) for name in list(self._arrays)}
+        numbers = {name: each[: self._count] for name, each in self._numbers.items()}
+        arrays = {name: _joined(batches, self._count) for name, batches in self._texts.items()}
+        for field, packing in schema.PACKED.items():
+            arrays[packing.binary] = packing.array(numbers.pop(packing.binary), numbers.pop(field))
         dictionaries = {}
         for name, coder in self._coders.items():
             count, *buffers = coder.values()
@@ -105,5 +122,15 @@ class Records:
         return pa.DictionaryArray.from_arrays(codes, dictionary, safe=False)
 
 
-def _joined(arrays: list[pa.Array]) -> pa.Array | None:
-    return None if all(array.null_count == len(array) for array in arrays) else pa.concat_arrays(arrays)
+def _without(text: Text, dropped: Mask) -> Text:
+    codes = np.arange(text.records, dtype=np.int32) if text.codes is None else text.codes
+    return text._replace(codes=np.where(dropped, np.int32(-1), codes))
+
+
+def _joined(batches: dict[int, pa.Array], count: int) -> pa.Array | None:
+    """With nulls in the gaps."""
+    pieces, end = [], 0
+    for start, batch in batches.items():
+        pieces += [pa.nulls(start - end, pa.string()), batch]
+        end = start + len(batch)
+    return pa.concat_arrays([*pieces, pa.nulls(count - end, pa.string())]) if batches else None

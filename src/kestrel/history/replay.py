@@ -38,6 +38,11 @@ def plan_tasks(
     def reach(records: float) -> int:
         return int(np.interp(records, totals, minutes, right=2**31))
 
+    def first_busy_day(after_minute: int, end: int) -> int:
+        """It gets a block of its own, and its many records sort quicker among few minutes."""
+        days = np.arange(_next_multiple(after_minute, DAY_MINUTES), end + 1, DAY_MINUTES)
+        return int(min(days[:-1][np.diff(np.interp(days, minutes, totals)) > FEW_RECORDS], default=end))
+
     tasks = []
     for start, gap_end in gaps:
         while start < gap_end:
@@ -46,7 +51,7 @@ def plan_tasks(
             shared = (enough - first) * sharing.BUSY_DAY_ROWS > FEW_RECORDS * DAY_MINUTES
             # No block crosses a period's end, so a task that did would only have to split its counts.
             end = _next_multiple(first, sharing.BLOCK_PERIOD)
-            end = end if shared else min(end, _next_multiple(enough, DAY_MINUTES))
+            end = min(end, first_busy_day(first, end) if shared else _next_multiple(enough, DAY_MINUTES))
             end = min(end, reach(before + TASK_RECORDS), max(first + 60, reach(before + LONG_TASK_RECORDS)))
             end = gap_end if end >= minutes[-1] else min(gap_end, max(start + 1, end))
             tasks.append((start, end))

@@ -47,19 +47,19 @@ class _Packing:
     pack_column: Callable[..., None]
     unpack_column: Callable[..., None]
 
-    def pack(self, column: Text | pa.Array) -> dict[str, pa.Array]:
-        text = column if isinstance(column, Text) else Text.from_arrow(column)
-        kind, count = SCHEMA.field(self.binary).type, text.records
-        values, packed = pa.allocate_buffer(count * kind.byte_width), np.empty(count, np.bool_)
-        self.pack_column(text, values, packed)
-        if packed.all():
-            return {self.binary: pa.Array.from_buffers(kind, count, [None, values]), self.text: pa.nulls(count, "str")}
-        is_packed = pa.array(packed)
-        binary = pa.Array.from_buffers(kind, count, [is_packed.buffers()[1], values])
-        return {
-            self.binary: binary,
-            self.text: pc.if_else(is_packed, None, text.to_arrow() if column is text else column),
-        }
+    @property
+    def width(self) -> int:
+        return int(SCHEMA.field(self.binary).type.byte_width)
+
+    def array(self, values: NDArray[np.uint8], packed: Mask) -> pa.Array:
+        """The binary column, from what `pack_column` wrote."""
+        validity = None if packed.all() else pa.array(packed).buffers()[1]
+        return pa.Array.from_buffers(SCHEMA.field(self.binary).type, len(packed), [validity, pa.py_buffer(values)])
+
+    def pack(self, text: pa.Array) -> dict[str, pa.Array]:
+        values, packed = np.empty((len(text), self.width), np.uint8), np.empty(len(text), np.bool_)
+        self.pack_column(Text.from_arrow(text), values, packed)
+        return {self.binary: self.array(values, packed), self.text: pc.if_else(packed, None, text)}
 
     def unpack(self, stored: Callable[[str], pa.Array]) -> pa.Array:
         binary = stored(self.binary)

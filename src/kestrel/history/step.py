@@ -37,6 +37,7 @@ STEP_BYTES = 384 * 1024 * 1024
 SLICE_BYTES = 2 * 1024 * 1024
 """A slice of the log stays in the processor's cache while it is packed."""
 FOLD_ROWS = 2**16
+_USUAL_ROW_BYTES = 200
 RECENT_MINUTES = 60
 """A step is given the files of this many closed minutes unasked. Most late records fall there."""
 
@@ -165,7 +166,8 @@ def _resume(shelf: Shelf, step: Step, state: _Rolling | None) -> _Rolling:
 def _fold_log(step: Step, state: _Rolling) -> _Folded:
     """The step's records, and the position and log time that it reaches."""
     entries = (entry for entry in read_located(step.entries) if step.after < entry.position <= step.through)
-    packer, reached, through_time, size = Packer(), step.after, step.through_time, 0
+    packer = Packer(min(step.through - step.after, STEP_BYTES // _USUAL_ROW_BYTES))
+    reached, through_time, size = step.after, step.through_time, 0
     while gathered := gather(entries, SLICE_BYTES):
         if gathered[-1].last != (reached := reached + sum(entry.count for entry in gathered)):
             raise _gap(step)
