@@ -125,6 +125,23 @@ def fuzz_series(random: Random) -> None:
     assert (sort_order(values[1]) == np.argsort(values[1], kind="stable")).all()
 
 
+def fuzz_moving(random: Random) -> None:
+    texts, width = random_texts(random, random.randint(1, 80)), random.choice([1, 4, 8, 16])
+    values = np.frombuffer(random.randbytes(len(texts) * width), np.uint8).reshape(-1, width).copy()
+    rows = random.sample(range(len(texts)), random.randint(1, len(texts)))
+    moves = np.array(sorted((row, place) for place, row in enumerate(rows)), np.uint32)
+    text, bounds = Text.from_arrow(pa.array(texts)), np.empty(len(rows) + 1, np.int32)
+    _kernels.move_values(values, width, moves, out := np.empty((len(rows), width), np.uint8))
+    assert (out == values[rows]).all()
+    data = _kernels.move_texts(text, moves, bounds)
+    assert Text(data, bounds, 0, 1, len(rows)).to_arrow().to_pylist() == [texts[row] for row in rows]
+    moves.flat[random.randrange(moves.size)] = random.choice([0, len(rows), len(texts), 2**32 - 1])
+    with contextlib.suppress(ValueError):
+        _kernels.move_values(values, width, moves, out)
+    with contextlib.suppress(ValueError):
+        _kernels.move_texts(text, moves, bounds)
+
+
 def fuzz_bits(random: Random) -> None:
     starts = np.array([random.randrange(20) for _ in range(5)])
     bits, out = np.array([random.choices(range(100), k=8) for _ in starts], np.uint16), np.zeros(30, np.uint8)
@@ -139,5 +156,5 @@ def fuzz_bits(random: Random) -> None:
 
 def run(seed: int) -> None:
     random = Random(seed)
-    for target in (fuzz_pages, *[fuzz_broken_pages] * 20, fuzz_coding, fuzz_series, fuzz_bits):
+    for target in (fuzz_pages, *[fuzz_broken_pages] * 20, fuzz_coding, fuzz_series, fuzz_moving, fuzz_bits):
         target(random)

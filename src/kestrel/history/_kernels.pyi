@@ -47,5 +47,11 @@ def narrow(values: _Integers, wide: bool, base: int, cuts: NDArray[np.int64], /)
 def order_by(values: NDArray[np.int64], limit: int, out: NDArray[np.int64], /) -> None:
     """A stable argsort of values from 0 to below `limit`."""
 
+def move_values(values: NDArray[Any], width: int, moves: NDArray[np.uint32], out: NDArray[Any], /) -> None:
+    """A move is a pair of places: in the values, and in `out`."""
+
+def move_texts(text: Text, moves: NDArray[np.uint32], bounds: NDArray[np.int32], /) -> bytes:
+    """Writes the moved column's bounds, and gives its bytes."""
+
 def set_bits(starts: _Integers, bits: NDArray[np.uint16], out: NDArray[np.uint8], /) -> None:
     """Set eight bits for each start, counted from that byte."""

@@ -151,7 +151,7 @@ def _merge_archives(shelf: Shelf, job: Job, partition: int, level: int) -> tuple
         verdicts.append(reading.duplicate())
     if (records := packer.finish()) is None:
         return ()
-    records.duplicate = np.concatenate(verdicts)
+    records.duplicate[:] = np.concatenate(verdicts)
     versions = {part.group.definition for part in parts}
     definition = versions.pop() if len(versions) == 1 else 0
     return write_archive(shelf, partition, records, sort_order(records.position), definition, index.RICH_BITS, level)

@@ -35,19 +35,21 @@ class LateRecords:
     def __init__(
         self, shelf: Shelf, settings: Settings, files: Sequence[FileRef], records: Records, late: Mask
     ) -> None:
-        self._shelf, self._margin, self._records = shelf, settings.dedup_minutes, records
+        self._shelf, self._margin = shelf, settings.dedup_minutes
         rows = late.nonzero()[0]
         self.rows: Integers = rows.take(sort_order(records.minute.take(rows)))
         step = Sightings(records.keys, records.minute, records.position)
         self._own = step.take(self.rows)
-        self._click, self._advertiser = records.click.take(self.rows), records.advertiser.take(self.rows)
-        self._names: list[str] = records.advertisers.to_pylist()
+        self._records = records.take(self.rows)
+        self._click, (self._advertisers, self._advertiser) = self._records.click, self._records.advertisers
+        self._names: list[str] = self._advertisers.to_pylist()
         self._sieve = _Sieve(self._own.keys)
         nearby = Minutes.of(self._own.minute).widen(self._margin)
         self._files = {file.name: file for file in files if nearby.overlaps(file.start, file.end)}
 
-        on_time = step.take((~late & (step.minute <= self._own.minute[-1] + self._margin)).nonzero()[0])
-        everyone = Sightings.join([self._own, self._sieve.sift(on_time), *self._archived_twins()])
+        near = ~late & (step.minute <= self._own.minute[-1] + self._margin)
+        on_time = step.take((near & self._sieve.passes(step.keys)).nonzero()[0])
+        everyone = Sightings.join([self._own, on_time, *self._archived_twins()])
         self.duplicate: Mask = everyone.duplicates(settings)[: len(rows)]
         # A duplicate of a record in another minute adds no count, but its window's `through` must come to include it.
         self._marked: Mask = ~everyone.duplicates(replace(settings, dedup_window_ms=0))[: len(rows)]
@@ -60,14 +62,14 @@ class LateRecords:
             minutes = Minutes.of(self._own.minute.take(clicks))
             earlier = Selection(minutes, advertisers=self._named(clicks), only_clicks=True)
             prime_parts(counter, earlier, earlier.parts(self._shelf, self._files.values()), schedule)
-        return count_batches(counter, [(self._records.columns(self.rows), counted)], schedule)[0]
+        return count_batches(counter, [(self._records.columns(), counted)], schedule)[0]
 
     def marks(self, through: int) -> Series:
         """The windows that they amend."""
         advertiser, minute = self._advertiser[self._marked], self._own.minute[self._marked]
         table = pa.table(
             {
-                "advertiser": pa.DictionaryArray.from_arrays(advertiser, self._records.advertisers),
+                "advertiser": pa.DictionaryArray.from_arrays(advertiser, self._advertisers),
                 "minute": minute,
                 "version": np.zeros(len(minute), np.int64),
                 "through": np.full(len(minute), through),
@@ -121,7 +123,10 @@ class _Sieve:
         self._open[self._slots(keys)] = True
 
     def sift(self, sightings: Sightings) -> Sightings:
-        return sightings.take(self._open.take(self._slots(sightings.keys)).nonzero()[0])
+        return sightings.take(self.passes(sightings.keys).nonzero()[0])
+
+    def passes(self, keys: Keys) -> Mask:
+        return self._open.take(self._slots(keys))
 
     def _slots(self, keys: Keys) -> Integers:
         return (keys[:, 1] >> np.uint64(64 - self._bits)).view(np.int64)

@@ -1,6 +1,7 @@
 """Arranges records into row groups, and writes them as an archive with its index."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
+from itertools import pairwise, starmap
 
 import numpy as np
 
@@ -25,16 +26,16 @@ def write_archive(
 ) -> tuple[FileRef, FileRef]:
     """Writes some of the records, given as indexes in log order."""
     name, path = shelf.new(partition, ".parquet")
-    filters = []
+    order, cuts = _arrange(records, rows)
+    records, filters = records.take(order), []
     with open_writer(path) as writer, FrameWriter(shelf.path(index.index_name(name))) as index_file:
-        for members in _groups(records, rows):
-            table, minute = records.stored(members), records.minute.take(members)
+        for members in starmap(slice, pairwise(cuts)):
+            table, minute, position = records.stored(members), records.minute[members], records.position[members]
             writer.write_table(table)
-            position = table["position"].to_numpy()
             group = Group(
                 rows=len(table),
                 size=table.nbytes,
-                clicks=bool(records.click[members[0]]),
+                clicks=bool(records.click[members.start]),
                 start=int(minute.min()),
                 end=int(minute.max()) + 1,
                 first=int(position.min()),
@@ -43,7 +44,7 @@ def write_archive(
                 highest_advertiser=table["advertiser"][-1].as_py(),
                 definition=definition,
             )
-            filters.append(index.write_filter(index_file, group, records.keys.take(members, axis=0), filter_bits))
+            filters.append(index.write_filter(index_file, group, records.keys[members], filter_bits))
         groups = [each.group for each in filters]
         writer.add_key_value_metadata(describe(groups))
         index.finish_index(index_file, filters)
@@ -57,26 +58,31 @@ def seal_archive(shelf: Shelf, name: str, groups: Sequence[Group], level: int) -
     return archive, shelf.seal(index.index_name(name), "index", *extent, **fields)
 
 
-def _groups(records: Records, rows: Integers) -> Iterator[Integers]:
+def _arrange(records: Records, rows: Integers) -> tuple[Integers, list[int]]:
+    """The rows in the order of the file, and where its row groups begin and end."""
     most_rows = max(1, min(GROUP_ROWS, GROUP_BYTES * len(records) // records.size))
-    click = records.click.take(rows)
+    (names, advertiser), click = records.advertisers, records.click.take(rows)
+    orders, cuts = [], [0]
     for typed in filter(len, (rows[~click], rows[click])):
         minute = records.minute.take(typed)
-        band = _bands(minute - minute.min())
-        ordered = typed.take(sort_order(band * len(records.advertisers) + records.advertiser.take(typed)))
-        for members in np.split(ordered, np.bincount(band).cumsum()[:-1]):
-            yield from np.array_split(members, -(-len(members) // most_rows))
+        band, sizes = _bands(minute - minute.min())
+        orders.append(typed.take(sort_order(band * len(names) + advertiser.take(typed))))
+        for size in sizes:
+            start, groups = cuts[-1], -(-size // most_rows)
+            cuts += [start + size * group // groups for group in range(1, groups + 1)]
+    return np.concatenate(orders), cuts
 
 
-def _bands(minute: Integers) -> Integers:
-    """Numbers runs of minutes, so that a reader of a few minutes skips most row groups."""
+def _bands(minute: Integers) -> tuple[Integers, list[int]]:
+    """Numbers runs of minutes, so that a reader of a few minutes skips most row groups. Also gives their sizes."""
     sizes = np.bincount(minute)
     band_of = np.zeros(len(sizes), np.int64)
-    band = held = 0
+    bands, held = [0], 0
     for each in sizes.nonzero()[0].tolist():
         size = int(sizes[each])
         if held >= SHARED_BAND_ROWS or (held and size >= BAND_ROWS):
-            band, held = band + 1, 0
-        band_of[each] = band
+            bands.append(held := 0)
+        band_of[each] = len(bands) - 1
+        bands[-1] += size
         held += SHARED_BAND_ROWS if size >= BAND_ROWS else size
-    return band_of.take(minute)
+    return band_of.take(minute), bands

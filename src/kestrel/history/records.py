@@ -1,10 +1,10 @@
 """Records on their way into an archive: in its compact columns, so that reordering them moves few bytes."""
 
+from functools import cached_property
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import DTypeLike, NDArray
 
 from kestrel.counting.columns import Columns
@@ -18,6 +18,7 @@ _TYPES = pa.array(["impression", "click"])
 _CODED = [name for name in schema.DICTIONARIES if name != "type"]
 _PLAIN = ("user", "extra")
 _TEXTS = (*_PLAIN, *(packing.text for packing in schema.PACKED.values()))
+_PACKED_FROM = {packing.binary: field for field, packing in schema.PACKED.items()}
 _NUMBERS: dict[str, DTypeLike] = {
     **{"time": np.int64, "position": np.int64, "click": np.bool_, "keys": (np.uint64, 2)},
     **dict.fromkeys(_CODED, np.int32),
@@ -64,62 +65,83 @@ class Packer:
         if not self._count:
             return None
         numbers = {name: each[: self._count] for name, each in self._numbers.items()}
-        arrays = {name: _joined(batches, self._count) for name, batches in self._texts.items()}
-        for field, packing in schema.PACKED.items():
-            arrays[packing.binary] = packing.array(numbers.pop(packing.binary), numbers.pop(field))
-        dictionaries = {}
-        for name, coder in self._coders.items():
-            count, *buffers = coder.values()
-            dictionaries[name] = pa.Array.from_buffers(pa.string(), count, [None, *map(pa.py_buffer, buffers)])
-        return Records(numbers, arrays, dictionaries)
+        numbers["duplicate"] = np.zeros(self._count, np.bool_)
+        texts = {name: _joined(batches, self._count) for name, batches in self._texts.items() if batches}
+        dictionaries = {name: _text_array(*coder.values()) for name, coder in self._coders.items()}
+        return Records(numbers, texts, dictionaries)
 
 
 class Records:
     def __init__(
-        self, numbers: dict[str, NDArray[Any]], arrays: dict[str, pa.Array | None], dictionaries: dict[str, pa.Array]
+        self, numbers: dict[str, NDArray[Any]], texts: dict[str, pa.Array], dictionaries: dict[str, pa.Array]
     ) -> None:
-        """An array is None if it holds only nulls. A column with a dictionary has its codes among the numbers."""
-        self._numbers, self._arrays, self._dictionaries = numbers, arrays, dictionaries
+        """A text column that nobody has is left out. One with a dictionary has its codes among the numbers."""
+        self._numbers, self._texts, self._dictionaries = numbers, texts, dictionaries
         self.keys: Keys = numbers["keys"]
         self.click: Mask = numbers["click"]
         self.position: Integers = numbers["position"]
-        self.duplicate: Mask = np.zeros(len(self), np.bool_)
+        self.duplicate: Mask = numbers["duplicate"]
         """For the caller to fill in."""
         self.minute: Integers = numbers["time"] // MINUTE_MS
-        self.advertisers, self.advertiser = rank_texts(self._column("advertiser", slice(None)))
-        held = [*filter(None, arrays.values()), *dictionaries.values(), *(numbers[name] for name in ("time", *_CODED))]
-        self.size: int = sum(each.nbytes for each in held)
 
     def __len__(self) -> int:
         return len(self.position)
 
-    def stored(self, rows: Integers) -> pa.Table:
-        """Some of the records, as the archive stores them."""
-        columns = {name: self._column(name, rows) for name in ("position", "time", *self._arrays, *_CODED)}
-        columns["type"] = pa.DictionaryArray.from_arrays(self.click.take(rows).astype(np.int32), _TYPES, safe=False)
-        columns["duplicate"] = pa.array(self.duplicate.take(rows))
-        return pa.table([columns[name] for name in schema.SCHEMA.names], schema=schema.SCHEMA)
+    @property
+    def size(self) -> int:
+        return sum(each.nbytes for kind in (self._numbers, self._texts, self._dictionaries) for each in kind.values())
 
-    def columns(self, rows: Integers | slice) -> Columns:
-        """Some of the records, for the definition. A field is gathered only if it is asked for."""
+    @cached_property
+    def advertisers(self) -> tuple[pa.Array, Integers]:
+        """Their names in byte order, and each record's place among them."""
+        return rank_texts(self._column("advertiser", slice(None)))
+
+    def take(self, rows: Integers) -> "Records":
+        """The records at some distinct indexes."""
+        places = np.full(len(self), -1, np.int32)
+        places[rows] = np.arange(len(rows), dtype=np.int32)
+        moves = np.empty((len(rows), 2), np.uint32)
+        moves[:, 0] = ascending = (places >= 0).nonzero()[0]
+        moves[:, 1] = places.take(ascending)
+        numbers = {name: np.empty((len(rows), *each.shape[1:]), each.dtype) for name, each in self._numbers.items()}
+        for name, values in self._numbers.items():
+            _kernels.move_values(values, values.strides[0], moves, numbers[name])
+        texts = {}
+        for name, array in self._texts.items():
+            data = _kernels.move_texts(Text.from_arrow(array), moves, bounds := np.empty(len(rows) + 1, np.int32))
+            texts[name] = _text_array(len(rows), bounds, data, bounds[1:] > bounds[:-1])
+        return Records(numbers, texts, self._dictionaries)
+
+    def stored(self, rows: slice) -> pa.Table:
+        """Some of the records, as the archive stores them."""
+        columns = [self._column(name, rows, only_used=True) for name in schema.SCHEMA.names]
+        return pa.table(columns, schema=schema.SCHEMA)
+
+    def columns(self, rows: slice = slice(None)) -> Columns:
+        """Some of the records, for the definition."""
         fields = schema.Fields(lambda name: self._column(name, rows))
         return fields.columns(lambda: self._numbers["time"][rows], self.minute[rows], self.click[rows])
 
-    def _column(self, name: str, rows: Integers | slice) -> pa.Array:
-        """A slice copies nothing."""
-        if name in self._arrays:
-            if (array := self._arrays[name]) is None:
-                count = len(range(len(self))[rows] if isinstance(rows, slice) else rows)
-                return pa.nulls(count, schema.SCHEMA.field(name).type)
-            return array[rows] if isinstance(rows, slice) else pc.take(array, rows, boundscheck=False)
-        numbers = self._numbers[name][rows] if isinstance(rows, slice) else self._numbers[name].take(rows)
+    def _column(self, name: str, rows: slice, only_used: bool = False) -> pa.Array:
+        """Parquet stores a whole dictionary in every row group, so for it the values that no row uses are dropped."""
+        if name == "type":
+            return pa.DictionaryArray.from_arrays(self.click[rows].astype(np.int32), _TYPES, safe=False)
+        if name in _TEXTS:
+            return self._texts[name][rows] if name in self._texts else pa.nulls(len(self.click[rows]), pa.string())
+        numbers = self._numbers[name][rows]
+        if field := _PACKED_FROM.get(name):
+            return schema.PACKED[field].array(numbers, self._numbers[field][rows])
         if (dictionary := self._dictionaries.get(name)) is None:
             return pa.array(numbers)
-        if not isinstance(rows, slice):
-            # Parquet stores a whole dictionary in every row group, so the values that these rows don't use are dropped.
-            dictionary = dictionary.take(np.frombuffer(_kernels.renumber(numbers, len(dictionary)), np.int32))
+        if only_used:
+            used = _kernels.renumber(numbers := numbers.copy(), len(dictionary))
+            dictionary = dictionary.take(np.frombuffer(used, np.int32))
         codes = pa.array(numbers, mask=numbers < 0 if numbers.min() < 0 else None)
         return pa.DictionaryArray.from_arrays(codes, dictionary, safe=False)
+
+
+def _text_array(count: int, bounds: Any, data: bytes, present: Mask | None = None) -> pa.Array:
+    return pa.Array.from_buffers(pa.string(), count, [schema.validity(present), *map(pa.py_buffer, (bounds, data))])
 
 
 def _without(text: Text, dropped: Mask) -> Text:
@@ -127,10 +149,10 @@ def _without(text: Text, dropped: Mask) -> Text:
     return text._replace(codes=np.where(dropped, np.int32(-1), codes))
 
 
-def _joined(batches: dict[int, pa.Array], count: int) -> pa.Array | None:
+def _joined(batches: dict[int, pa.Array], count: int) -> pa.Array:
     """With nulls in the gaps."""
     pieces, end = [], 0
     for start, batch in batches.items():
         pieces += [pa.nulls(start - end, pa.string()), batch]
         end = start + len(batch)
-    return pa.concat_arrays([*pieces, pa.nulls(count - end, pa.string())]) if batches else None
+    return pa.concat_arrays([*pieces, pa.nulls(count - end, pa.string())])

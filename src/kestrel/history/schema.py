@@ -53,8 +53,8 @@ class _Packing:
 
     def array(self, values: NDArray[np.uint8], packed: Mask) -> pa.Array:
         """The binary column, from what `pack_column` wrote."""
-        validity = None if packed.all() else pa.array(packed).buffers()[1]
-        return pa.Array.from_buffers(SCHEMA.field(self.binary).type, len(packed), [validity, pa.py_buffer(values)])
+        buffers = [validity(packed), pa.py_buffer(values)]
+        return pa.Array.from_buffers(SCHEMA.field(self.binary).type, len(packed), buffers)
 
     def pack(self, text: pa.Array) -> dict[str, pa.Array]:
         values, packed = np.empty((len(text), self.width), np.uint8), np.empty(len(text), np.bool_)
@@ -77,6 +77,10 @@ PACKED = {
     "id": _Packing("id_uuid", "id_text", 36, _kernels.pack_uuids, _kernels.unpack_uuids),
     "ip": _Packing("ip_v4", "ip_text", 15, _kernels.pack_ips, _kernels.unpack_ips),
 }
+
+
+def validity(present: Mask | None) -> pa.Buffer | None:
+    return None if present is None or present.all() else pa.py_buffer(np.packbits(present, bitorder="little"))
 
 
 def whole(column: pa.ChunkedArray) -> pa.Array:

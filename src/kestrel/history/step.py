@@ -34,7 +34,7 @@ from kestrel.timeline.timeline import Timeline
 
 STEP_BYTES = 384 * 1024 * 1024
 """A step holds its records in memory, so it stops early after this much of the log."""
-SLICE_BYTES = 2 * 1024 * 1024
+SLICE_BYTES = 512 * 1024
 """A slice of the log stays in the processor's cache while it is packed."""
 FOLD_ROWS = 2**16
 _USUAL_ROW_BYTES = 200

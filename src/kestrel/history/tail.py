@@ -20,7 +20,8 @@ class Batch(NamedTuple):
         events = [entry for entry in entries if entry.events]
         counts = np.array([entry.count for entry in events], np.int64)
         shifts = np.array([entry.position for entry in events], np.int64) - (counts.cumsum() - counts)
-        columns = Columns.from_rows(b"".join([entry.payload for entry in events]))
+        payloads = [entry.payload for entry in events]
+        columns = Columns.from_rows(payloads[0] if len(payloads) == 1 else b"".join(payloads))
         if len(columns) != counts.sum():
             raise Damaged(f"log entries announce {counts.sum()} events, but hold {len(columns)}")
         return cls(columns, shifts.repeat(counts) + np.arange(len(columns)))

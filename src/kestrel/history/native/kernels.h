@@ -21,6 +21,8 @@ PyObject *read_streams(PyObject *module, PyObject *args);
 PyObject *combine_runs(PyObject *module, PyObject *args);
 PyObject *narrow(PyObject *module, PyObject *args);
 PyObject *order_by(PyObject *module, PyObject *args);
+PyObject *move_values(PyObject *module, PyObject *args);
+PyObject *move_texts(PyObject *module, PyObject *args);
 PyObject *set_bits(PyObject *module, PyObject *args);
 
 /* An output whose length says how much there is to do. `count` is 0 if the view has failed. */

@@ -122,28 +122,6 @@ PyObject *narrow(PyObject *module, PyObject *args) {
     return Py_XNewRef(stretches);
 }
 
-/* A counting sort. */
-PyObject *order_by(PyObject *module, PyObject *args) {
-    PyObject *source, *output;
-    unsigned limit;
-    if (!PyArg_ParseTuple(args, "OIO", &source, &limit, &output)) return NULL;
-    SCOPED_VIEWS(views);
-    size_t count;
-    uint64_t *restrict order = view_items(&views, output, sizeof *order, &count);
-    const uint64_t *values = view_array(&views, source, count * sizeof *values);
-    if (views.failed) return NULL;
-    SCOPED_BUFFER scratch = {calloc((size_t)limit + 1, sizeof(size_t))};
-    size_t *restrict next = (size_t *)scratch.at;
-    if (!next) return PyErr_NoMemory();
-    for (size_t i = 0; i < count; i++) {
-        if (values[i] >= limit) return none_if(false, "a value is beyond the limit");
-        next[values[i] + 1]++;
-    }
-    for (size_t value = 0; value < limit; value++) next[value + 1] += next[value];
-    for (size_t i = 0; i < count; i++) order[next[values[i]]++] = i;
-    Py_RETURN_NONE;
-}
-
 PyObject *set_bits(PyObject *module, PyObject *args) {
     enum { LANES = 8 };
     PyObject *start_array, *bit_array, *output;
