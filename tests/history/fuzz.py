@@ -12,6 +12,7 @@ from uuid import UUID
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from kestrel.counting.text import Text
 from kestrel.history import _kernels, archive, pages, thrift
@@ -129,7 +130,10 @@ def fuzz_moving(random: Random) -> None:
     texts, width = random_texts(random, random.randint(1, 80)), random.choice([1, 4, 8, 16])
     values = np.frombuffer(random.randbytes(len(texts) * width), np.uint8).reshape(-1, width).copy()
     rows = random.sample(range(len(texts)), random.randint(1, len(texts)))
-    moves = np.array(sorted((row, place) for place, row in enumerate(rows)), np.uint32)
+    moves = np.empty((len(rows), 2), np.uint32)
+    with pytest.raises(ValueError, match="do not fit"):
+        _kernels.plan_moves(np.array([*rows[1:], random.choice([-1, len(texts), *rows[1:2]])]), len(texts), moves)
+    _kernels.plan_moves(np.array(rows), len(texts), moves)
     text, bounds = Text.from_arrow(pa.array(texts)), np.empty(len(rows) + 1, np.int32)
     _kernels.move_values(values, width, moves, out := np.empty((len(rows), width), np.uint8))
     assert (out == values[rows]).all()

@@ -47,9 +47,10 @@ def narrow(values: _Integers, wide: bool, base: int, cuts: NDArray[np.int64], /)
 def order_by(values: NDArray[np.int64], limit: int, out: NDArray[np.int64], /) -> None:
     """A stable argsort of values from 0 to below `limit`."""
 
-def move_values(values: NDArray[Any], width: int, moves: NDArray[np.uint32], out: NDArray[Any], /) -> None:
-    """A move is a pair of places: in the values, and in `out`."""
+def plan_moves(rows: NDArray[np.int64], records: int, out: NDArray[np.uint32], /) -> None:
+    """For taking some distinct rows. A move is a row and its place among them, and the moves ascend."""
 
+def move_values(values: NDArray[Any], width: int, moves: NDArray[np.uint32], out: NDArray[Any], /) -> None: ...
 def move_texts(text: Text, moves: NDArray[np.uint32], bounds: NDArray[np.int32], /) -> bytes:
     """Writes the moved column's bounds, and gives its bytes."""
 

@@ -61,28 +61,34 @@ def seal_archive(shelf: Shelf, name: str, groups: Sequence[Group], level: int) -
 def _arrange(records: Records, rows: Integers) -> tuple[Integers, list[int]]:
     """The rows in the order of the file, and where its row groups begin and end."""
     most_rows = max(1, min(GROUP_ROWS, GROUP_BYTES * len(records) // records.size))
-    (names, advertiser), click = records.advertisers, records.click.take(rows)
-    orders, cuts = [], [0]
-    for typed in filter(len, (rows[~click], rows[click])):
-        minute = records.minute.take(typed)
-        band, sizes = _bands(minute - minute.min())
-        orders.append(typed.take(sort_order(band * len(names) + advertiser.take(typed))))
-        for size in sizes:
-            start, groups = cuts[-1], -(-size // most_rows)
-            cuts += [start + size * group // groups for group in range(1, groups + 1)]
-    return np.concatenate(orders), cuts
+    names, advertiser = records.advertisers
+    key = records.minute.take(rows)
+    key -= key.min()
+    first_click = int(key.max()) + 1
+    key[records.click.take(rows)] += first_click
+    band_of, sizes = _bands(np.bincount(key), first_click)
+    key = (band_of * len(names)).take(key)
+    key += advertiser.take(rows)
+    cuts = [0]
+    for size in sizes:
+        start, groups = cuts[-1], -(-size // most_rows)
+        cuts += [start + size * group // groups for group in range(1, groups + 1)]
+    return rows.take(sort_order(key)), cuts
 
 
-def _bands(minute: Integers) -> tuple[Integers, list[int]]:
-    """Numbers runs of minutes, so that a reader of a few minutes skips most row groups. Also gives their sizes."""
-    sizes = np.bincount(minute)
+def _bands(sizes: Integers, first_click: int) -> tuple[Integers, list[int]]:
+    """Numbers runs of minutes, so that a reader of a few minutes skips most row groups. Also gives their sizes.
+
+    It takes the impressions in each minute, and then the clicks in each.
+    """
     band_of = np.zeros(len(sizes), np.int64)
-    bands, held = [0], 0
-    for each in sizes.nonzero()[0].tolist():
-        size = int(sizes[each])
-        if held >= SHARED_BAND_ROWS or (held and size >= BAND_ROWS):
-            bands.append(held := 0)
-        band_of[each] = len(bands) - 1
-        bands[-1] += size
-        held += SHARED_BAND_ROWS if size >= BAND_ROWS else size
-    return band_of.take(minute), bands
+    bands: list[int] = []
+    for low, high in pairwise((0, first_click, len(sizes))):
+        room = 0
+        minutes = low + sizes[low:high].nonzero()[0]
+        for minute, size in zip(minutes.tolist(), sizes.take(minutes).tolist(), strict=True):
+            if room <= 0 or size >= BAND_ROWS:
+                bands.append(0)
+                room = 0 if size >= BAND_ROWS else SHARED_BAND_ROWS
+            band_of[minute], bands[-1], room = len(bands) - 1, bands[-1] + size, room - size
+    return band_of, bands

@@ -1,6 +1,7 @@
 """Records on their way into an archive: in its compact columns, so that reordering them moves few bytes."""
 
 from functools import cached_property
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
@@ -12,7 +13,6 @@ from kestrel.counting.definition import id_keys
 from kestrel.counting.text import Keys, Mask, Text
 from kestrel.history import _kernels, schema
 from kestrel.history.series import Integers, rank_texts
-from kestrel.settings import MINUTE_MS
 
 _TYPES = pa.array(["impression", "click"])
 _CODED = [name for name in schema.DICTIONARIES if name != "type"]
@@ -20,33 +20,36 @@ _PLAIN = ("user", "extra")
 _TEXTS = (*_PLAIN, *(packing.text for packing in schema.PACKED.values()))
 _PACKED_FROM = {packing.binary: field for field, packing in schema.PACKED.items()}
 _NUMBERS: dict[str, DTypeLike] = {
-    **{"time": np.int64, "position": np.int64, "click": np.bool_, "keys": (np.uint64, 2)},
+    "keys": (np.uint64, 2),
+    **dict.fromkeys(("time", "minute", "position"), np.int64),
     **dict.fromkeys(_CODED, np.int32),
     **{packing.binary: (np.uint8, packing.width) for packing in schema.PACKED.values()},
+    **dict.fromkeys(("click", "duplicate"), np.bool_),
     **dict.fromkeys(schema.PACKED, np.bool_),  # Whether the field was packed.
 }
+"""The columns of a fixed width. Wide integers come first, so that all are aligned."""
 
 
 class Packer:
     """Takes records a batch at a time, while each batch is still in the processor's cache."""
 
     def __init__(self, expected: int) -> None:
-        """Room for the expected records is taken at once, as huge pages if it is large. More may come."""
+        """More records may come than are expected."""
         self._count = 0
         self._coders = {name: _kernels.Coder() for name in _CODED}
-        self._numbers = {name: np.empty(expected, kind) for name, kind in _NUMBERS.items()}
+        self._numbers = _allocate(expected)
         self._texts: dict[str, dict[int, pa.Array]] = {name: {} for name in _TEXTS}
         """Each batch that has any, under its first row."""
 
     def add(self, columns: Columns, position: Integers) -> None:
         start, self._count = self._count, self._count + len(columns)
         if self._count > len(self._numbers["time"]):
-            for name, old in self._numbers.items():
-                self._numbers[name] = np.empty(2 * self._count, _NUMBERS[name])
-                self._numbers[name][:start] = old[:start]
+            old, self._numbers = self._numbers, _allocate(2 * self._count)
+            for name, numbers in self._numbers.items():
+                numbers[:start] = old[name][:start]
         room = {name: numbers[start : self._count] for name, numbers in self._numbers.items()}
         room["time"][:], room["click"][:], room["position"][:] = columns.time, columns.click, position
-        room["keys"][:] = id_keys(columns)
+        room["keys"][:], room["minute"][:], room["duplicate"][:] = id_keys(columns), columns.minute, False
         for name, coder in self._coders.items():
             coder.add(columns.text(name), room[name])
         for field, packing in schema.PACKED.items():
@@ -65,7 +68,6 @@ class Packer:
         if not self._count:
             return None
         numbers = {name: each[: self._count] for name, each in self._numbers.items()}
-        numbers["duplicate"] = np.zeros(self._count, np.bool_)
         texts = {name: _joined(batches, self._count) for name, batches in self._texts.items() if batches}
         dictionaries = {name: _text_array(*coder.values()) for name, coder in self._coders.items()}
         return Records(numbers, texts, dictionaries)
@@ -82,7 +84,7 @@ class Records:
         self.position: Integers = numbers["position"]
         self.duplicate: Mask = numbers["duplicate"]
         """For the caller to fill in."""
-        self.minute: Integers = numbers["time"] // MINUTE_MS
+        self.minute: Integers = numbers["minute"]
 
     def __len__(self) -> int:
         return len(self.position)
@@ -98,12 +100,10 @@ class Records:
 
     def take(self, rows: Integers) -> "Records":
         """The records at some distinct indexes."""
-        places = np.full(len(self), -1, np.int32)
-        places[rows] = np.arange(len(rows), dtype=np.int32)
-        moves = np.empty((len(rows), 2), np.uint32)
-        moves[:, 0] = ascending = (places >= 0).nonzero()[0]
-        moves[:, 1] = places.take(ascending)
-        numbers = {name: np.empty((len(rows), *each.shape[1:]), each.dtype) for name, each in self._numbers.items()}
+        _kernels.plan_moves(
+            np.ascontiguousarray(rows, np.int64), len(self), moves := np.empty((len(rows), 2), np.uint32)
+        )
+        numbers = _allocate(len(rows))
         for name, values in self._numbers.items():
             _kernels.move_values(values, values.strides[0], moves, numbers[name])
         texts = {}
@@ -138,6 +138,16 @@ class Records:
             dictionary = dictionary.take(np.frombuffer(used, np.int32))
         codes = pa.array(numbers, mask=numbers < 0 if numbers.min() < 0 else None)
         return pa.DictionaryArray.from_arrays(codes, dictionary, safe=False)
+
+
+def _allocate(count: int) -> dict[str, NDArray[Any]]:
+    """In one piece, for which NumPy asks for huge pages. Faulting in small ones was a sixth of a step."""
+    ends = [0, *accumulate(count * np.dtype(kind).itemsize for kind in _NUMBERS.values())]
+    memory = np.empty(ends[-1], np.uint8)
+    return {
+        name: np.frombuffer(memory.data, kind, count, at)
+        for (name, kind), at in zip(_NUMBERS.items(), ends, strict=False)
+    }
 
 
 def _text_array(count: int, bounds: Any, data: bytes, present: Mask | None = None) -> pa.Array:

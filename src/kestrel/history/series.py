@@ -68,13 +68,13 @@ def group_rows(values: Integers) -> Iterator[tuple[int, Integers]]:
 
 
 def rank_texts(column: pa.Array | pa.ChunkedArray) -> tuple[pa.Array, Integers]:
-    """The distinct values in byte order, and each row's index among them."""
+    """The distinct values in byte order, and each row's index among them, in 32 bits."""
     encoded = pc.dictionary_encode(column)
     if isinstance(encoded, pa.ChunkedArray):
         encoded = encoded.combine_chunks()
     ordered = pc.unique(encoded.dictionary).sort()
-    ranks: Integers = pc.index_in(encoded.dictionary, ordered).to_numpy().astype(np.int64)
-    return ordered, ranks.take(encoded.indices.to_numpy())
+    ranks = pc.index_in(encoded.dictionary, ordered)
+    return ordered, ranks.take(encoded.indices).to_numpy()
 
 
 @dataclass(slots=True)
@@ -100,7 +100,7 @@ class Series:
             campaigns, campaign = rank_texts(pc.cast(table["campaign"], _binary_like(table["campaign"].type)))
         else:
             campaigns, campaign = pa.array([b""]), np.zeros(len(table), np.int64)
-        pairs = pc.dictionary_encode(pa.array(key * len(campaigns) + campaign))
+        pairs = pc.dictionary_encode(pa.array(key.astype(np.int64) * len(campaigns) + campaign))
         left, right = np.divmod(pairs.dictionary.to_numpy(), max(1, len(campaigns)))
         keys, ranks = rank_texts(pc.binary_join_element_wise(advertisers.take(left), campaigns.take(right), SEPARATOR))
         values = np.stack([table[name].to_numpy() for name in value_names])

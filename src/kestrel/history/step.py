@@ -1,6 +1,6 @@
 """The slow path. A step archives a stretch of the log, counts its late records, and counts the windows that close."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -21,7 +21,7 @@ from kestrel.history.layout import write_archive
 from kestrel.history.minutes import Minutes
 from kestrel.history.records import Packer, Records
 from kestrel.history.restore import restore_fold
-from kestrel.history.series import Series, group_rows
+from kestrel.history.series import Integers, Series, group_rows
 from kestrel.history.sharing import ARCHIVE_PERIOD, file_edges
 from kestrel.history.tail import Batch, gather
 from kestrel.history.tally import write_blocks
@@ -194,15 +194,24 @@ def _gap(step: Step) -> Damaged:
 
 
 def _archive(shelf: Shelf, step: Step, records: Records, late: NDArray[np.bool_]) -> list[FileRef]:
-    """Late records get files of their own, so that the large files cover few minutes."""
     files: list[FileRef] = []
-    minute = records.minute
-    places = minute // DAY_MINUTES * 2
-    places[late] = file_edges(minute[late], ARCHIVE_PERIOD).searchsorted(minute[late], "right") * 2 + 1
-    for place, rows in group_rows(places):
-        minutes = minute.take(rows)
+    for rows, bits in _files(records.minute, late):
+        minutes = records.minute.take(rows)
         versions = {epoch.definition for *_, epoch in reigns(step.schedule, int(minutes.min()), int(minutes.max()) + 1)}
         definition = versions.pop() if len(versions) == 1 else 0
-        bits = index.RICH_BITS if place % 2 else index.LEAN_BITS
         files += write_archive(shelf, step.partition, records, rows, definition, bits)
     return files
+
+
+def _files(minute: Integers, late: NDArray[np.bool_]) -> Iterator[tuple[Integers, int]]:
+    """Each file's rows and filter bits. Late records get files of their own, so that large files cover few minutes."""
+    if len(rows := late.nonzero()[0]):
+        old = minute.take(rows)
+        for _, some in group_rows(file_edges(old, ARCHIVE_PERIOD).searchsorted(old, "right")):
+            yield rows.take(some), index.RICH_BITS
+    left = ~late
+    while left.any():
+        day = minute[left.argmax()] // DAY_MINUTES * DAY_MINUTES
+        taken = left & (minute >= day) & (minute < day + DAY_MINUTES)
+        yield taken.nonzero()[0], index.LEAN_BITS
+        left ^= taken

@@ -61,7 +61,8 @@ static bool add_bound(Coder *self) {
 
 /* 0 on failure. */
 static __attribute__((noinline)) uint32_t add_value(Coder *self, Key key, Slice text) {
-    if (self->count >= (size_t)1 << (self->bits - 1) && !grow(self)) return 0;
+    /* A collision costs a mispredicted branch, so a table is kept sparse while that takes little memory. */
+    if (self->count >= (size_t)1 << (self->bits - (self->bits < 16 ? 4 : 1)) && !grow(self)) return 0;
     if (!buffer_append(&self->data, text.at, text.size) || !add_bound(self)) return 0;
     *slot_of(self, key) = (Slot){key, ++self->count};
     return self->count;

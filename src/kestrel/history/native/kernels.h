@@ -21,6 +21,7 @@ PyObject *read_streams(PyObject *module, PyObject *args);
 PyObject *combine_runs(PyObject *module, PyObject *args);
 PyObject *narrow(PyObject *module, PyObject *args);
 PyObject *order_by(PyObject *module, PyObject *args);
+PyObject *plan_moves(PyObject *module, PyObject *args);
 PyObject *move_values(PyObject *module, PyObject *args);
 PyObject *move_texts(PyObject *module, PyObject *args);
 PyObject *set_bits(PyObject *module, PyObject *args);

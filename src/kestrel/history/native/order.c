@@ -31,6 +31,27 @@ typedef struct {
 #define MISFIT "the moves do not fit the records"
 #define AHEAD 24
 
+/* From the row that each place takes, to moves in the order of their rows. */
+PyObject *plan_moves(PyObject *module, PyObject *args) {
+    PyObject *source, *output;
+    unsigned records;
+    if (!PyArg_ParseTuple(args, "OIO", &source, &records, &output)) return NULL;
+    SCOPED_VIEWS(views);
+    size_t count, planned = 0;
+    Move *moves = view_items(&views, output, sizeof(Move), &count);
+    const uint64_t *rows = view_array(&views, source, count * sizeof *rows);
+    if (views.failed) return NULL;
+    SCOPED_BUFFER scratch = {calloc((size_t)records + 1, sizeof(uint32_t))};
+    uint32_t *places = (uint32_t *)scratch.at;
+    if (!places) return PyErr_NoMemory();
+    for (size_t i = 0; i < count; i++) places[Py_MIN(rows[i], records)] = (uint32_t)i + 1;
+    for (uint32_t row = 0; row < records && planned < count; row++) {
+        moves[planned] = (Move){row, places[row] - 1};
+        planned += places[row] != 0;
+    }
+    return none_if(planned == count, MISFIT);
+}
+
 static ALWAYS_INLINE bool move_all(size_t width, Slice values, const Move *moves, size_t count, uint8_t *restrict out) {
     for (size_t i = 0; i < count; i++) {
         if (moves[i].from >= values.size / width || moves[i].to >= count) return false;
