@@ -244,7 +244,13 @@ def report_reading(partition: Partition, days: int) -> None:
             cpu_of(lambda: read_counts(shelf, blocks, timeline.schedule, advertiser, None, edges))  # noqa: B023
             for advertiser in ("a0", "a1000")
         ]
-        print(f"{name}: {seconds[0] * 1e3:.1f} ms for the largest advertiser, {seconds[1] * 1e3:.1f} for the median")
+        print(f"{name}: {seconds[0] * 1e3:.2f} ms for the largest advertiser, {seconds[1] * 1e3:.2f} for the median")
+    names = [f"a{number}" for number in range(PARTITION.advertisers)]
+    for name, minutes in {"a cutover's minute": 1, "a switch's hour": 60}.items():
+        edges = list(range(end - minutes, end + 1))
+        blocks = timeline.select("block", edges[0], edges[-1])
+        seconds = cpu_of(lambda: [read_counts(shelf, blocks, timeline.schedule, each, None, edges) for each in names])  # noqa: B023
+        print(f"{name}: {seconds / len(names) * 1e3:.3f} ms for each advertiser, from {len(blocks)} blocks")
     files = timeline.select("archive")
     seconds = cpu_of(lambda: read_log(shelf, files, "a0", 0, end, 0, 50_000))
     print(f"raw log: {50_000 / seconds / 1e6:.2f} million records per CPU-second")

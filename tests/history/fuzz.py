@@ -126,6 +126,30 @@ def fuzz_series(random: Random) -> None:
     assert (sort_order(values[1]) == np.argsort(values[1], kind="stable")).all()
 
 
+def fuzz_buckets(random: Random) -> None:
+    minutes = [sorted(random.sample(range(400), random.randint(1, 30))) for _ in range(4)]
+    rows = [(key, minute, random.getrandbits(random.choice([0, 8, 40]))) for key in range(4) for minute in minutes[key]]
+    lengths, packed, values = (
+        _kernels.narrow(np.array(column), True, 0, np.array([0, len(column)]))[0]
+        for column in (list(map(len, minutes)), [row[1] for row in rows], [row[2] for row in rows])
+    )
+    edges, top = (
+        np.array(sorted(random.choices(range(990, 1410), k=random.randrange(9))), np.int64),
+        random.random() < 0.5,
+    )
+    buckets, expected = ([{} for _ in edges[1:]] for _ in range(2))
+    for key, minute, value in rows * 2:
+        if key in (1, 2) and 0 <= (place := int((edges <= 1000 + minute).sum()) - 1) < len(expected):
+            (old,) = expected[place].get(str(key), (0,))
+            expected[place][str(key)] = (max(old, value) if top else old + value,)
+    page = [4, len(rows), lengths, 1000, packed, [values]]
+    added = [_kernels.fill_buckets(["1", "2"], 1, tuple(page), edges, -1, buckets, top) for _ in range(2)]
+    assert (buckets, added) == (expected, [sum(map(len, expected)), 0])
+    page[at] = mutate(random, page[at]) if (at := random.choice([0, 1, 2, 4])) > 1 else random.randrange(130)
+    with contextlib.suppress(ValueError):
+        _kernels.fill_buckets(["1", "2"], random.randrange(4), tuple(page), edges, random.randint(-3, 3), buckets, top)
+
+
 def fuzz_moving(random: Random) -> None:
     texts, width = random_texts(random, random.randint(1, 80)), random.choice([1, 4, 8, 16])
     values = np.frombuffer(random.randbytes(len(texts) * width), np.uint8).reshape(-1, width).copy()
@@ -160,5 +184,13 @@ def fuzz_bits(random: Random) -> None:
 
 def run(seed: int) -> None:
     random = Random(seed)
-    for target in (fuzz_pages, *[fuzz_broken_pages] * 20, fuzz_coding, fuzz_series, fuzz_moving, fuzz_bits):
+    for target in (
+        fuzz_pages,
+        *[fuzz_broken_pages] * 20,
+        fuzz_coding,
+        fuzz_series,
+        fuzz_buckets,
+        fuzz_moving,
+        fuzz_bits,
+    ):
         target(random)

@@ -54,5 +54,20 @@ def move_values(values: NDArray[Any], width: int, moves: NDArray[np.uint32], out
 def move_texts(text: Text, moves: NDArray[np.uint32], bounds: NDArray[np.int32], /) -> bytes:
     """Writes the moved column's bounds, and gives its bytes."""
 
+def fill_buckets(
+    names: list[str],
+    first_key: int,
+    page: tuple[int, int, bytes, int, bytes, list[bytes]],
+    edges: NDArray[np.int64],
+    first_bucket: int,
+    buckets: list[dict[str, Any]],
+    top: bool,
+    /,
+) -> int:
+    """Add the rows of some keys under their names, or keep the highest if `top`. Gives how many entries are new.
+
+    A row's bucket is `first_bucket` plus the edges up to its minute. If there is no such bucket, it is dropped.
+    """
+
 def set_bits(starts: _Integers, bits: NDArray[np.uint16], out: NDArray[np.uint8], /) -> None:
     """Set eight bits for each start, counted from that byte."""

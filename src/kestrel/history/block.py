@@ -5,9 +5,9 @@ import struct
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Mapping
 from functools import lru_cache
-from itertools import pairwise
+from itertools import pairwise, starmap
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from kestrel.history import _kernels
 from kestrel.history.compression import zstd
 from kestrel.history.frames import Extent, FrameReader, FrameWriter
-from kestrel.history.series import Integers, Series
+from kestrel.history.series import SEPARATOR, Integers, Series
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
@@ -132,26 +132,46 @@ def _section(path: Path, extent: Extent) -> _Section:
         return msgspec.msgpack.decode(file.read(*extent), type=_Section)
 
 
-def read_range(
-    path: Path, ref: FileRef, kind: Kind, edges: Integers, low: bytes = b"", high: bytes = b"\xff"
-) -> Iterator[Series]:
-    """The rows between the first and last edge, each with its bucket's number in place of its minute.
-
-    They come from the coarsest roll-up that no edge cuts through.
-    """
-    if not (steps := _header(path).get(kind)):
-        return
-    begin, end = edges.searchsorted((ref.start + 1, ref.end)).tolist()
-    grain = math.gcd(*edges[begin:end].tolist())
-    for page in read_pages(path, ref, kind, max(step for step in steps if grain % step == 0), low, high):
+def read_range(path: Path, ref: FileRef, kind: Kind, edges: Integers) -> Iterator[Series]:
+    """The rows between the first and last edge, each with its bucket's number in place of its minute."""
+    begin, end, step = _cut(path, ref, kind, edges)
+    for page in read_pages(path, ref, kind, step):
         rows = page.at(edges[begin:end].searchsorted(page.minute, "right") + (begin - 1))
         yield rows.during(0, len(edges) - 1) if begin == 0 or end == len(edges) else rows
+
+
+def add_range(
+    path: Path, ref: FileRef, kind: Kind, edges: Integers, keys: tuple[bytes, bytes], buckets: list[dict[str, Any]]
+) -> Iterator[int]:
+    """Combines some of one advertiser's rows with the buckets, by campaign. Yields how many entries each page adds.
+
+    Marks go under an empty name.
+    """
+    begin, end, step = _cut(path, ref, kind, edges)
+    for page, first, last in _pages(path, ref, kind, step, *keys):
+        names = [key[key.index(SEPARATOR) + 1 :].decode() for key in page.keys[first:last]]
+        columns = len(page.keys), page.rows, page.lengths, page.first_minute, page.minutes, page.values
+        yield _kernels.fill_buckets(names, first, columns, edges[begin:end], begin - 1, buckets, kind == "marks")
+
+
+def _cut(path: Path, ref: FileRef, kind: Kind, edges: Integers) -> tuple[int, int, int]:
+    """The range of the edges that lie within the block, and the coarsest roll-up that none of them cuts through."""
+    begin, end = edges.searchsorted((ref.start + 1, ref.end)).tolist()
+    grain = math.gcd(*edges[begin:end].tolist())
+    return begin, end, max(step for step in _header(path).get(kind, (1,)) if grain % step == 0)
 
 
 def read_pages(
     path: Path, ref: FileRef, kind: Kind, step: int = 1, low: bytes = b"", high: bytes = b"\xff"
 ) -> Iterator[Series]:
     """The rows with keys in [low, high), in order. A roll-up's row has the minute at which its window begins."""
+    return starmap(_rows_of, _pages(path, ref, kind, step, low, high))
+
+
+def _pages(
+    path: Path, ref: FileRef, kind: Kind, step: int, low: bytes, high: bytes
+) -> Iterator[tuple[_Page, int, int]]:
+    """Each with the range of its keys that lie in [low, high)."""
     if not (steps := _header(path).get(kind)):
         return
     section = _section(path, steps[step])
@@ -162,11 +182,10 @@ def read_pages(
             page = _decode_page(zstd.decompress(file.read(offset, size), raw_size))
             first, last = bisect_left(page.keys, low), bisect_left(page.keys, high)
             if first < last:
-                series = _rows_of(page, first, last)
-                if kind == "marks":
-                    # A step cannot know the position that will publish its marks, so it writes version 0.
-                    series.values[0, series.values[0] == 0] = ref.version
-                yield series
+                if kind == "marks" and not page.values[0]:
+                    # A step cannot know the position that will publish its marks, so it gives them all version 0.
+                    page.values[0] = ref.version.to_bytes(8, "little") * page.rows
+                yield page, first, last
 
 
 def _rows_of(page: _Page, first: int, last: int) -> Series:

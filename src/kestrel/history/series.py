@@ -188,14 +188,13 @@ def _binary_like(kind: pa.DataType) -> pa.DataType:
 
 
 class Sum:
-    """Combines many series in memory proportional to the result. Raises `OverflowError` past `most_rows`."""
+    """Combines many series in memory proportional to the result."""
 
     SLACK_ROWS = 500_000
     SMALL_ROWS = 256
 
-    def __init__(self, combine: np.ufunc, most_rows: float = float("inf")) -> None:
+    def __init__(self, combine: np.ufunc) -> None:
         self._combine = combine
-        self._most_rows = most_rows
         self._parts: list[Series] = []
         self._room = self.SLACK_ROWS
 
@@ -209,7 +208,5 @@ class Sum:
         if not self._parts:
             return None
         total = Series.merge(self._parts, self._combine)
-        if len(total) > self._most_rows:
-            raise OverflowError(len(total))
         self._parts = [total]
         return total

@@ -24,6 +24,7 @@ PyObject *order_by(PyObject *module, PyObject *args);
 PyObject *plan_moves(PyObject *module, PyObject *args);
 PyObject *move_values(PyObject *module, PyObject *args);
 PyObject *move_texts(PyObject *module, PyObject *args);
+PyObject *fill_buckets(PyObject *module, PyObject *args);
 PyObject *set_bits(PyObject *module, PyObject *args);
 
 /* An output whose length says how much there is to do. `count` is 0 if the view has failed. */

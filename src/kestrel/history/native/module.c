@@ -6,7 +6,7 @@ static PyMethodDef functions[] = {
     FUNCTION(pack_uuids),   FUNCTION(unpack_uuids), FUNCTION(pack_ips),    FUNCTION(unpack_ips), FUNCTION(renumber),
     FUNCTION(read_struct),  FUNCTION(read_runs),    FUNCTION(read_deltas), FUNCTION(read_texts), FUNCTION(read_streams),
     FUNCTION(combine_runs), FUNCTION(narrow),       FUNCTION(set_bits),    FUNCTION(order_by),   FUNCTION(move_values),
-    FUNCTION(move_texts),   FUNCTION(plan_moves),   {0},
+    FUNCTION(move_texts),   FUNCTION(plan_moves),   FUNCTION(fill_buckets), {0},
 };
 
 static PyModuleDef definition = {
