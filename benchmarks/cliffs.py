@@ -13,6 +13,7 @@ from kestrel.bench.events import EventSource
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import Router
 from kestrel.counting.fold import Fold
+from kestrel.history.memory import keep_freed_memory
 from kestrel.settings import Settings
 
 _serials = itertools.count()
@@ -62,6 +63,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--events", type=lambda text: int(float(text)), default=1_000_000)
     options = parser.parse_args()
+    keep_freed_memory()
     for name, reshape in SHAPES.items():
         with tempfile.TemporaryDirectory() as directory:
             print(f"{name}, for each event: {measure(reshape, options.events, directory)}", flush=True)

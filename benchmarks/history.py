@@ -30,6 +30,7 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.decode import Router
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.history.compaction import compact, plan_compaction
+from kestrel.history.memory import keep_freed_memory
 from kestrel.history.query import read_counts, read_log, recount
 from kestrel.history.replay import count_range, plan_tasks
 from kestrel.history.step import Step, run_step
@@ -214,6 +215,7 @@ def report_counting(partition: Partition, events: int) -> None:
 
 
 def peak_of_replay(directory: str, timeline: Timeline) -> int:
+    keep_freed_memory()
     partition = Partition(directory, timeline.settings, RULES)
     partition.timeline = timeline
     partition.replay(RULES)
@@ -268,6 +270,7 @@ def main() -> None:
     parser.add_argument("--to", type=Path, default=Path("history"))
     parser.add_argument("--only", default="", help="a pattern for the reports to give: counting, reading, memory")
     args = parser.parse_args()
+    keep_freed_memory()
     if args.shape == "files":
         write_files(args.to, args.events, args.days, args.shuffled, args.seed)
         return

@@ -14,6 +14,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from kestrel.counting.columns import Columns
+from kestrel.counting.sums import Sums
 from kestrel.counting.text import Text
 from kestrel.history import _kernels, archive, pages, thrift
 from kestrel.history.schema import SCHEMA
@@ -126,6 +128,25 @@ def fuzz_series(random: Random) -> None:
     assert (sort_order(values[1]) == np.argsort(values[1], kind="stable")).all()
 
 
+def fuzz_sums(random: Random) -> None:
+    """Batches of one busy minute are counted in a table and the others sorted, and they meet in the same rows."""
+    sums, expected = Sums(b"/"), defaultdict(lambda: [0] * 4)
+    for _ in range(random.randint(1, 12)):
+        count, start, width = random.choice([1, 9, 200]), random.choice([5, 6, 2**30]), random.choice([1, 1, 3])
+        names = {field: random.choices("abcd"[: random.randint(1, 4)], k=count) for field in ("advertiser", "campaign")}
+        texts = {field: Text.from_arrow(pa.array(each).dictionary_encode()) for field, each in names.items()}
+        minute = np.array([start + random.randrange(width) for _ in range(count)])
+        kinds = np.array(random.choices(range(4), [20, 1, 1, 1], k=count), np.uint8)
+        where = np.array([random.random() < 0.9 for _ in range(count)]) & (random.random() < 0.9)
+        sums.add(Columns(minute, minute, where, texts.__getitem__), kinds, where)
+        for row in where.nonzero()[0]:
+            expected[f"{names['advertiser'][row]}/{names['campaign'][row]}".encode(), minute[row]][kinds[row]] += 1
+    keys, key, minute, counts = sums.result()
+    assert keys == sorted({name for name, _ in expected})
+    cells = [(keys[number], each) for number, each in zip(key, minute, strict=True)]
+    assert list(zip(cells, counts.T.tolist(), strict=True)) == sorted(expected.items())
+
+
 def fuzz_buckets(random: Random) -> None:
     minutes = [sorted(random.sample(range(400), random.randint(1, 30))) for _ in range(4)]
     rows = [(key, minute, random.getrandbits(random.choice([0, 8, 40]))) for key in range(4) for minute in minutes[key]]
@@ -184,13 +205,7 @@ def fuzz_bits(random: Random) -> None:
 
 def run(seed: int) -> None:
     random = Random(seed)
-    for target in (
-        fuzz_pages,
-        *[fuzz_broken_pages] * 20,
-        fuzz_coding,
-        fuzz_series,
-        fuzz_buckets,
-        fuzz_moving,
-        fuzz_bits,
-    ):
+    for target in (fuzz_pages, fuzz_coding, fuzz_series, fuzz_sums, fuzz_buckets, fuzz_moving, fuzz_bits):
         target(random)
+    for _ in range(20):
+        fuzz_broken_pages(random)

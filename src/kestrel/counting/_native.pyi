@@ -48,10 +48,11 @@ class Ranks:
 
 class Pairs:
     def __init__(self, separator: bytes, /) -> None: ...
-    def number(self, advertiser: Text, campaign: Text, where: Mask, out: NDArray[np.uint32], /) -> None:
-        """Number the distinct pairs from 1. Records that are not selected get 0."""
+    def number(self, advertiser: Text, campaign: Text, where: Mask, out: NDArray[np.uint32], /) -> int:
+        """Number the distinct pairs from 1, and say how many there are. Records that are not selected get 0."""
     def names(self) -> tuple[int, bytes, bytes]: ...
 
+def count_pairs(pairs: NDArray[np.uint32], kinds: NDArray[np.uint8], out: NDArray[np.uint32], /) -> None: ...
 def sum_words(
     words: NDArray[np.unsignedinteger], wide: bool, minute_bits: int, first: int, rows: int, out: NDArray[np.int32], /
 ) -> None: ...

@@ -1,5 +1,7 @@
 """Adds up judged records by sorting them. Unlike a tally it can't be read as it goes, and a new cell costs nothing."""
 
+from typing import NamedTuple
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -12,61 +14,109 @@ from kestrel.counting.text import Mask
 
 _Integers = NDArray[np.int32]
 _KIND_BITS = 2
+_KIND = 2**_KIND_BITS - 1
+
+RECORDS_FOR_A_PAIR = 3
+"""A batch of one minute is dense with this many records for each campaign. A table pays from the second on."""
+
+
+class _Batch(NamedTuple):
+    pairs: NDArray[np.integer]
+    places: NDArray[np.unsignedinteger]
+    """Each record's minutes since `start`, and its kind."""
+    start: int
+    end: int
 
 
 class Sums:
-    """Holds 5 to 12 bytes for each record, and takes fewer than 2**31 of them."""
+    """Holds 5 to 12 bytes for each of `unsorted`, and takes fewer than 2**31 records."""
 
     def __init__(self, separator: bytes) -> None:
         """The byte stands between advertiser and campaign in a key."""
         self._pairs = _native.Pairs(separator)
-        self._batches: list[tuple[NDArray[np.uint32], NDArray[np.unsignedinteger], int, int]] = []
-        self.records = 0
+        self._batches: list[_Batch] = []
+        self._tables: dict[int, NDArray[np.uint32]] = {}
+        """The four counts of each pair, for minutes with so many records that counting beats sorting."""
+        self._dense_minutes: set[int] = set()
+        self.records = self.unsorted = 0
 
     def add(self, columns: Columns, kinds: NDArray[np.uint8], where: Mask) -> None:
         """`kinds` comes from `Counter.classify`."""
         if not len(columns):
             return
-        pairs = np.empty(len(columns), np.uint32)
-        self._pairs.number(columns.text("advertiser"), columns.text("campaign"), np.ascontiguousarray(where), pairs)
+        pairs, where = np.empty(len(columns), np.uint32), np.ascontiguousarray(where)
+        known = self._pairs.number(columns.text("advertiser"), columns.text("campaign"), where, pairs)
+        self.records += len(columns)
         start, end = columns.span
+        dense = end == start + 1 and len(columns) >= RECORDS_FOR_A_PAIR * known
+        if dense and start in self._dense_minutes:
+            table = self._tables.get(start, np.zeros(0, np.uint32))
+            if (more := ((known + 1) << _KIND_BITS) - len(table)) > 0:
+                table = self._tables[start] = np.append(table, np.zeros(more, np.uint32))
+                self.unsorted += more
+            _native.count_pairs(pairs, np.ascontiguousarray(kinds), table)
+            return
+        if dense:
+            self._dense_minutes.add(start)
         places: NDArray[np.unsignedinteger] = kinds
         if end > start + 1:
-            places = (columns.minute - start).astype(_word_type((end - start) << _KIND_BITS))
+            places = np.empty(len(columns), _word_type((end - start) << _KIND_BITS))
+            np.subtract(columns.minute, start, out=places, casting="unsafe")
             places <<= _KIND_BITS
             places |= kinds
-        self._batches.append((pairs, places, start, end))
-        self.records += len(columns)
+        self._batches.append(_Batch(pairs, places, start, end))
+        self.unsorted += len(columns)
 
     def result(self) -> tuple[list[bytes], _Integers, _Integers, _Integers]:
         """The keys in order; then, by key and minute, each row's key number, its minute, and the four counts."""
         count, bounds, data = self._pairs.names()
         names = pa.Array.from_buffers(pa.binary(), count, [None, pa.py_buffer(bounds), pa.py_buffer(data)])
         order = pc.sort_indices(names).to_numpy()
-        first = min((start for *_, start, _ in self._batches), default=0)
-        minute_bits = (max((end for *_, end in self._batches), default=1) - 1 - first).bit_length()
-        words = self._sorted_words(order, first, minute_bits)
+        # A count in a table is sorted as one record, which makes its row. The rest of it is added afterwards.
+        cells = {
+            minute: counts[1 << _KIND_BITS :].nonzero()[0] + (1 << _KIND_BITS)
+            for minute, counts in self._tables.items()
+        }
+        counted = [
+            _Batch(at >> _KIND_BITS, (at & _KIND).astype(np.uint8), minute, minute + 1) for minute, at in cells.items()
+        ]
+        batches = self._batches + counted
+        first = min((batch.start for batch in batches), default=0)
+        minute_bits = (max((batch.end for batch in batches), default=1) - 1 - first).bit_length()
+        words = _sorted_words(batches, order, first, minute_bits)
         rows = _distinct_cells(words)
         table = np.zeros((2 + len(COUNT_NAMES), rows), np.int32)
         _native.sum_words(words, words.itemsize == 8, minute_bits, first, rows, table)
+        self._add_tables(table, order)
         return names.take(order).to_numpy(zero_copy_only=False).tolist(), table[0], table[1], table[2:]
 
-    def _sorted_words(self, order: NDArray[np.uint64], first: int, minute_bits: int) -> NDArray[np.unsignedinteger]:
-        """One word for each selected record: its key's rank, then its minute, then its kind."""
-        shift = minute_bits + _KIND_BITS
-        word = _word_type((len(order) + 1) << shift)
-        # Records that were not selected have pair 0. They rank last, and are cut off.
-        ranks = np.full(len(order) + 1, len(order) << shift, word)
-        ranks[order + 1] = np.arange(len(order), dtype=word) << shift
-        words, at = np.empty(self.records, word), 0
-        for pairs, places, start, _ in self._batches:
-            some = words[at : at + len(pairs)]
-            ranks.take(pairs, out=some, mode="clip")
-            some += word((start - first) << _KIND_BITS)
-            some += places
-            at += len(pairs)
-        words.sort()
-        return words[: words.searchsorted(ranks[0])]
+    def _add_tables(self, table: _Integers, order: NDArray[np.uint64]) -> None:
+        for minute, counts in self._tables.items():
+            rows = (table[1] == minute).nonzero()[0]
+            pairs = order.take(table[0].take(rows)) + 1
+            counted = counts.reshape(-1, len(COUNT_NAMES))
+            rows, pairs = rows[pairs < len(counted)], pairs[pairs < len(counted)]
+            table[2:, rows] += np.maximum(counted.take(pairs.view(np.int64), axis=0), 1).view(np.int32).T - 1
+
+
+def _sorted_words(
+    batches: list[_Batch], order: NDArray[np.uint64], first: int, minute_bits: int
+) -> NDArray[np.unsignedinteger]:
+    """One word for each selected record: its key's rank, then its minute, then its kind."""
+    shift = minute_bits + _KIND_BITS
+    word = _word_type((len(order) + 1) << shift)
+    # Records that were not selected have pair 0. They rank last, and are cut off.
+    ranks = np.full(len(order) + 1, len(order) << shift, word)
+    ranks[order + 1] = np.arange(len(order), dtype=word) << shift
+    words, at = np.empty(sum(len(batch.pairs) for batch in batches), word), 0
+    for pairs, places, start, _ in batches:
+        some = words[at : at + len(pairs)]
+        ranks.take(pairs, out=some, mode="clip")
+        some += word((start - first) << _KIND_BITS)
+        some += places
+        at += len(pairs)
+    words.sort()
+    return words[: words.searchsorted(ranks[0])]
 
 
 def _word_type(end: int) -> type[np.unsignedinteger]:

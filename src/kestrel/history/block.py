@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from kestrel.history import _kernels
 from kestrel.history.compression import zstd
 from kestrel.history.frames import Extent, FrameReader, FrameWriter
-from kestrel.history.series import SEPARATOR, Integers, Series
+from kestrel.history.series import SEPARATOR, Integers, Series, run_starts
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
 from kestrel.storage.shelf import Shelf
 from kestrel.timeline.files import FileRef
@@ -97,7 +97,7 @@ def _write_piece(file: FrameWriter, sections: dict[int, _Section], piece: Series
 
 
 def _write_pages(file: FrameWriter, section: _Section, series: Series) -> None:
-    starts = series.key.searchsorted(np.arange(len(series.keys) + 1, dtype=series.key.dtype))
+    starts = np.append(run_starts(series.key), len(series))
     key_rows, cuts = starts.tolist(), [0]
     while (low := cuts[-1]) < len(series.keys):
         cuts.append(min(low + PAGE_KEYS, len(series.keys), bisect_left(key_rows, key_rows[low] + PAGE_ROWS)))

@@ -17,10 +17,12 @@ ARCHIVE_PERIOD = 8 * DAY_MINUTES
 
 def file_edges(minutes: Integers, period: int) -> Integers:
     """The minutes at which one file of these rows must end, and another begin."""
-    days = minutes // DAY_MINUTES
-    if len(days) >= BUSY_DAY_ROWS and (day := int(days[0])) == days.min() == days.max():
-        return np.array([day * DAY_MINUTES, (day + 1) * DAY_MINUTES])
-    rows = np.bincount(days)
+    if not len(minutes):
+        return np.empty(0, np.int64)
+    first = int(minutes.min()) // DAY_MINUTES
+    if len(minutes) >= BUSY_DAY_ROWS and minutes.max() < (first + 1) * DAY_MINUTES:
+        return np.array([first * DAY_MINUTES, (first + 1) * DAY_MINUTES])
+    rows = np.bincount(minutes // DAY_MINUTES)
     periods = rows.nonzero()[0] * DAY_MINUTES // period * period
     busy = (rows >= BUSY_DAY_ROWS).nonzero()[0] * DAY_MINUTES
     return distinct(np.concatenate([periods, busy, busy + DAY_MINUTES]))

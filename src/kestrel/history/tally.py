@@ -24,6 +24,7 @@ Verdicts = Mapping[Part, Integers] | None
 
 SORTED_RECORDS = 7_000_000
 """How many records are summed at once. A replay task of many minutes has fewer, and so merges no sums."""
+SUMMED_RECORDS = 2**30
 
 _NO_ROWS = np.empty(0, np.int64)
 
@@ -43,7 +44,7 @@ def count_batches(counter: Counter, batches: Iterable[tuple[Columns, Mask]], sch
     """Each batch comes with the records in it that are not duplicates."""
     total, sums, records = Sum(np.add), Sums(SEPARATOR), 0
     for columns, original in batches:
-        if sums.records >= SORTED_RECORDS:
+        if sums.unsorted >= SORTED_RECORDS or sums.records >= SUMMED_RECORDS:
             total.add(Series(*sums.result()))
             sums = Sums(SEPARATOR)
         sums.add(columns, counter.classify(columns, schedule, original), original)
@@ -74,7 +75,8 @@ def write_blocks(
     shelf: Shelf, partition: int, schedule: Schedule, contents: Mapping[Kind, Series]
 ) -> tuple[FileRef, ...]:
     """A block for each epoch and stretch of days."""
-    edges = file_edges(np.concatenate([series.minute for series in contents.values()]), BLOCK_PERIOD)
+    minutes = [series.minute for series in contents.values()]
+    edges = file_edges(minutes[0] if len(minutes) == 1 else np.concatenate(minutes), BLOCK_PERIOD)
     edges = distinct(np.append(edges, [first for first, _ in schedule]))
     blocks: dict[int, dict[Kind, list[Series]]] = defaultdict(dict)
     for kind, series in contents.items():

@@ -9,6 +9,7 @@ static PyMethodDef functions[] = {
     METHOD("gather", text_gather, METH_O),
     METHOD("member", text_member, METH_VARARGS),
     METHOD("hash_keys", hash_keys, METH_VARARGS),
+    METHOD("count_pairs", count_pairs, METH_VARARGS),
     METHOD("sum_words", sum_words, METH_VARARGS),
     METHOD("names", match_names, METH_O),
     METHOD("substrings", match_substrings, METH_O),

@@ -27,6 +27,7 @@ PyObject *text_present(PyObject *module, PyObject *args);
 PyObject *text_gather(PyObject *module, PyObject *text);
 PyObject *text_member(PyObject *module, PyObject *args);
 PyObject *hash_keys(PyObject *module, PyObject *args);
+PyObject *count_pairs(PyObject *module, PyObject *args);
 PyObject *sum_words(PyObject *module, PyObject *args);
 PyObject *match_names(PyObject *module, PyObject *values);
 PyObject *match_substrings(PyObject *module, PyObject *values);

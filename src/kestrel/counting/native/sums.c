@@ -1,4 +1,4 @@
-/* The two loops of sums.py: numbering campaigns, and adding up sorted words. */
+/* The loops of sums.py: numbering campaigns, counting them in a table, and adding up sorted words. */
 #include "map.h"
 #include "module.h"
 #include "tally.h"
@@ -84,7 +84,7 @@ static PyObject *pairs_number(Pairs *self, PyObject *args) {
     if (!number_leaders(self, &advertisers, &campaigns, leaders + 1, count)) return NULL;
     leaders[0] = 0;
     for (size_t i = 0; i < records; i++) numbers[i] = leaders[numbers[i]];
-    Py_RETURN_NONE;
+    return PyLong_FromUnsignedLong(self->known.count);
 }
 
 static PyObject *pairs_names(Pairs *self, PyObject *unused) {
@@ -109,6 +109,23 @@ static void pairs_dealloc(Pairs *self) {
 
 DEFINE_TYPE(Pairs, pairs_new, pairs_dealloc, METHOD("number", pairs_number, METH_VARARGS),
             METHOD("names", pairs_names, METH_NOARGS));
+
+PyObject *count_pairs(PyObject *module, PyObject *args) {
+    PyObject *pair_array, *kind_array, *output;
+    if (!PyArg_ParseTuple(args, "OOO", &pair_array, &kind_array, &output)) return NULL;
+    SCOPED_VIEWS(views);
+    Slice kinds = view_bytes(&views, kind_array);
+    const uint32_t *pairs = view_array(&views, pair_array, kinds.size * sizeof *pairs);
+    size_t cells = view_bytes(&views, output).size / sizeof(uint32_t);
+    uint32_t *restrict counts = view_output(&views, output, cells * sizeof *counts);
+    if (views.failed) return NULL;
+    for (size_t i = 0; i < kinds.size; i++) {
+        size_t cell = (size_t)pairs[i] * COUNTS + kinds.at[i];
+        if (cell >= cells) return PyErr_Format(PyExc_ValueError, "a pair lies beyond the table");
+        counts[cell]++;
+    }
+    Py_RETURN_NONE;
+}
 
 /* A word is a key, `minute_bits` of minutes since `first`, and two bits that name a count. */
 static ALWAYS_INLINE bool sum_words_of(size_t width, Slice words, unsigned minute_bits, uint32_t first, uint32_t *out,
