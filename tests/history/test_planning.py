@@ -67,6 +67,16 @@ def test_a_day_ends_as_few_files_after_few_rewrites(step_rows: int, most_files: 
     assert catalog.rewritten <= most_rewrites * catalog.written
 
 
+def test_a_busy_day_after_quiet_ones_begins_a_task() -> None:
+    catalog, today = Catalog(), 20 * DAY_MINUTES
+    catalog.add("archive", 50_000, 0, today)
+    catalog.add("archive", 3_000_000, today + 100, today + 102)
+    assert plan_tasks(catalog.timeline.select("archive"), [(0, END_OF_TIME)], 0, 1) == [
+        (0, today),
+        (today, END_OF_TIME),
+    ]
+
+
 def test_staged_blocks_are_left_alone_and_hidden_rows_are_dropped(world: World) -> None:
     world.send(event("x", OLD - 1), event("y", OLD))
     world.settle()

@@ -28,7 +28,7 @@ PAGE_KEYS = 96
 PAGE_ROWS = 8192
 ROLL_UPS = (15, 60, DAY_MINUTES)
 """In minutes. Every time zone's hours and days begin on a multiple of 15."""
-ROLL_UP_GAIN = 3
+ROLL_UP_GAIN = 6
 """A roll-up is stored only if it has this many times fewer rows than the next finer section."""
 
 Kind = Literal["counts", "marks"]

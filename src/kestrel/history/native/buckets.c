@@ -13,7 +13,8 @@ typedef struct {
 static bool column_of(PyObject *bytes, size_t count, Column *column) {
     Slice data = PyBytes_Check(bytes) ? slice_of(bytes) : (Slice){NULL, 0};
     *column = (Column){data.at, count ? data.size / count : 0};
-    return data.at && column->width * count == data.size && column->width <= 8 && !(column->width & (column->width - 1));
+    size_t width = column->width;
+    return data.at && width * count == data.size && width <= 8 && !(width & (width - 1));
 }
 
 static inline uint64_t item(Column column, size_t at) {
@@ -24,6 +25,10 @@ static inline uint64_t item(Column column, size_t at) {
     case 4: return ((const uint32_t *)column.at)[at];
     }
     return ((const uint64_t *)column.at)[at];
+}
+
+static inline int64_t minute_at(Column minutes, size_t row, int64_t first) {
+    return (int64_t)(item(minutes, row) + (uint64_t)first);
 }
 
 static inline uint64_t combined(bool top, uint64_t a, uint64_t b) { return top ? Py_MAX(a, b) : a + b; }
@@ -38,7 +43,8 @@ static bool store(PyObject *bucket, PyObject *name, const uint64_t *values, size
     if (!tuple) return false;
     for (size_t i = 0; i < count; i++) {
         uint64_t before = old ? PyLong_AsUnsignedLongLong(PyTuple_GET_ITEM(old, i)) : 0;
-        PyObject *number = old && PyErr_Occurred() ? NULL : PyLong_FromUnsignedLongLong(combined(top, before, values[i]));
+        if (old && PyErr_Occurred()) return false;
+        PyObject *number = PyLong_FromUnsignedLongLong(combined(top, before, values[i]));
         if (!number) return false;
         PyTuple_SET_ITEM(tuple, i, number);
     }
@@ -79,11 +85,11 @@ PyObject *fill_buckets(PyObject *module, PyObject *args) {
         if (item(lengths, key) > rows - row) return none_if(false, MISFIT);
         size_t end = row + item(lengths, key);
         while (key >= first && row < end) {
-            size_t passed = edges_until(edges, edge_count, (int64_t)(item(minutes, row) + (uint64_t)first_minute));
+            size_t passed = edges_until(edges, edge_count, minute_at(minutes, row, first_minute));
             uint64_t values[MAX_VALUES] = {0};
             do {
                 for (size_t i = 0; i < count; i++) values[i] = combined(top, values[i], item(columns[i], row));
-            } while (++row < end && (passed == edge_count || (int64_t)(item(minutes, row) + (uint64_t)first_minute) < edges[passed]));
+            } while (++row < end && (passed == edge_count || minute_at(minutes, row, first_minute) < edges[passed]));
             size_t place = (size_t)first_bucket + passed;
             if (place >= (size_t)PyList_GET_SIZE(buckets)) continue;
             PyObject *bucket = PyList_GET_ITEM(buckets, place);

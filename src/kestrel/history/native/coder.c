@@ -27,7 +27,8 @@ static ALWAYS_INLINE Key key_for(Slice text, const uint8_t *end) {
     uint8_t copy[16];
     const uint8_t *at = text.at, *mask = MASKS + 16 - text.size;
     if (end - at < 16) at = memcpy(memset(copy, 0, sizeof copy), at, text.size);
-    return (Key){load_word(at) & load_word(mask), (load_word(at + 8) & load_word(mask + 8)) | (uint64_t)text.size << 56};
+    uint64_t high = load_word(at + 8) & load_word(mask + 8);
+    return (Key){load_word(at) & load_word(mask), high | (uint64_t)text.size << 56};
 }
 
 static ALWAYS_INLINE Slot *home_of(const Coder *self, Key key) {
@@ -81,7 +82,8 @@ static bool code_all(Coder *self, const Text text, uint32_t *restrict codes) {
         }
         for (size_t i = 0; i < size; i++) {
             uint32_t number = keys[i].high ? slot_of(self, keys[i])->number : 0;
-            if (!number && keys[i].high && !(number = add_value(self, keys[i], text_at(&text, first + i)))) return false;
+            if (!number && keys[i].high && !(number = add_value(self, keys[i], text_at(&text, first + i))))
+                return false;
             codes[first + i] = number - 1;
         }
     }
@@ -114,7 +116,9 @@ static void coder_dealloc(Coder *self) {
     Py_TYPE(self)->tp_free(self);
 }
 
-static PyMethodDef methods[] = {METHOD("add", coder_add, METH_VARARGS), METHOD("values", coder_values, METH_NOARGS), {0}};
+static PyMethodDef methods[] = {
+    METHOD("add", coder_add, METH_VARARGS), METHOD("values", coder_values, METH_NOARGS), {0},
+};
 
 PyTypeObject CoderType = {
     PyVarObject_HEAD_INIT(NULL, 0).tp_name = "kestrel.history._kernels.Coder",

@@ -4,9 +4,9 @@
 
 static PyMethodDef functions[] = {
     FUNCTION(pack_uuids),   FUNCTION(unpack_uuids), FUNCTION(pack_ips),    FUNCTION(unpack_ips), FUNCTION(renumber),
+    FUNCTION(order_by),     FUNCTION(plan_moves),   FUNCTION(move_values), FUNCTION(move_texts), FUNCTION(set_bits),
     FUNCTION(read_struct),  FUNCTION(read_runs),    FUNCTION(read_deltas), FUNCTION(read_texts), FUNCTION(read_streams),
-    FUNCTION(combine_runs), FUNCTION(narrow),       FUNCTION(set_bits),    FUNCTION(order_by),   FUNCTION(move_values),
-    FUNCTION(move_texts),   FUNCTION(plan_moves),   FUNCTION(fill_buckets), {0},
+    FUNCTION(combine_runs), FUNCTION(narrow),       FUNCTION(fill_buckets), {0},
 };
 
 static PyModuleDef definition = {

@@ -115,7 +115,8 @@ static ALWAYS_INLINE PyObject *unpack(const Codec *codec, PyObject *args) {
     if (views.failed) return NULL;
     if (room > INT32_MAX) return PyErr_Format(PyExc_OverflowError, "a text column must be under 2 GiB");
     uint32_t end = offsets[0] = 0;
-    for (size_t i = 0; i < count; i++) offsets[i + 1] = end += (uint32_t)codec->unpack(values.at + i * codec->width, text + end);
+    for (size_t i = 0; i < count; i++)
+        offsets[i + 1] = end += (uint32_t)codec->unpack(values.at + i * codec->width, text + end);
     Py_RETURN_NONE;
 }
 
@@ -127,7 +128,7 @@ PyObject *unpack_ips(PyObject *module, PyObject *args) { return unpack(&IP, args
 void pack_prepare(void) {
     static const char HEX[] = "0123456789abcdef";
     for (int byte = 0; byte < 256; byte++) {
-        char octet[5] = {0};
+        char octet[16] = {0};
         snprintf(octet, sizeof octet, "%d.", byte);
         memcpy(&octet_text[byte], octet, 4);
         hex_text[byte][0] = (uint8_t)HEX[byte >> 4];

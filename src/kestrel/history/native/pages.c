@@ -11,21 +11,27 @@ static uint64_t bits_at(Slice data, size_t bit, unsigned width) {
     return width < 64 ? word & ((1ull << width) - 1) : word;
 }
 
-/* Runs `emit` on `count` bit-packed values, with `i` and `value` set. Eight values take a whole number of bytes. */
-#define UNPACK(data, width, count, emit)                                                                     \
-    do {                                                                                                     \
-        size_t done = 0, quick = width <= 56 && data.size >= 8 ? Py_MIN(count, width ? (data.size - 8) / width * 8 : count) : 0; \
-        uint64_t mask = (1ull << width % 64) - 1;                                                            \
-        for (const uint8_t *group = data.at; done + 8 <= quick; done += 8, group += width)                   \
-            _Pragma("GCC unroll 8") for (unsigned lane = 0; lane < 8; lane++) {                              \
-                size_t i = done + lane;                                                                      \
-                uint64_t value = load_word(group + lane * width / 8) >> lane * width % 8 & mask;             \
-                emit;                                                                                        \
-            }                                                                                                \
-        for (size_t i = done; i < count; i++) {                                                              \
-            uint64_t value = bits_at(data, i * width, width);                                                \
-            emit;                                                                                            \
-        }                                                                                                    \
+/* How many values can each be read with one load of eight bytes. Eight values take a whole number of bytes. */
+static ALWAYS_INLINE size_t loadable(Slice data, unsigned width, size_t count) {
+    if (width > 56 || data.size < 8) return 0;
+    return width ? Py_MIN(count, (data.size - 8) / width * 8) : count;
+}
+
+/* Runs `emit` on `count` bit-packed values, with `i` and `value` set. */
+#define UNPACK(data, width, count, emit)                                                         \
+    do {                                                                                         \
+        size_t done = 0, quick = loadable(data, width, count);                                   \
+        uint64_t mask = (1ull << width % 64) - 1;                                                \
+        for (const uint8_t *group = data.at; done + 8 <= quick; done += 8, group += width)       \
+            _Pragma("GCC unroll 8") for (unsigned lane = 0; lane < 8; lane++) {                  \
+                size_t i = done + lane;                                                          \
+                uint64_t value = load_word(group + lane * width / 8) >> lane * width % 8 & mask; \
+                emit;                                                                            \
+            }                                                                                    \
+        for (size_t i = done; i < count; i++) {                                                  \
+            uint64_t value = bits_at(data, i * width, width);                                    \
+            emit;                                                                                \
+        }                                                                                        \
     } while (0)
 
 static ALWAYS_INLINE void store(void *restrict out, bool flags, size_t at, uint64_t value) {

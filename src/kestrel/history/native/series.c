@@ -72,7 +72,8 @@ PyObject *combine_runs(PyObject *module, PyObject *args) {
     PyObject *key_array, *minute_array, *value_array;
     unsigned columns, step, most;
     int wide, highest;
-    if (!PyArg_ParseTuple(args, "OOOIpIIp", &key_array, &minute_array, &value_array, &columns, &wide, &step, &most, &highest))
+    if (!PyArg_ParseTuple(args, "OOOIpIIp", &key_array, &minute_array, &value_array, &columns, &wide, &step, &most,
+                          &highest))
         return NULL;
     SCOPED_VIEWS(views);
     Slice keys = view_bytes(&views, key_array);
@@ -93,10 +94,11 @@ static ALWAYS_INLINE PyObject *narrowed(bool wide, const void *values, size_t be
     bits |= low_bits;
     size_t width = !bits ? 0 : bits < 1 << 8 ? 1 : bits < 1 << 16 ? 2 : bits < 1ull << 32 ? 4 : 8;
     PyObject *bytes = new_bytes((end - begin) * width);
-#define FILL(Type)                                                                               \
-    if (bytes && width == sizeof(Type)) {                                                        \
-        Type *restrict out = bytes_of(bytes);                                                    \
-        for (size_t i = begin; i < end; i++) *out++ = (Type)((uint64_t)get(values, wide, i) - (uint64_t)base); \
+#define FILL(Type)                                                              \
+    if (bytes && width == sizeof(Type)) {                                       \
+        Type *restrict out = bytes_of(bytes);                                   \
+        for (size_t i = begin; i < end; i++)                                    \
+            *out++ = (Type)((uint64_t)get(values, wide, i) - (uint64_t)base);   \
     }
     FILL(uint8_t) FILL(uint16_t) FILL(uint32_t) FILL(uint64_t)
     return bytes;
@@ -113,7 +115,8 @@ PyObject *narrow(PyObject *module, PyObject *args) {
     size_t count = Py_MAX(held.size / sizeof *cuts, 1) - 1;
     SCOPED_OBJECT *stretches = views.failed ? NULL : PyList_New((Py_ssize_t)count);
     for (size_t i = 0; stretches && i < count; i++) {
-        if (cuts[i] > cuts[i + 1] || cuts[i + 1] > values.size / (wide ? 8 : 4)) return none_if(false, "the cuts do not fit");
+        if (cuts[i] > cuts[i + 1] || cuts[i + 1] > values.size / (wide ? 8 : 4))
+            return none_if(false, "the cuts do not fit");
         PyObject *bytes = wide ? narrowed(true, values.at, cuts[i], cuts[i + 1], base)
                                : narrowed(false, values.at, cuts[i], cuts[i + 1], base);
         if (!bytes) return NULL;

@@ -25,7 +25,8 @@ static PyObject *struct_of(Slice *data, int depth) {
         else if (take_varint(data, &number)) number = unzigzag(number);
         else return broken();
         unsigned kind = *head & 15;
-        SCOPED_OBJECT *field = with_kind(kind, kind == YES || kind == NO ? Py_NewRef(Py_None) : value_of(data, kind, depth));
+        PyObject *value = kind == YES || kind == NO ? Py_NewRef(Py_None) : value_of(data, kind, depth);
+        SCOPED_OBJECT *field = with_kind(kind, value);
         SCOPED_OBJECT *key = field ? PyLong_FromLongLong((long long)number) : NULL;
         if (!key || PyDict_SetItem(fields, key, field) < 0) return NULL;
     }
