@@ -56,15 +56,16 @@ def fuzz_pages(random: Random) -> None:
     footer = data[-8 - int.from_bytes(data[-8:-4], "little") : -8]
     fields = thrift.decode(footer)
     assert thrift.encode(fields) == footer
-    (group,) = thrift.items(fields, archive.FILE_GROUPS)
+    wanted = {archive.FILE_GROUPS: {archive.GROUP_COLUMNS: pages.CHUNK_FIELDS}}
+    (group,) = thrift.items(thrift.decode(footer, wanted), archive.FILE_GROUPS)
     for field, column in zip(SCHEMA, thrift.items(group, archive.GROUP_COLUMNS), strict=True):
-        offset, size, codec = pages.Chunk.of(column)
+        offset, size, codec = pages.chunk_of(column)
         decoded = pages.decode(data[offset : offset + size], codec, field, count)
         decoded.validate(full=True)
         assert decoded.type == field.type
         assert decoded.to_pylist() == table[field.name].to_pylist()
     with contextlib.suppress(ValueError):
-        _kernels.read_struct(exactly(mutate(random, footer)))
+        _kernels.read_struct(exactly(mutate(random, footer)), random.choice([None, wanted]))
 
 
 def fuzz_broken_pages(random: Random) -> None:

@@ -27,7 +27,7 @@ class Coder:
 def renumber(out: NDArray[np.int32], values: int, /) -> bytes:
     """Drop the values that the codes in `out` don't use. Gives the old numbers of the rest, in 32 bits."""
 
-def read_struct(data: _Bytes, /) -> tuple[dict[int, tuple[int, Any]], int]:
+def read_struct(data: _Bytes, wanted: dict[int, Any] | None = None, /) -> tuple[dict[int, tuple[int, Any]], int]:
     """The Thrift struct at the start of the data, and its size."""
 
 def read_runs(data: _Bytes, width: int, limit: int, out: NDArray[np.int32] | Mask, /) -> None:

@@ -90,18 +90,18 @@ def _reporting_damage(path: Path) -> Iterator[None]:
         raise DamagedFile(file_name(path)) from error
 
 
-def read_footer(file: BinaryIO) -> tuple[thrift.Fields, int]:
+def read_footer(file: BinaryIO, wanted: thrift.Wanted = None) -> tuple[thrift.Fields, int]:
     """Parquet's footer, and the offset at which it begins."""
     end = file.seek(-8, os.SEEK_END)
     start = file.seek(end - int.from_bytes(file.read(4), "little"))
-    return thrift.decode(file.read(end - start)), start
+    return thrift.decode(file.read(end - start), wanted), start
 
 
 @lru_cache(maxsize=1024)
 def _contents(path: Path) -> tuple[list[Group], NDArray[np.int64]]:
-    """The row groups, and the `Chunk` of each column in each."""
+    """The row groups, and the `chunk_of` each column in each."""
     with _reporting_damage(path), path.open("rb") as file:
-        footer, size = read_footer(file)
+        footer, size = read_footer(file, {FILE_METADATA: None, FILE_GROUPS: {GROUP_COLUMNS: pages.CHUNK_FIELDS}})
         metadata = {entry[1][1]: entry[2][1] for entry in thrift.items(footer, FILE_METADATA)}
         text = metadata[_LISTING.encode()]
         if xxh3_64_hexdigest(text).encode() != metadata[_CHECKSUM.encode()]:
@@ -110,7 +110,7 @@ def _contents(path: Path) -> tuple[list[Group], NDArray[np.int64]]:
         check_format(path, listing.format, FORMAT)
         groups = msgspec.json.decode(listing.groups, type=list[Group])
         columns = (each for group in thrift.items(footer, FILE_GROUPS) for each in thrift.items(group, GROUP_COLUMNS))
-        chunks = np.array([*map(pages.Chunk.of, columns)], np.int64).reshape(len(groups), len(SCHEMA), -1)
+        chunks = np.array([*map(pages.chunk_of, columns)], np.int64).reshape(len(groups), len(SCHEMA), -1)
         if chunks.min() < 0 or chunks[..., :2].max() > size:
             raise ValueError("a column lies outside the file")
     return groups, chunks

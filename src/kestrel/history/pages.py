@@ -27,6 +27,8 @@ _PAGE_TYPE, _PAGE_RAW_SIZE, _PAGE_SIZE, _PAGE_CRC = 1, 2, 3, 4
 _DICTIONARY_DETAILS, _DATA_DETAILS = 7, 8
 _VALUES, _DICTIONARY_ENCODING, _NULLS, _DATA_ENCODING, _LEVEL_BYTES, _IS_COMPRESSED = 1, 2, 2, 4, 5, 7
 _COLUMN_DETAILS, _CODEC, _SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 3, 4, 7, 9, 11
+CHUNK_FIELDS = {_COLUMN_DETAILS: dict.fromkeys((_CODEC, _SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET))}
+"""What `chunk_of` needs of a column in the footer."""
 
 _BOOL, _INT64, _UINT32, _TEXT, _UUID = pa.bool_(), pa.int64(), pa.uint32(), pa.string(), pa.binary(16)
 _CODES, _NO_TEXT = pa.int32(), pa.nulls(0, _TEXT)
@@ -35,16 +37,11 @@ FAILURES = (ValueError, LookupError, TypeError, AttributeError, OverflowError, Z
 """A page's header has no checksum, so a damaged one can have any shape."""
 
 
-class Chunk(NamedTuple):
-    offset: int
-    size: int
-    codec: int
-
-    @classmethod
-    def of(cls, column: Fields) -> "Chunk":
-        details = column[_COLUMN_DETAILS][1]
-        offset = details.get(_DICTIONARY_OFFSET, (0, 0))[1] or details[_DATA_OFFSET][1]
-        return cls(offset, details[_SIZE][1], details[_CODEC][1])
+def chunk_of(column: Fields) -> tuple[int, int, int]:
+    """The offset, size and codec of its pages."""
+    details = column[_COLUMN_DETAILS][1]
+    offset = details.get(_DICTIONARY_OFFSET, (0, 0))[1] or details[_DATA_OFFSET][1]
+    return offset, details[_SIZE][1], details[_CODEC][1]
 
 
 class _Page(NamedTuple):

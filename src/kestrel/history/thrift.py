@@ -8,11 +8,13 @@ TRUE, FALSE, BYTE, I16, I32, I64, DOUBLE, BINARY, LIST, SET, MAP, STRUCT = range
 
 Fields = dict[int, tuple[int, Any]]
 """A struct: the type and value of each field. A list's value is its items' type and the items."""
+Wanted = dict[int, Any] | None
+"""The fields to decode, each with what is wanted of it or of its items. None stands for everything."""
 
 
-def decode(data: bytes) -> Fields:
+def decode(data: bytes, wanted: Wanted = None) -> Fields:
     """Raises `ValueError` unless the data begins with a struct."""
-    return _kernels.read_struct(data)[0]
+    return _kernels.read_struct(data, wanted)[0]
 
 
 def items(fields: Fields, number: int) -> list[Fields]:
