@@ -38,6 +38,46 @@ dominate. It was the gather: nine passes of cache misses.
 
 Without the profiler a step takes 1.1 to 1.2 µs, which misses the budget. About a third of it is the definition itself.
 
+## Halving a step
+
+On a newer machine (EPYC family 26), for steps of 400,000 events. Profiled runs, ns for each event, under a varying load:
+
+| | Start | Pack first, then fold | **Scatter into file order** |
+|---|---|---|---|
+| Remembering ids | 138 | 97 | 87 |
+| Rules and tally | 111 | 21 | 18 |
+| Gathering, coding and packing columns | 205 | 81 | 72 |
+| Reordering | 131 | 110 | 40 |
+| Writing Parquet | 172 | 129 | 125 |
+| Whole step | 1,080 | 640 | 540 |
+
+The first column shared its cores with other work; its writing, which did not change, shows by how much. Without a profiler
+the start took 0.83 to 0.86.
+
+- Each column is now coded or packed straight from the log's rows, in one native pass. The fold then sees dictionaries, and
+  judges 200 user agents instead of 400,000. It also counts what the archive will hold, so the fast path's digest checks
+  the packing.
+- Reading records in file order misses the cache for nearly every small advertiser. Writing each to its place goes to one
+  stream for each advertiser, and those fit in the cache.
+- **Page faults were the surprise.** In a cluster a step still took 0.8 µs, half of it in the kernel, and those that
+  happened to get warm pages took 0.44. One allocation with huge pages, and fewer temporary arrays, cut the faults by a
+  third but not that time. Telling `malloc` to keep its memory, and Arrow to use `malloc`, did.
+
+| One partition of the standard run, in a cluster | Steps and compaction, µs for each event |
+|---|---|
+| Start | 1.03, 0.94 |
+| Returning freed memory | 1.00, 0.97 before the last changes, under more load; 0.72 after |
+| **Keeping it** | 0.66 before them; 0.57, 0.60 after |
+
+That is 40% less, not half. What is left, and not taken:
+
+| Option | Gain for each event | Why not |
+|---|---|---|
+| Write pages ourselves, with `user` as lengths and bytes under a small zstd table (8 ns and 3.8 bytes, against 36 and 4.4) | About 50 ns, estimated | The archive is the only copy of the raw events, and a library writes it |
+| Give the fold the keys that the index needs, instead of printing and hashing each id again | About 20 ns, estimated | It changes the fold's interface |
+| `user` with delta lengths, through Arrow | 7 ns and 0.25 bytes | Another encoding to read |
+| No compression for `publisher` and `server` | 3 ns, and more in a replay | 0.7 bytes |
+
 ## Compaction
 
 | Merging archives | µs for each event |

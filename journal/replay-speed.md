@@ -65,6 +65,56 @@ At 1,400 a minute, reading Parquet is now 28% of a replay, writing blocks about 
 A dictionary over 1 MiB made Parquet fall back to plain text. Lifting that limit took a step with unique user agents from
 2,059 to 1,532 ns an event, and its replay from 560 to 486, in a pair of runs whose standard rows differed by 5 and 17%.
 
+## Reading pages without Arrow, and the rest of a flat profile
+
+On a newer machine (EPYC family 26), with the rules of `kestrel bench`. The start took 75 ns an event at 1,400 a minute:
+22 in Arrow's reader, 20 in writing pages of blocks, 13 in numbering and summing, and 7 in roll-ups.
+`experiments/replay_choices.py` undoes one choice at a time, in turns:
+
+| | Busy minutes | 1,400 a minute | 3 a minute |
+|---|---|---|---|
+| The start (another run) | 23.1 to 24.2 | 13.3 to 15.0 | 4.9 to 5.6 |
+| **As built** | 47.9 | 23.6 | 7.8 |
+| Arrow reads the archive | 34.0 | 18.8 | 5.8 |
+| Huffman coding in blocks | 47.9 | 22.9 | 7.3 |
+| Roll-ups at a third of the rows, not a sixth | 47.2 | 21.1 | 7.6 |
+| Busy minutes are sorted too, not counted in a table | 39.4 | 23.6 | 7.9 |
+
+Native loops for roll-ups and for narrowing a page's integers replaced their NumPy versions, and can't be undone there.
+
+- **Arrow's reader** hashes every dictionary value again, which costs most on small row groups. Ours first fell back to
+  Arrow's for any page that it did not accept. Flipping each bit of a row group's pages, and some of the footer's (24,340
+  files), showed why not: Arrow gave wrong values for 3 and out-of-range codes or bad text for 52, as page headers have no
+  checksum. That had been so all along. Our first strict reader still gave 9 wrong columns, by reading values as levels.
+  It now checks levels against the header and the schema, and gives none.
+- **The footer.** Decoding all of it into Python objects took 120 ms for 400 row groups, against Arrow's 3. Decoding four
+  fields of each column takes 11.
+- **64-bit words.** In a cluster, the last task held the quiet days of its period and today's busy minutes. Their span
+  needed 33 bits, so millions of records sorted at half speed. No benchmark without a cluster mixed the two. A busy day now
+  begins a task.
+- **A table for busy minutes** returns beside the sort, but only from a minute's second dense row group: each cell costs
+  about as much as ten sorted records.
+- **Numbering campaigns with a branch** beat the version without one (3.7 ns against 4.8), the opposite of the older
+  machine's result: the store to a hot campaign's slot had made each record wait for the last.
+
+In clusters on three cores, as `kestrel bench` reports it. [The archive](../docs/archive.md#measured-figures) has the flags.
+
+| | One partition of the standard run | Three days of a billion events |
+|---|---|---|
+| Start | 12.2, 14.2 | 11.6, 14.5 |
+| Own page reader, before the table and the sixth | 17.9, 17.7, 16.5; 18.2 keeping freed memory | |
+| As built, but returning freed memory | 23.7 | |
+| **As built** | 28.7, 27.1 | 23.3, 25.3 |
+
+Runs differ by a fifth with the machine's load, and with how much of a run passes before its cutover. Outside
+`count_range`, a task costs its worker nothing measurable: pickling, and dropping files from the page cache, which in tmpfs
+does nothing. A real disk was not measured.
+
+The aim of 30 million is missed at 1,400 a minute. Nothing is left above a twelfth of that profile: compressing pages,
+numbering campaigns, sorting, roll-ups, summing, unpacking codes, zstd and CRCs take 3 to 8% each. At 3 a minute the cost
+is for each campaign in each task, about 250 ns to number, sort, encode and compress its key. A block format with coded
+keys and one byte for a usual row would attack both, but nodes of two releases could not read each other's blocks.
+
 ## Skipping, and counting only the difference
 
 `experiments/replay_skipping.py` reads only the columns of the changed rules, skips a row group in which they match
@@ -82,6 +132,9 @@ What is left of the gain is from not writing blocks. But a difference must eithe
 costs that writing after all, or stay on top of them. Then an epoch's counts would depend on all epochs before it, a switch
 could no longer retract by hiding, and a replay would keep any error in the old blocks. Replays therefore count in full.
 Operators who mostly change the click cap would gain four to seven times, and it would be worth building for them.
+
+With the page reader and the newer machine, changing every rule gives 50.1 in full against 48.0 on busy minutes, and 21.7
+against 33.8 at 1,400 a minute. The click cap alone still gains four to five times.
 
 ## A step's list of files
 
@@ -103,6 +156,21 @@ Planning a compaction (10 ms) and encoding a checkpoint (7 ms) still walk all of
 
 The second run also had columns read on demand. Either way the definition judges only ids that occur twice, about 2% of
 the records. Without the profiler the rate is 9.4 to 11.0, where DuckDB reaches 2.7 to 3.0 on the same files.
+
+## The DuckDB query at size
+
+Under the rules of `kestrel bench`, on a million records and one thread:
+
+| Query | µs for each event | Memory |
+|---|---|---|
+| A window over all records; every record against every network and word | 9.6 | 1.1 GB |
+| **A window over ids that occur twice; networks joined by their /16; each user agent judged once** | 0.75 | 0.6 GB |
+
+Files that compaction has replaced make every id occur twice, and the query several times slower, until they are deleted.
+
+For `checks/duckdb_recount.py`, the guess was that 1.5 billion mostly empty windows could not be fetched. One costs the
+reader about 2.6 µs, so it fetches them all. Skipping those that DuckDB finds empty would have saved little: even the smallest
+advertiser has an event every quarter of an hour.
 
 ## Very quiet days
 
