@@ -92,10 +92,10 @@ Native loops for roll-ups and for narrowing a page's integers replaced their Num
 - **64-bit words.** In a cluster, the last task held the quiet days of its period and today's busy minutes. Their span
   needed 33 bits, so millions of records sorted at half speed. No benchmark without a cluster mixed the two. A busy day now
   begins a task.
-- **A table for busy minutes** returns beside the sort, but only from a minute's second dense row group: each cell costs
-  about as much as ten sorted records.
+- **A table for busy minutes** returns beside the sort, but only from a minute's second dense row group: each cell takes
+  several NumPy passes at the end, which a quieter minute would not repay.
 - **Numbering campaigns with a branch** beat the version without one (3.7 ns against 4.8), the opposite of the older
-  machine's result: the store to a hot campaign's slot had made each record wait for the last.
+  machine's result. Probably the store to a hot campaign's slot had made each record wait for the last.
 
 In clusters on three cores, as `kestrel bench` reports it. [The archive](../docs/archive.md#measured-figures) has the flags.
 
@@ -112,7 +112,7 @@ does nothing. A real disk was not measured.
 
 The aim of 30 million is missed at 1,400 a minute. Nothing is left above a twelfth of that profile: compressing pages,
 numbering campaigns, sorting, roll-ups, summing, unpacking codes, zstd and CRCs take 3 to 8% each. At 3 a minute the cost
-is for each campaign in each task, about 250 ns to number, sort, encode and compress its key. A block format with coded
+is for each campaign in each task, an estimated 250 ns to number, sort, encode and compress its key. A block format with coded
 keys and one byte for a usual row would attack both, but nodes of two releases could not read each other's blocks.
 
 ## Skipping, and counting only the difference
@@ -166,7 +166,8 @@ Under the rules of `kestrel bench`, on a million records and one thread:
 | A window over all records; every record against every network and word | 9.6 | 1.1 GB |
 | **A window over ids that occur twice; networks joined by their /16; each user agent judged once** | 0.75 | 0.6 GB |
 
-Files that compaction has replaced make every id occur twice, and the query several times slower, until they are deleted.
+Files that compaction has replaced make every id occur twice, which sends every record through the window, until they
+are deleted.
 
 For `checks/duckdb_recount.py`, the guess was that 1.5 billion mostly empty windows could not be fetched. One costs the
 reader about 2.6 µs, so it fetches them all. Skipping those that DuckDB finds empty would have saved little: even the smallest
