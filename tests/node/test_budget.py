@@ -55,3 +55,24 @@ def test_a_rate_learned_under_one_load_is_not_carried_into_the_next():
     for step in range(500):
         budget.observe(60 + step * TICK, 0.005, False)
     assert budget.rate <= 4 * MIB
+
+
+def test_it_is_up_to_speed_within_seconds_of_a_new_load():
+    budget = Budget()
+    run(budget, 200 * MIB, 15, usual=0.04)
+    assert run(budget, 200 * MIB, 10, start=15, usual=0.04)[0] > 80 * MIB
+
+
+def test_nodes_that_share_a_disk_do_not_take_each_others_delay_for_the_usual():
+    budgets, queue, delays, noise = [Budget() for _ in range(8)], 0.0, [], random.Random(1)
+    disk_rate, read = 100 * MIB, 0
+    for step in range(int(120 / TICK)):
+        queue = max(0.0, queue - disk_rate * TICK)
+        delays.append(noise.expovariate(1 / 0.03) + queue / disk_rate)
+        for number, budget in enumerate(budgets):
+            budget.observe(step * TICK, delays[-1], False)
+            while step * TICK >= 10 * number and budget.available:
+                budget.spend(MIB // 4)
+                queue, read = queue + MIB // 4, read + MIB // 4
+    assert read / 120 > 0.5 * disk_rate
+    assert sorted(delays)[len(delays) * 99 // 100] < 0.3

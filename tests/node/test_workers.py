@@ -31,6 +31,7 @@ async def test_a_hung_process_is_replaced_and_a_busy_one_is_not(tmp_path, monkey
     monkeypatch.setattr(workers, "REVIEW_S", 0.1)
     files = SimpleNamespace(shelf=Shelf(tmp_path))
     node = SimpleNamespace(name="n0", files=files, partitions={}, spawn=asyncio.create_task)
+    node.network = SimpleNamespace(listen=lambda kind, handler: None)
     node.pacer = Pacer(node)
     pool = workers.Workers(node)
     retiring = asyncio.create_task(pool.retire())

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+from collections import Counter
 from functools import partial
 
 from msgspec.structs import replace
@@ -179,6 +180,7 @@ class Background:
     def __init__(self, world, process):
         self.world, self.process = world, process
         self.shelf = Shelf(world.shelf_for(process.name))
+        self.helpers = Counter()
         self._deaths = 0
 
     def die(self):

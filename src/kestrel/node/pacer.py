@@ -7,11 +7,13 @@ import contextlib
 import os
 import signal
 import time
+from collections import Counter
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 import psutil
+from msgspec import Struct
 
 from kestrel import metrics
 from kestrel.errors import Invalid
@@ -22,6 +24,7 @@ if TYPE_CHECKING:
 
 BUSY_TICK_S = 0.02
 IDLE_TICK_S = 0.1
+WARN_EVERY_S = 0.2
 BYTES_FOR_CPU_SECOND = 32 * MIB
 """A worker at idle priority still shares a core's caches and its sibling thread, so its CPU is charged too."""
 GUARANTEED_SHARE = 0.5
@@ -41,6 +44,16 @@ def effort_of(process: psutil.Process) -> int:
     """What the process has read, written and computed so far, in bytes."""
     counters, cpu = process.io_counters(), process.cpu_times()
     return counters.read_bytes + counters.write_bytes + int((cpu.user + cpu.system) * BYTES_FOR_CPU_SECOND)
+
+
+class Strain(Struct, frozen=True):
+    """The worst that a node's live work has lately seen."""
+
+    delay_s: float = 0.0
+    overloaded: bool = False
+
+    def worst_with(self, other: Strain) -> Strain:
+        return Strain(max(self.delay_s, other.delay_s), self.overloaded or other.overloaded)
 
 
 @dataclass
@@ -69,6 +82,11 @@ class Pacer:
         self.budget = Budget(rate if rate is None else min(rate, 1e15))
         self._noted_wait = 0.0
         self._paced: list[_Paced] = []
+        self._own = self._heard = Strain()
+        self._heard_at = self._warned_at = 0.0
+        self.helpers: Counter[str] = Counter()
+        """How many tasks each node is running for this one. It may have no live work of its own to go by."""
+        node.network.listen(Strain, self._hear)
 
     def note_wait(self, seconds: float) -> None:
         """A request waits for its slowest partition, which this node's work can hold up without being slow itself."""
@@ -110,10 +128,26 @@ class Pacer:
             partitions = self.node.partitions.values()
             waits = [partition.intake.waited(now) for partition in partitions]
             overloaded = any(partition.leading and partition.pressure().level >= 0.5 for partition in partitions)
-            self.budget.observe(now.monotonic, max(self._noted_wait, self.node.wal.sync_seconds, *waits), overloaded)
-            self._noted_wait = 0.0
+            delay = max(self._noted_wait, self.node.wal.sync_seconds, *waits)
+            heard = self._heard
+            self.budget.observe(now.wall_ms / 1000, max(delay, heard.delay_s), overloaded or heard.overloaded)
+            self._noted_wait, self._own = 0.0, self._own.worst_with(Strain(delay, overloaded))
+            self._heard = Strain(0.0, heard.overloaded and now.monotonic < self._heard_at + 3 * WARN_EVERY_S)
+            if now.monotonic >= self._warned_at + WARN_EVERY_S:
+                self._warn_helpers(now.monotonic)
             metrics.REPLAY_BUDGET.set(0 if self.budget.paused else self.budget.rate)
             for paced in self._paced:
                 with contextlib.suppress(psutil.Error):
                     self.budget.spend(paced.newly_moved())
                     paced.allow(self.budget.available or (paced.guaranteed and now.monotonic % 1 < GUARANTEED_SHARE))
+
+    def _warn_helpers(self, now: float) -> None:
+        strain, self._own, self._warned_at = self._own, Strain(), now
+        self.helpers = +self.helpers
+        for helper in self.helpers.keys() - {self.node.name}:
+            self.node.network.send(helper, strain)
+
+    def _hear(self, sender: str, strain: Strain) -> None:
+        self._heard = self._heard.worst_with(strain)
+        if strain.overloaded:
+            self._heard_at = time.monotonic()

@@ -132,7 +132,6 @@ class _Round:
         self.after = replay.counted
         self.through = replay.through if replay.done else partition.timeline.archived
         self._order = orders.known(node.view, replay.epoch.number)
-        self._busy: Counter[str] = Counter()
         self._avoid_until: dict[str, float] = {}
         self._timeout = TASK_TIMEOUT_S
 
@@ -170,7 +169,7 @@ class _Round:
 
     async def _attempt(self, task: Task) -> Staged | None:
         executor = self._choose(task)
-        self._busy[executor] += 1
+        self.node.pacer.helpers[executor] += 1
         began = self.node.now().monotonic
         try:
             return await self.node.network.call(executor, task, Staged, self._timeout, bulk=True)
@@ -183,7 +182,7 @@ class _Round:
                 self._timeout *= 2
             return None
         finally:
-            self._busy[executor] -= 1
+            self.node.pacer.helpers[executor] -= 1
 
     def _choose(self, task: Task) -> str:
         """Among the nodes that hold most of the task's bytes, the least busy."""
@@ -193,7 +192,8 @@ class _Round:
         now = self.node.now().monotonic
         usable = {node: size for node, size in held.items() if self._avoid_until.get(node, 0.0) <= now}
         near = [node for node, size in usable.items() if 2 * size >= max(usable.values())]
-        return min(near, key=lambda node: (self._busy[node], node != self.node.name), default=self.node.name)
+        busy = self.node.pacer.helpers
+        return min(near, key=lambda node: (busy[node], node != self.node.name), default=self.node.name)
 
     def _files(self, start: int, end: int) -> list[FileRef]:
         margin = self.partition.timeline.settings.dedup_minutes
