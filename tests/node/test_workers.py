@@ -25,22 +25,51 @@ def compute(shelf, seconds):
     return os.getpid()
 
 
-async def test_a_hung_process_is_replaced_and_a_busy_one_is_not(tmp_path, monkeypatch, pytestconfig):
+def echo(shelf, value):
+    return value
+
+
+@pytest.fixture
+async def pool(tmp_path, monkeypatch, pytestconfig):
     monkeypatch.setenv("PYTHONPATH", str(pytestconfig.rootpath))
     monkeypatch.setattr(workers, "HUNG_S", 2.0)
     monkeypatch.setattr(workers, "REVIEW_S", 0.1)
-    files = SimpleNamespace(shelf=Shelf(tmp_path))
-    node = SimpleNamespace(name="n0", files=files, partitions={}, spawn=asyncio.create_task)
+    tasks = []
+
+    def spawn(work):
+        tasks.append(asyncio.create_task(work))
+        return tasks[-1]
+
+    node = SimpleNamespace(name="n0", files=SimpleNamespace(shelf=Shelf(tmp_path)), partitions={}, spawn=spawn)
     node.network = SimpleNamespace(listen=lambda kind, handler: None)
     node.pacer = Pacer(node)
     pool = workers.Workers(node)
-    retiring = asyncio.create_task(pool.retire())
-    try:
-        first = await pool.run("step", compute, 0)
-        assert await pool.run("step", compute, 3) == first
-        with pytest.raises(Unavailable, match="starts again"):
-            await pool.run("step", hang)
-        assert await pool.run("step", compute, 0) != first
-    finally:
-        retiring.cancel()
-        await asyncio.gather(retiring, return_exceptions=True)
+    spawn(pool.retire())
+    yield pool
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+    await asyncio.gather(*(lane.process.child.wait() for lane in pool._lanes.values() if lane.process))
+
+
+async def test_a_hung_process_is_replaced_and_a_busy_one_is_not(pool):
+    first = await pool.run("step", compute, 0)
+    assert await pool.run("step", compute, 3) == first
+    with pytest.raises(Unavailable, match="starts again"):
+        await pool.run("step", hang)
+    assert await pool.run("step", compute, 0) != first
+
+
+async def test_each_reader_gets_its_own_reply_though_others_give_up(pool):
+    values = [bytes([number]) * (number * 5000) for number in range(100)]
+    reads = [asyncio.create_task(pool.run("read", echo, value)) for value in values]
+    await asyncio.sleep(0.01)
+    for read in reads[::3]:
+        read.cancel()
+    assert await asyncio.gather(*reads[1::3], *reads[2::3]) == values[1::3] + values[2::3]
+
+
+async def test_all_jobs_sent_to_a_process_fail_with_it(pool):
+    jobs = [pool.run("read", hang), *(pool.run("read", echo, number) for number in range(3))]
+    assert all(isinstance(outcome, Unavailable) for outcome in await asyncio.gather(*jobs, return_exceptions=True))
+    assert await pool.run("read", echo, 7) == 7

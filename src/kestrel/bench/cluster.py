@@ -5,7 +5,6 @@ import json
 import os
 import signal
 import subprocess
-import sys
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
@@ -15,6 +14,7 @@ from typing import Any
 
 from kestrel.bench.plan import Access
 from kestrel.errors import Unavailable
+from kestrel.python import python_module
 
 _START_S = 600.0
 _STOP_S = 60.0
@@ -51,7 +51,7 @@ class LocalCluster:
 async def local_cluster(directory: Path, flags: list[str]) -> AsyncIterator[LocalCluster]:
     directory.mkdir(parents=True, exist_ok=True)
     log, began = directory / "bench-cluster.log", time.time()
-    command = [sys.executable, "-P", "-m", "kestrel", "up", "--dir", str(directory), *flags]
+    command = python_module("kestrel", "up", "--dir", str(directory), *flags)
     with log.open("wb") as output:
         process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.STDOUT)
     try:

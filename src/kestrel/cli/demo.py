@@ -11,7 +11,6 @@ import argparse
 import asyncio
 import signal
 import socket
-import sys
 import tempfile
 from collections.abc import AsyncIterator
 from contextlib import ExitStack, asynccontextmanager, suppress
@@ -21,6 +20,7 @@ from kestrel.cli.demostory import Story
 from kestrel.cli.output import say
 from kestrel.client import Access, AsyncClient
 from kestrel.errors import KestrelError, Unavailable
+from kestrel.python import python_module
 
 NODES = 3
 PORTS = 10 * NODES + 1
@@ -73,10 +73,10 @@ async def _until_signalled(folder: Path, port: int, once: bool) -> None:
 
 @asynccontextmanager
 async def _cluster(folder: Path, port: int) -> AsyncIterator[asyncio.subprocess.Process]:
-    command = ["-P", "-m", "kestrel", "up", "--dir", str(folder / "data"), "--nodes", str(NODES), "--port", str(port)]
+    command = python_module("kestrel", "up", "--dir", str(folder / "data"), "--nodes", str(NODES), "--port", str(port))
     with (folder / "up.log").open("wb") as log:
         up = await asyncio.create_subprocess_exec(
-            sys.executable, *command, *SETTINGS, stdin=asyncio.subprocess.DEVNULL, stdout=log, stderr=log
+            *command, *SETTINGS, stdin=asyncio.subprocess.DEVNULL, stdout=log, stderr=log
         )
     try:
         yield up

@@ -11,6 +11,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from types import TracebackType
 
+from kestrel.python import python_module
+
 PORTS_FOR_EACH_NODE = 10
 LIFELINE = "KESTREL_SUPERVISED"
 """Set for a node whose standard input is a pipe from its supervisor. It stops when the pipe closes."""
@@ -47,8 +49,7 @@ def say(message: str) -> None:
 
 
 def node_command(*arguments: object) -> list[str]:
-    # Without -P, a folder called kestrel or numpy in the working directory would be imported.
-    return [sys.executable, "-P", "-m", "kestrel", "node", *map(str, arguments)]
+    return python_module("kestrel", "node", *map(str, arguments))
 
 
 class Supervisor:

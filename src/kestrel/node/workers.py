@@ -5,8 +5,8 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import pickle
-import sys
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, Any, Literal, TypeVar, cast, get_args
 
@@ -15,6 +15,7 @@ import psutil
 from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.node.pacer import effort_of
 from kestrel.node.worker import LENGTH, load_readers
+from kestrel.python import python_module
 from kestrel.storage.shelf import DamagedFile, MissingFiles
 
 if TYPE_CHECKING:
@@ -26,6 +27,8 @@ Lane = Literal["read", "stream", "step", "compact", "audit", "replay"]
 """Streams read in bursts, at each cutover. They have a lane of their own, so that queries don't wait behind them."""
 
 QUEUED_JOBS = 1024
+READS_AT_ONCE = 32
+"""Sent ahead to a reader's process. One at a time, a busy loop would finish only a job in every few turns."""
 IDLE_EXIT_S = 180.0
 PREPARE_EVERY_S = 5.0
 FETCH_ROUNDS = 32
@@ -46,78 +49,124 @@ async def with_files(files: Files, job: Callable[[], Awaitable[T]]) -> T:
     raise Unavailable("a job's files are still missing or damaged after many fetches; see /v1/status")
 
 
+class _Process:
+    """One run of a lane's process. It answers jobs in the order in which they were sent."""
+
+    def __init__(self, node: Node, lane: Lane, child: asyncio.subprocess.Process) -> None:
+        self.child = child
+        self.has_answered = self.ended = False
+        self._replies: deque[asyncio.Future[bytes]] = deque()
+        self._effort, self._stirred = 0, 0.0
+        self._ending = f"the {lane} process of {node.name} ended; it starts again"
+        node.spawn(self._listen())
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._replies)
+
+    def send(self, job: bytes) -> asyncio.Future[bytes]:
+        jobs = cast(asyncio.StreamWriter, self.child.stdin)
+        if self.ended or jobs.is_closing():
+            self.kill()
+            raise Unavailable(self._ending)
+        jobs.writelines((LENGTH.pack(len(job)), job))
+        self._replies.append(asyncio.get_running_loop().create_future())
+        return self._replies[-1]
+
+    def is_hung(self, now: float, held: bool) -> bool:
+        effort = None
+        if self.busy and not held:
+            with contextlib.suppress(psutil.Error):
+                effort = effort_of(psutil.Process(self.child.pid))
+        if effort != self._effort:
+            self._effort, self._stirred = effort or 0, now
+        return now - self._stirred > HUNG_S
+
+    def kill(self) -> None:
+        self.ended = True
+        with contextlib.suppress(ProcessLookupError):
+            self.child.kill()
+
+    async def _listen(self) -> None:
+        stream = cast(asyncio.StreamReader, self.child.stdout)
+        try:
+            with contextlib.suppress(OSError, asyncio.IncompleteReadError):
+                while True:
+                    reply = await stream.readexactly(*LENGTH.unpack(await stream.readexactly(LENGTH.size)))
+                    self.has_answered, self._effort = True, 0
+                    if not (waiter := self._replies.popleft()).done():
+                        waiter.set_result(reply)
+        finally:
+            self.kill()
+            while self._replies:
+                if not (waiter := self._replies.popleft()).done():
+                    waiter.set_exception(Unavailable(self._ending))
+
+
 class _Worker:
     def __init__(self, node: Node, lane: Lane) -> None:
         self.node = node
         self.lane = lane
-        self.process: asyncio.subprocess.Process | None = None
-        self.queued = 0
+        self.process: _Process | None = None
         self.used = 0.0
         self.prepared = float("-inf")
-        self._has_answered = False
-        self._effort, self._stirred = 0, 0.0
-        self.turn = asyncio.Lock()
+        self._queued = 0
+        self._turns = asyncio.Semaphore(READS_AT_ONCE if lane in ("read", "stream") else 1)
+        self._starting = asyncio.Lock()
+
+    @property
+    def running(self) -> _Process | None:
+        return self.process if self.process and not self.process.ended else None
 
     @property
     def warm(self) -> bool:
         """Its process is running, and has finished a job."""
-        return self._has_answered and self.process is not None and self.process.returncode is None
+        return self.running is not None and self.running.has_answered
 
     async def run(self, job: bytes) -> Any:
-        if self.queued >= QUEUED_JOBS:
+        if self._queued >= QUEUED_JOBS:
             raise Overloaded(f"{self.node.name} has too many {self.lane} jobs waiting; try again shortly")
-        self.queued += 1
+        self._queued += 1
         try:
-            await self.turn.acquire()
+            await self._turns.acquire()
         finally:
-            self.queued -= 1
-        # A job that has begun runs to its end, or the next caller would read its reply.
+            self._queued -= 1
+        # A job that has been sent runs to its end, and keeps its turn and its pacing until then.
         succeeded, value = await asyncio.shield(self.node.spawn(self._exchange(job)))
         if not succeeded:
             raise value
         return value
 
-    async def start(self) -> asyncio.subprocess.Process:
-        if self.process is None or self.process.returncode is not None:
-            self._has_answered = False
-            command = (sys.executable, "-P", "-m", "kestrel.node.worker", self.lane, str(self.node.files.shelf.root))
+    def review(self, now: float) -> None:
+        if (process := self.running) and (
+            process.is_hung(now, self.node.pacer.holds(process.child.pid))
+            or (not process.busy and now - self.used > IDLE_EXIT_S)
+        ):
+            process.kill()
+
+    async def _start(self) -> _Process:
+        async with self._starting:
+            if process := self.running:
+                return process
+            command = python_module("kestrel.node.worker", self.lane, str(self.node.files.shelf.root))
             pipe = asyncio.subprocess.PIPE
-            self.process = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe, limit=1 << 22)
-        return self.process
-
-    def stop(self) -> None:
-        if self.process:
-            with contextlib.suppress(ProcessLookupError):
-                self.process.kill()
-        self.process = None
-
-    def is_hung(self, now: float) -> bool:
-        effort = None
-        if self.turn.locked() and self.process and not self.node.pacer.holds(self.process.pid):
-            with contextlib.suppress(psutil.Error):
-                effort = effort_of(psutil.Process(self.process.pid))
-        if effort != self._effort or self.used > self._stirred:
-            self._effort, self._stirred = effort or 0, now
-        return now - self._stirred > HUNG_S
+            child = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe, limit=1 << 22)
+            self.process = _Process(self.node, self.lane, child)
+            return self.process
 
     async def _exchange(self, job: bytes) -> tuple[bool, Any]:
         try:
-            process = await self.start()
-            jobs, replies = cast(asyncio.StreamWriter, process.stdin), cast(asyncio.StreamReader, process.stdout)
-            paced = self.lane in ("replay", "compact")
-            async with (
-                self.node.pacer.pacing(process.pid, self.lane == "compact") if paced else contextlib.nullcontext()
-            ):
-                jobs.writelines((LENGTH.pack(len(job)), job))
-                (length,) = LENGTH.unpack(await replies.readexactly(LENGTH.size))
-                self._has_answered = True
-                return cast(tuple[bool, Any], pickle.loads(await replies.readexactly(length)))
-        except (OSError, RuntimeError, asyncio.IncompleteReadError) as error:
-            self.stop()
-            return False, Unavailable(f"the {self.lane} process of {self.node.name} ended ({error}); it starts again")
+            process, paced = self.running or await self._start(), self.lane in ("replay", "compact")
+            pacing = self.node.pacer.pacing(process.child.pid, self.lane == "compact") if paced else None
+            async with pacing or contextlib.nullcontext():
+                return cast(tuple[bool, Any], pickle.loads(await process.send(job)))
+        except Unavailable as error:
+            return False, error
+        except (OSError, RuntimeError) as error:
+            return False, Unavailable(f"the {self.lane} process of {self.node.name} can't be used ({error})")
         finally:
             self.used = time.monotonic()
-            self.turn.release()
+            self._turns.release()
 
 
 class Workers:
@@ -152,20 +201,14 @@ class Workers:
             with contextlib.suppress(KestrelError):
                 await self.run(lane, function, *arguments)
 
-        if self._lanes[lane].process:
+        if self._lanes[lane].running:
             self.node.spawn(tell())
 
     async def retire(self) -> None:
         """A leader keeps its reader, which a dashboard would otherwise wait for. Idle and hung processes end."""
-        try:
-            while True:
-                if any(partition.leading for partition in self.node.partitions.values()):
-                    self.prepare("read")
-                for worker in self._lanes.values():
-                    now = time.monotonic()
-                    if worker.is_hung(now) or (not worker.turn.locked() and now - worker.used > IDLE_EXIT_S):
-                        worker.stop()
-                await asyncio.sleep(REVIEW_S)
-        finally:
+        while True:
+            if any(partition.leading for partition in self.node.partitions.values()):
+                self.prepare("read")
             for worker in self._lanes.values():
-                worker.stop()
+                worker.review(time.monotonic())
+            await asyncio.sleep(REVIEW_S)
