@@ -76,3 +76,10 @@ def test_nodes_that_share_a_disk_do_not_take_each_others_delay_for_the_usual():
                 queue, read = queue + MIB // 4, read + MIB // 4
     assert read / 120 > 0.5 * disk_rate
     assert sorted(delays)[len(delays) * 99 // 100] < 0.3
+
+
+def test_a_debt_is_paid_sooner_as_the_rate_grows():
+    budget = Budget()
+    budget.observe(0.0, 0.005, False)
+    budget.spend(200 * MIB)
+    assert run(budget, 400 * MIB, 8)[0] > 0

@@ -94,5 +94,5 @@ class Budget:
             rate = min(CEILING, self.rate * (1 + GROWTH * self._streak))
         else:
             return
-        # A debt keeps its length in seconds, or one read at a high rate would stop work for minutes after a cut.
-        self._tokens, self.rate = self._tokens * rate / self.rate, rate
+        # A cut doesn't lengthen a debt, or one read at a high rate would stop work for minutes.
+        self._tokens, self.rate = self._tokens * min(1.0, rate / self.rate), rate
