@@ -212,7 +212,7 @@ class Background:
     def require_room(self, size):
         pass
 
-    async def spread_or_delete(self, files, nodes):
+    async def spread_or_delete(self, files, nodes, urgency=None):
         await asyncio.sleep(self.world.latency())
         if self.world.random.random() < self.world.loss:
             raise Unavailable("the files could not be copied")

@@ -15,6 +15,7 @@ from kestrel.history.step import NeedsOlderFiles, Step, forget_partition, run_st
 from kestrel.node.replay import DUTY, follow_epochs
 from kestrel.settings import MINUTE_MS
 from kestrel.storage.keeper import keep
+from kestrel.storage.transfer import Urgency
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Cutover, Expire
 
@@ -81,7 +82,9 @@ async def step(node: Node, partition: Partition) -> bool:
         except Damaged as error:
             node.replication.rejoin(partition, error)
             raise
-        return await partition.propose(replace(cutover, files=await _spread(node, partition, cutover.files)))
+        return await partition.propose(
+            replace(cutover, files=await _spread(node, partition, cutover.files, Urgency.NOW))
+        )
 
 
 async def _run_step(node: Node, partition: Partition, job: Step) -> Cutover:
@@ -98,7 +101,8 @@ async def compact_once(node: Node, partition: Partition) -> bool:
     if size := sum(file.size for file in job.files if file.overlaps(job.start, job.end)):
         node.files.require_room(size)
     rewrite = await node.workers.run("compact", compact, job)
-    return await partition.propose(replace(rewrite, added=await _spread(node, partition, rewrite.added)))
+    added = await _spread(node, partition, rewrite.added, Urgency.REPAIR)
+    return await partition.propose(replace(rewrite, added=added))
 
 
 async def expire(node: Node, partition: Partition) -> bool:
@@ -110,5 +114,5 @@ async def expire(node: Node, partition: Partition) -> bool:
     return floor >= timeline.floor + stride and await partition.propose(Expire(floor))
 
 
-async def _spread(node: Node, partition: Partition, files: Iterable[FileRef]) -> tuple[FileRef, ...]:
-    return tuple(await node.files.spread_or_delete(list(files), partition.replica.route.nodes))
+async def _spread(node: Node, partition: Partition, files: Iterable[FileRef], urgency: Urgency) -> tuple[FileRef, ...]:
+    return tuple(await node.files.spread_or_delete(list(files), partition.replica.route.nodes, urgency))

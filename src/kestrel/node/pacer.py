@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import os
 import signal
 import time
@@ -27,8 +28,8 @@ IDLE_TICK_S = 0.1
 WARN_EVERY_S = 0.2
 BYTES_FOR_CPU_SECOND = 32 * MIB
 """A worker at idle priority still shares a core's caches and its sibling thread, so its CPU is charged too."""
-GUARANTEED_SHARE = 0.5
-"""Of each second, in which compaction runs whatever the budget says, so that files can't pile up without end."""
+GUARANTEED_EVERY = 4
+"""Compaction runs in one tick of this many whatever the budget says, so that files can't pile up without end."""
 
 
 def _fixed_rate(setting: str) -> float | None:
@@ -119,7 +120,7 @@ class Pacer:
                 paced.allow(True)
 
     async def run(self) -> None:
-        while True:
+        for number in itertools.count():
             tick = BUSY_TICK_S if self._paced else IDLE_TICK_S
             began = time.monotonic()
             await asyncio.sleep(tick)
@@ -139,7 +140,7 @@ class Pacer:
             for paced in self._paced:
                 with contextlib.suppress(psutil.Error):
                     self.budget.spend(paced.newly_moved())
-                    paced.allow(self.budget.available or (paced.guaranteed and now.monotonic % 1 < GUARANTEED_SHARE))
+                    paced.allow(self.budget.available or (paced.guaranteed and number % GUARANTEED_EVERY == 0))
 
     def _warn_helpers(self, now: float) -> None:
         strain, self._own, self._warned_at = self._own, Strain(), now

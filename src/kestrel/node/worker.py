@@ -19,6 +19,7 @@ import pyarrow as pa
 from kestrel.errors import KestrelError, Unavailable
 from kestrel.storage import disk
 from kestrel.storage.shelf import Shelf
+from kestrel.storage.trickle import TricklingShelf
 from kestrel.timeline.files import FileRef
 
 LENGTH = struct.Struct("<Q")
@@ -27,7 +28,7 @@ PR_SET_PDEATHSIG = 1
 JOB_FAILED = "a background job failed"
 
 
-class ColdShelf(Shelf):
+class ColdShelf(TricklingShelf):
     """Drops what a job has read from the page cache, so that history doesn't push out what live work needs."""
 
     def __init__(self, root: str) -> None:
@@ -40,7 +41,8 @@ class ColdShelf(Shelf):
         self._read.update(path for path, ref in zip(paths, wanted, strict=True) if ref.kind == "archive")
         return paths
 
-    def release(self) -> None:
+    def end_job(self) -> None:
+        super().end_job()
         while self._read:
             try:
                 with self._read.pop().open("rb") as file:
@@ -82,7 +84,7 @@ def _run(shelf: Shelf, job: bytes) -> tuple[bool, Any]:
 
 def main(lane: str, root: str) -> None:
     _take_lane(lane)
-    shelf = ColdShelf(root) if lane == "replay" else Shelf(root)
+    shelf = ColdShelf(root) if lane == "replay" else TricklingShelf(root)
     jobs, replies = sys.stdin.buffer, os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
     while header := jobs.read(LENGTH.size):
@@ -90,8 +92,7 @@ def main(lane: str, root: str) -> None:
         replies.write(LENGTH.pack(len(reply)))
         replies.write(reply)
         replies.flush()
-        if isinstance(shelf, ColdShelf):
-            shelf.release()
+        shelf.end_job()
 
 
 if __name__ == "__main__":

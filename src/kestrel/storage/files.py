@@ -31,7 +31,7 @@ log = logging.getLogger(__name__)
 ROUND_S = 10.0
 """How often the shelf is listed, to notice missing files and to collect garbage."""
 STRAGGLER_S = 0.25
-"""How long `spread` waits for a third copy, if that node was on time before. Otherwise the keeper lists it later."""
+"""How long an urgent `spread` waits for a third copy, if that node was on time before. The keeper lists it later."""
 _UNANSWERED_STORES = 64
 """For each node. One that is this far behind is passed over."""
 
@@ -62,7 +62,9 @@ class Files:
             if outcome is not None:
                 raise outcome
 
-    async def spread(self, refs: Sequence[FileRef], nodes: Iterable[str]) -> tuple[FileRef, ...]:
+    async def spread(
+        self, refs: Sequence[FileRef], nodes: Iterable[str], urgency: Urgency = Urgency.NOW
+    ) -> tuple[FileRef, ...]:
         """Copies sealed local files to `nodes`, and returns them with their holders.
 
         Raises `Unavailable` unless two machines have them all, and `MissingFiles` or `DamagedFile` if the originals
@@ -72,7 +74,7 @@ class Files:
             return ()
         await self._copies.run(self.shelf.need, refs)
         targets = list(dict.fromkeys(nodes))
-        calls = {name: self._store_on(name, refs) for name in targets if name != self._node.name}
+        calls = {name: self._store_on(name, refs, urgency) for name in targets if name != self._node.name}
 
         def holders() -> tuple[str, ...]:
             # A copy that passed the checksum elsewhere has verified the original too.
@@ -88,14 +90,17 @@ class Files:
                 raise Unavailable(f"new files need copies on two machines, but these nodes took none: {failed}")
             await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         if awaited := [call for name, call in calls.items() if name not in self._late]:
-            await asyncio.wait(awaited, timeout=STRAGGLER_S)
-        self._late = (self._late | calls.keys()) - set(holders())
+            await asyncio.wait(awaited, timeout=STRAGGLER_S if urgency is Urgency.NOW else None)
+        if urgency is Urgency.NOW:
+            self._late = (self._late | calls.keys()) - set(holders())
         return tuple(replace(ref, holders=holders()) for ref in refs)
 
-    async def spread_or_delete(self, refs: Sequence[FileRef], nodes: Iterable[str]) -> tuple[FileRef, ...]:
+    async def spread_or_delete(
+        self, refs: Sequence[FileRef], nodes: Iterable[str], urgency: Urgency = Urgency.NOW
+    ) -> tuple[FileRef, ...]:
         """`spread` for a job's output. A retry writes new files, so failed attempts would pile up until collected."""
         try:
-            return await self.spread(refs, nodes)
+            return await self.spread(refs, nodes, urgency)
         except KestrelError:
             for ref in refs:
                 await self._copies.run(self.shelf.path(ref.name).unlink, True)
@@ -151,14 +156,14 @@ class Files:
         except KestrelError as error:
             log.debug("tidying partition %d must wait: %s", partition, error)
 
-    def _store_on(self, name: str, refs: Sequence[FileRef]) -> asyncio.Task[set[str]]:
+    def _store_on(self, name: str, refs: Sequence[FileRef], urgency: Urgency) -> asyncio.Task[set[str]]:
         started = time.monotonic()
 
         async def store() -> set[str]:
             if self._unanswered[name] >= _UNANSWERED_STORES:
                 return set()
             self._unanswered[name] += 1
-            stored = await self.transfers.store_on(name, refs, Urgency.NOW)
+            stored = await self.transfers.store_on(name, refs, urgency)
             self._unanswered[name] -= 1
             if stored and time.monotonic() - started < 4 * STRAGGLER_S:
                 self._late.discard(name)
