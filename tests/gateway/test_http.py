@@ -7,7 +7,7 @@ import time
 import pytest
 
 from kestrel import limits
-from kestrel.gateway.server import tls_context
+from kestrel.control.config import TlsFiles
 from tests.gateway.harness import eventually, request, running
 
 BOTH = pytest.mark.parametrize("path", ["/v1/direct", "/v1/echo"])
@@ -258,7 +258,7 @@ def test_tls(site, tmp_path):
     cert, key = str(tmp_path / "cert.pem"), str(tmp_path / "key.pem")
     options = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
     subprocess.run(["openssl", "req", "-x509", *options.split(), "-out", cert, "-keyout", key], check=True)
-    with running(site.api, tls=tls_context(cert, key)) as web:
+    with running(site.api, tls=TlsFiles(cert, key, cert).server_context()) as web:
         client = web.connect(ssl.create_default_context(cafile=cert))
         assert client.call("POST", "/v1/direct", bytes(1_000_000)).body == bytes(1_000_000)
         assert len(client.call("GET", "/v1/download?chunks=300", Connection="close").body) == 300 * 65_536

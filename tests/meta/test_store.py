@@ -10,6 +10,7 @@ from kestrel.control.config import open_meta
 from kestrel.errors import Damaged, Unavailable
 from kestrel.meta import codec
 from kestrel.meta.store import ABSENT, MAX_KEYS_IN_COMMIT
+from kestrel.node import orders
 from tests.cluster import Etcd
 
 
@@ -105,3 +106,8 @@ def test_a_changed_or_newer_value_is_refused():
             codec.unwrap(value[:index] + bytes([value[index] ^ 1]) + value[index + 1 :], "k")
     with pytest.raises(Damaged, match="newer"):
         codec.unwrap(value.replace(b"k1", b"k2"), "k")
+
+
+def test_a_document_of_a_later_format_is_refused():
+    with pytest.raises(Damaged, match="newer Kestrel"):
+        orders.decode(b'{"epoch": {"number": 2}, "format": 2}')

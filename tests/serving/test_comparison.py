@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from kestrel.serving.comparison import Evidence, Findings, archives, compare
+from kestrel.serving.comparison import Evidence, Findings, compare
 from kestrel.serving.windows import visible_blocks
 from tests.serving.world import World
 
@@ -22,7 +22,7 @@ def world(tmp_path: Path, request: pytest.FixtureRequest) -> World:
 def evidence_of(world: World, advertiser: str | None = None) -> Evidence:
     timeline, start, end = world.timeline, world.span[0], world.timeline.exact_until
     return Evidence(
-        timeline, visible_blocks(timeline, start, end), archives(timeline, start, end), advertiser, start, end
+        timeline, visible_blocks(timeline, start, end), timeline.archives_around(start, end), advertiser, start, end
     )
 
 

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from kestrel.errors import Conflict, Unavailable
 from kestrel.gateway.api import Endpoint
+from kestrel.meta import codec
 
 if TYPE_CHECKING:
     from kestrel.node.node import Node
@@ -23,7 +24,7 @@ Stage = Literal["checking", "refused", "loading", "done"]
 class Gate(Struct, frozen=True):
     backup: str
     stage: Stage
-    format: int = 1
+    format: Literal[1] = 1
 
     @property
     def closed(self) -> bool:
@@ -65,4 +66,4 @@ async def require_loading(node: Node) -> None:
 
 
 def _decode(value: bytes | None) -> Gate | None:
-    return msgspec.json.decode(value, type=Gate) if value else None
+    return codec.parse(value, Gate, "the record of a restore") if value else None

@@ -27,7 +27,7 @@ from kestrel.billing.stored import decode, encode
 from kestrel.counting.epoch import Epoch
 from kestrel.errors import Damaged, Expired, NotFound, Unavailable
 from kestrel.serving import source
-from kestrel.serving.comparison import archives, slices
+from kestrel.serving.comparison import slices
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.windows import check_kept
 from kestrel.timeline.records import Book
@@ -190,7 +190,7 @@ async def _recount(node: Node, partition: Partition, advertiser: str, charge: Ch
     async def count(start: int, end: int, epoch: Epoch) -> Billable:
         timeline = partition.timeline
         check_kept(timeline.floor, start)
-        files = archives(timeline, start, end)
+        files = timeline.archives_around(start, end)
         job = (jobs.recount_billable, timeline.settings, files, advertiser, start, end, epoch, position)
         return await read_files(node, partition, "audit", files, *job)
 

@@ -10,8 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from kestrel.control.placement import COPIES
 from kestrel.control.records import Member
+from kestrel.log.route import COPIES
 
 _SHORTLIST = 64
 

@@ -12,9 +12,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from kestrel.log.route import Plan, Route
+from kestrel.log.route import COPIES, Plan, Route
 
-COPIES = 3
 SHARES = (1.0, 0.6, 0.25)
 """What a partition's load costs its leader, its standby and its third replica, which only stores it."""
 IDLE_LOAD = 5000.0

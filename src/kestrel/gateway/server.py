@@ -19,20 +19,14 @@ _SWEEP_SLICE = 2000
 _BACKLOG = 4096
 
 
-def tls_context(cert: str, key: str) -> ssl.SSLContext:
-    """Clients prove themselves with tokens, so none is asked for a certificate."""
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    context.load_cert_chain(cert, key)
-    context.set_alpn_protocols(["http/1.1"])
-    return context
-
-
 class Server:
     """Connections have no timers. One sweep a second checks all their deadlines."""
 
     def __init__(self, api: Api, tls: ssl.SSLContext | None = None, beat: Beat | None = None) -> None:
         self.api = api
         self.tls = tls
+        if tls:
+            tls.set_alpn_protocols(["http/1.1"])
         self.wire = Wire()
         self.beat = beat or Beat()
         self.connections: set[Connection] = set()

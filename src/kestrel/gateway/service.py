@@ -20,7 +20,7 @@ from kestrel.gateway.gauges import from_report, reading
 from kestrel.gateway.http import Request, Response, json_response
 from kestrel.gateway.ingest import Ingest
 from kestrel.gateway.receipts import Receipts
-from kestrel.gateway.server import Server, tls_context
+from kestrel.gateway.server import Server
 from kestrel.gateway.tokens import Tokens
 from kestrel.storage.gauges import readings
 
@@ -37,7 +37,7 @@ class Front:
     def __init__(self, node: Node) -> None:
         self._node = node
         api = node.api or Api()
-        self.server = Server(api, tls_context(tls.cert, tls.key) if (tls := node.config.tls) else None)
+        self.server = Server(api, node.config.tls.server_context() if node.config.tls else None)
         self._dispatcher = Dispatcher(node.leaders, node.network, node.view.settings.partitions)
         self._ingest: Ingest | None = None
         api.route("GET", "/healthz", self._health, Access.PUBLIC)

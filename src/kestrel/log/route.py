@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+COPIES = 3
+
 
 class Seat(Struct, frozen=True):
     node: str

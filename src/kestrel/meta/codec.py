@@ -29,7 +29,11 @@ def encode(record: msgspec.Struct) -> bytes:
 
 
 def decode(value: bytes, kind: type[T], where: str) -> T:
+    return parse(unwrap(value, where), kind, where)
+
+
+def parse(content: bytes, kind: type[T], where: str) -> T:
     try:
-        return msgspec.json.decode(unwrap(value, where), type=kind)
+        return msgspec.json.decode(content, type=kind)
     except msgspec.DecodeError as error:
-        raise Damaged(f"{where} can't be read: {error}") from error
+        raise Damaged(f"{where} can't be read, and may be from a newer Kestrel: {error}") from error

@@ -3,12 +3,12 @@
 from __future__ import annotations
 
 from functools import lru_cache
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Literal
 
-import msgspec
 from msgspec import Struct
 
 from kestrel.counting.epoch import Epoch
+from kestrel.meta import codec
 
 if TYPE_CHECKING:
     from kestrel.control.view import ClusterView
@@ -24,7 +24,7 @@ class Order(Struct, frozen=True):
     cancelled: bool = False
     finished_events: int | None = None
     """Set once every partition is known to have switched."""
-    format: int = 1
+    format: Literal[1] = 1
 
 
 FIRST = Order(Epoch(1), activated=True, finished_events=0)
@@ -36,7 +36,7 @@ def key_of(number: int) -> str:
 
 @lru_cache(maxsize=64)
 def decode(value: bytes) -> Order:
-    return msgspec.json.decode(value, type=Order)
+    return codec.parse(value, Order, "an epoch's order")
 
 
 def known(view: ClusterView, number: int) -> Order | None:

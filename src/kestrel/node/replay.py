@@ -196,9 +196,7 @@ class _Round:
         return min(near, key=lambda node: (busy[node], node != self.node.name), default=self.node.name)
 
     def _files(self, start: int, end: int) -> list[FileRef]:
-        margin = self.partition.timeline.settings.dedup_minutes
-        files = self.partition.timeline.select("archive", start - margin, end + margin)
-        return [file for file in files if file.first <= self.through]
+        return [file for file in self.partition.timeline.archives_around(start, end) if file.first <= self.through]
 
     def _task(self, start: int, end: int) -> Task:
         partition, epoch, files = self.partition, self.replay.epoch, self._files(start, end)

@@ -14,7 +14,7 @@ from kestrel.gateway.http import Request, Response, json_response
 from kestrel.gateway.tokens import check_name
 from kestrel.serving import source
 from kestrel.serving.calendar import check_range
-from kestrel.serving.comparison import Evidence, Findings, archives, compare, slices
+from kestrel.serving.comparison import Evidence, Findings, compare, slices
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.windows import check_kept, outline, visible_blocks
 from kestrel.times import format_minute, parse_minute
@@ -115,7 +115,7 @@ async def _audit_slice(node: Node, request: AuditSlice) -> Findings:
         timeline = partition.timeline
         check_kept(timeline.floor, start)
         copy = replace(outline(timeline, start, end), schedule=list(timeline.schedule))
-        blocks, raw = visible_blocks(timeline, start, end), archives(timeline, start, end)
+        blocks, raw = visible_blocks(timeline, start, end), timeline.archives_around(start, end)
         evidence = Evidence(copy, blocks, raw, request.advertiser, start, end)
         return await read_files(node, partition, "audit", [*blocks, *raw], compare, evidence)
 

@@ -57,12 +57,6 @@ class Evidence(Struct, frozen=True):
     end: int
 
 
-def archives(timeline: Timeline, start: int, end: int) -> list[FileRef]:
-    """The files that a recount of [start, end) needs: the minutes around it decide which records are duplicates."""
-    margin = timeline.settings.dedup_minutes
-    return timeline.select("archive", start - margin, end + margin)
-
-
 def slices(timeline: Timeline, start: int, end: int) -> list[tuple[int, int]]:
     """Cuts a long recount into jobs of bounded memory, between which the lane serves others."""
     return plan_tasks(

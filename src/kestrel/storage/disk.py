@@ -1,12 +1,16 @@
 """Blocking file-system steps that the log and the shelf share."""
 
 import errno
+import fcntl
 import os
 import sys
+import time
 from pathlib import Path
 from typing import NoReturn
 
 EXIT_DISK_FAILED = 74
+LOCK_WAIT_S = 2.0
+"""A process that was just killed may take a moment to go."""
 
 
 def is_full(error: OSError) -> bool:
@@ -41,6 +45,25 @@ def make_directory(path: Path) -> None:
         make_directory(path.parent)
         path.mkdir(exist_ok=True)
         sync_path(path.parent)
+
+
+def lock(folder: Path) -> int | None:
+    """A descriptor that holds the folder's lock, or None if another process does.
+
+    Children don't inherit a POSIX lock, so an orphaned worker can't keep its node from restarting.
+    """
+    descriptor = os.open(folder / "lock", os.O_RDWR | os.O_CREAT, 0o600)
+    deadline = time.monotonic() + LOCK_WAIT_S
+    while True:
+        try:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except (BlockingIOError, PermissionError):
+            if time.monotonic() > deadline:
+                os.close(descriptor)
+                return None
+            time.sleep(0.05)
+        else:
+            return descriptor
 
 
 def uncache(descriptor: int, offset: int = 0, length: int = 0) -> None:

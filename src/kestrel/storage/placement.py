@@ -2,10 +2,9 @@
 
 from collections.abc import Callable, Collection, Iterable, Sequence
 
+from kestrel.log.route import COPIES
 from kestrel.settings import DAY_MINUTES
 from kestrel.timeline.files import FileRef
-
-COPIES = 3
 
 
 def cold_day(ref: FileRef, exact_until: int) -> int | None:

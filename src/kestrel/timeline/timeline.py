@@ -122,6 +122,10 @@ class Timeline(Struct):
     def select(self, kind: str, start: int = 0, end: int = END_OF_TIME) -> list[FileRef]:
         return [file for file in self.files.values() if file.kind == kind and file.overlaps(start, end)]
 
+    def archives_around(self, start: int, end: int) -> list[FileRef]:
+        """The files that a recount of [start, end) needs: the minutes around it decide which records are duplicates."""
+        return self.select("archive", start - self.settings.dedup_minutes, end + self.settings.dedup_minutes)
+
     def apply(self, entry: Entry) -> Record | None:
         """Advance by one committed entry. Returns its control record, if that took effect."""
         if not entry.position <= self.position + 1 <= entry.last:

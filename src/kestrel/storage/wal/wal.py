@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
 import os
 import time
 from collections.abc import Callable
@@ -19,8 +18,6 @@ from kestrel.storage.wal.tail import Batch, Tail
 from kestrel.storage.wal.writer import Writer
 
 FILE_BYTES = 64 * MIB
-LOCK_WAIT_S = 2.0
-"""A killed predecessor may take a moment to go."""
 
 _Ends = list[tuple[PartitionLog, int, int]]
 
@@ -38,7 +35,9 @@ class Wal:
         self._flush_again = False
         self._closed = False
         disk.make_directory(self.directory)
-        self._lock = _lock(self.directory)
+        if (lock := disk.lock(self.directory)) is None:
+            raise Conflict(f"another process is using {self.directory}; stop it, or choose another folder")
+        self._lock = lock
         recovered = recover(self.directory)
         self._segments = recovered.segments
         """The finished files."""
@@ -149,19 +148,3 @@ class Wal:
             self._segments.append(segment)
             segment = Segment.new(segment.number + 1)
         return self._tail.take(segment)
-
-
-def _lock(directory: Path) -> int:
-    """A POSIX lock, because children don't inherit it: an orphaned worker can't keep the node from restarting."""
-    descriptor = os.open(directory / "lock", os.O_RDWR | os.O_CREAT, 0o600)
-    deadline = time.monotonic() + LOCK_WAIT_S
-    while True:
-        try:
-            fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except (BlockingIOError, PermissionError):
-            if time.monotonic() > deadline:
-                os.close(descriptor)
-                raise Conflict(f"another process is using {directory}; stop it, or choose another folder") from None
-            time.sleep(0.05)
-        else:
-            return descriptor
