@@ -5,10 +5,10 @@ from collections.abc import Collection, Iterator, Mapping
 
 from kestrel import limits
 from kestrel.control.config import Role
-from kestrel.control.placement import COPIES
 from kestrel.control.roster import Liveness, Roster
 from kestrel.control.status import NodeState, PartitionStatus, Problem, Severity
 from kestrel.control.view import ClusterView
+from kestrel.log.route import COPIES
 
 _NAMED = 5
 _SLOW_CLOSING_MS = 60_000

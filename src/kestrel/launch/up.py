@@ -21,13 +21,13 @@ from msgspec import Struct
 
 from kestrel.control import identity
 from kestrel.control.config import etcd_location, open_meta
-from kestrel.control.placement import COPIES
 from kestrel.control.status import Status
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.gateway.tokens import Kind, Tokens
 from kestrel.launch import options
 from kestrel.launch.lock import locked
 from kestrel.launch.supervisor import PORTS_FOR_EACH_NODE, Child, Supervisor, node_command, say
+from kestrel.log.route import COPIES
 from kestrel.meta import codec
 from kestrel.settings import Settings
 from kestrel.times import parse_duration
