@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from kestrel.counting.decode import partition_of
-from kestrel.counting.definition import Ids, id_keys
-from kestrel.settings import Settings
-from tests.counting.traffic import columns_of, event
+from kestrel.counting.definition import DUPLICATE, ECHOES_LATE, Ids, id_keys
+from kestrel.settings import END_OF_TIME, Settings
+from tests.counting.traffic import MINUTE, columns_of, event
 
 
 def fresh_keys(random, count):
@@ -34,6 +34,62 @@ def test_memory_returns_after_a_burst():
     for _ in range(100):
         ids.mark_keys(fresh_keys(random, 10), np.ones(10, np.int64))
     assert ids.memory_bytes <= 28 * ids.remembered
+
+
+def plain_flags(seen, keys, minutes, lates, window, floor):
+    """What `Ids.flags` should give. `seen` maps a key to its minutes, and those to whether a late record had them."""
+    for key, minute, late in zip(map(bytes, keys), minutes.tolist(), lates.tolist(), strict=True):
+        earlier = seen.setdefault(key, {})
+        copies = [was_late for at, was_late in earlier.items() if at >= floor and abs(at - minute) <= window]
+        yield DUPLICATE * bool(copies) | ECHOES_LATE * any(copies)
+        earlier[minute] = earlier.get(minute, False) or late
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_flags_hold_while_shards_split_join_and_change_width(seed):
+    random, seen, floor = np.random.default_rng(seed), {}, 0
+    ids, pool, now = Ids(Settings()), fresh_keys(random, 60_000), [0, MINUTE, END_OF_TIME - 10**6][seed % 3]
+    if seed >= 3:  # Few tags and few homes, so that keys differ only in their prefixes or at the ends of long probes.
+        pool[:3000, 0] = random.choice(np.array([0, 2**63, 2**64 - 1], np.uint64), 3000)
+        pool[:3000, 1] = random.permutation(3000).astype(np.uint64) * np.uint64(357_913 << 34) | np.uint64(seed % 2)
+    for size in [30_000, 30_000, 50, *[500] * 30, 40_000, *[50] * 60]:
+        now += int(random.choice([0, 1, 2, 40], p=[0.5, 0.3, 0.18, 0.02]))
+        if size < 1000:
+            ids.forget(floor := max(floor, now - 15))
+        keys, late = pool[random.integers(0, len(pool) if size > 500 else 4000, size)], random.random(size) < 0.1
+        minute = np.maximum(0, now + random.integers(-20, 3, size) + 70_000 * (random.random(size) < 0.0002))
+        assert ids.flags(keys, minute, late).tolist() == list(plain_flags(seen, keys, minute, late, 5, floor))
+    assert ids.remembered == sum(minute >= floor for minutes in seen.values() for minute in minutes)
+
+
+def test_each_of_110_bits_tells_keys_apart():
+    random, ids = np.random.default_rng(4), Ids(Settings())
+    keys = fresh_keys(random, 2_000_000)  # Enough for slabs, and for eight bits of the prefix to go unstored.
+    minute = np.zeros(len(keys), np.int64)
+    ids.mark_keys(keys, minute)
+    for word, bit in [(0, bit) for bit in range(64)] + [(1, bit) for bit in [*range(16), *range(34, 64)]]:
+        changed = keys[1000 * bit : 1000 * bit + 1000].copy()
+        changed[:, word] ^= np.uint64(1 << bit)
+        changed = changed[changed[:, 1] % 2**16 > 1]  # Tag 0 marks a free slot, so it is stored as 1.
+        assert not ids.mark_keys(changed, minute[: len(changed)]).any()
+    assert ids.mark_keys(keys, minute).all()
+
+
+def test_a_large_set_is_dense_and_gives_its_slabs_back():
+    random, ids = np.random.default_rng(5), Ids(Settings())
+    empty = ids.memory_bytes
+    for minute in range(MINUTE, MINUTE + 24):
+        ids.forget(minute - 15)
+        ids.mark_keys(fresh_keys(random, 300_000), np.full(300_000, minute))
+    assert ids.memory_bytes <= 21 * ids.remembered
+    last = fresh_keys(random, 1000)
+    ids.mark_keys(last, np.full(1000, MINUTE + 24))
+    ids.forget(MINUTE + 24)
+    for _ in range(500):
+        assert ids.mark_keys(last, np.full(1000, MINUTE + 24)).all()
+    assert ids.memory_bytes <= 28 * 1000
+    ids.forget(MINUTE + 25)
+    assert ids.memory_bytes == empty
 
 
 def test_a_retry_storm_takes_no_memory():

@@ -16,7 +16,7 @@ from kestrel.counting.rules import Definition
 from kestrel.counting.text import Keys, Mask, Text, hash_keys, utf8
 from kestrel.counting.versions import definition_of
 from kestrel.errors import Invalid
-from kestrel.settings import END_OF_TIME, Settings
+from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
 
 DUPLICATE = 1
 LATE = 2
@@ -49,7 +49,8 @@ class Ids:
     """Stage 1. A record is a duplicate if any earlier one has its key, in a minute at most the dedup window away."""
 
     def __init__(self, settings: Settings) -> None:
-        self._set = _native.IdSet(min(settings.dedup_minutes, END_OF_TIME))
+        span = settings.dedup_minutes + (settings.lateness_ms + settings.ahead_ms) // MINUTE_MS + 2
+        self._set = _native.IdSet(min(settings.dedup_minutes, END_OF_TIME), min(span, END_OF_TIME))
 
     def mark(self, columns: Columns) -> Mask:
         """Remember the records, which follow all earlier ones in log order, and say which are duplicates."""

@@ -37,6 +37,11 @@ static inline uint64_t load_word(const uint8_t *at) {
     return word;
 }
 
+/* The address need not be valid. */
+static ALWAYS_INLINE void prefetch_at(const void *base, size_t offset) {
+    __builtin_prefetch((const void *)((uintptr_t)base + offset));
+}
+
 /* Tests of a word's eight bytes at once. The lowest bit set marks the first match; higher ones may be false. */
 #define EACH_BYTE(byte) (0x0101010101010101ull * (byte))
 static inline uint64_t bytes_below(uint64_t word, uint8_t limit) {
