@@ -42,14 +42,14 @@ static bool starts_with(Slice text, Slice prefix) {
 }
 
 static Json without_byte_order_mark(Slice text) {
-    return (Json){.at = text.at + (starts_with(text, SLICE("\xef\xbb\xbf")) ? 3 : 0), .end = text.at + text.size};
+    return json_of(text.at + (starts_with(text, SLICE("\xef\xbb\xbf")) ? 3 : 0), text.at + text.size);
 }
 
 /* Takes the next line that is not blank, from its first token on. */
 static bool next_line(Json *rest, Json *line) {
     if (json_peek(rest) < 0) return false;
     const uint8_t *newline = memchr(rest->at, '\n', (size_t)(rest->end - rest->at));
-    *line = (Json){.at = rest->at, .end = newline ? newline : rest->end};
+    *line = (Json){.at = rest->at, .end = newline ? newline : rest->end, .readable = rest->end};
     rest->at = line->end;
     return true;
 }

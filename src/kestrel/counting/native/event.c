@@ -1,10 +1,6 @@
 #include "event.h"
 
-#include "row.h"
 #include "times.h"
-
-/* An event's fields are a row's texts and these. An unknown name stands for EXTRA. */
-enum { TYPE = TEXT_FIELDS, TIME, FIELDS };
 
 static const char *const NAMES[FIELDS] = {
     "id", "advertiser", "campaign", "user", "ip", "user_agent", "publisher", "server", "", "type", "time",
@@ -18,13 +14,14 @@ static const char *const KINDS[] = {
 #define REQUIRED (1 << ID | 1 << TYPE | 1 << ADVERTISER | 1 << CAMPAIGN | 1 << TIME)
 #define SHORT_TEXT 256
 #define QUOTED_BYTES 48
-/* Most values are shorter than this, and copying a fixed size takes no call and no branch. */
-#define BLOCK 16
+/* Most values are no longer than this, and copying a fixed size takes no call and no branch. */
+#define LONGEST_USUAL 128
+static const size_t USUAL_BYTES[EXTRA] = {48, 48, 48, 48, 48, LONGEST_USUAL, 32, 32};
 
 typedef struct {
     JsonValue values[FIELDS];
-    /* Sets of fields. One that is null or empty is seen, but not present. */
-    unsigned seen, present, repeated;
+    /* Sets of fields. One that is null or empty is not present. */
+    unsigned present, repeated;
 } Event;
 
 Outcome reject(Decoder *decoder, const char *format, ...) {
@@ -74,26 +71,84 @@ static bool keep_unknown(Buffer *extra, const uint8_t *start, const uint8_t *end
     return true;
 }
 
-static Outcome read_members(Decoder *decoder, Json *json, Event *event) {
-    const uint8_t *start = json->at++;
-    decoder->extra.size = 0;
-    if (json_take(json, '}')) return EVENT_ACCEPTED;
-    do {
-        JsonValue name;
-        uint8_t unescaped[SHORT_TEXT];
-        if (!json_name(json, &name)) return EVENT_MALFORMED;
-        int field = field_named(name.escaped ? short_text(&name, unescaped) : name.text);
-        JsonValue *value = &event->values[field];
-        if (!json_value(json, value, decoder->nesting - 1)) return EVENT_MALFORMED;
-        if (field != EXTRA) {
-            event->repeated |= event->seen & 1u << field;
-            event->seen |= 1u << field;
-            event->present |= (unsigned)(value->kind != JSON_NULL && value->text.size) << field;
-        } else if (json->at - start <= decoder->event_bytes) {
-            if (!keep_unknown(&decoder->extra, name.text.at - 1, json->at)) return EVENT_FAILED;
+static inline bool joint_is_at(const Joint *joint, const uint8_t *at, const Json *json) {
+    if (json->readable - at < VECTOR) return false;
+    size_t alike = (size_t)__builtin_ctz(~byte_lanes(load_bytes(at) == load_bytes(joint->text)));
+    return joint->size - 1 < alike && joint->size <= (size_t)(json->end - at);
+}
+
+/* Reads up to the next value. Returns false if there is none, having read the object's end or set `error`. */
+static __attribute__((noinline)) bool read_joint(Json *json, bool first, Joint *joint) {
+    const uint8_t *start = json->at;
+    json->at += first;
+    if (first ? json_take(json, '}') : !json_take(json, ',')) {
+        if (!first) json_close(json, '}');
+        return false;
+    }
+    JsonValue name;
+    uint8_t unescaped[SHORT_TEXT];
+    if (!json_name(json, &name)) return false;
+    json_peek(json);
+    joint->field = field_named(name.escaped ? short_text(&name, unescaped) : name.text);
+    joint->name = (size_t)(name.text.at - 1 - start);
+    bool keep = json->at - start <= VECTOR && json->readable - start >= VECTOR && !json->flaw;
+    joint->size = keep ? (size_t)(json->at - start) : 0;
+    if (keep) memcpy(joint->text, start, VECTOR);
+    return true;
+}
+
+/* `json_value`, from `at`. Returns the value's end, or NULL. The usual values are read without a call. */
+static ALWAYS_INLINE const uint8_t *read_value(Json *json, const uint8_t *at, JsonValue *value, int depth) {
+    if (at < json->end && *at == '"') {
+        const uint8_t *stop = json_skip_plain(at + 1, json->readable);
+        if (stop < json->end && *stop == '"') {
+            *value = (JsonValue){{at + 1, (size_t)(stop - at - 1)}, JSON_STRING};
+            return stop + 1;
         }
-    } while (json_take(json, ','));
-    return json_close(json, '}') ? EVENT_ACCEPTED : EVENT_MALFORMED;
+    } else if (at < json->end && *at >= '1' && *at <= '9') {
+        const uint8_t *stop = json_skip_digits(at, json->readable);
+        if (stop < json->end && (*stop == ',' || *stop == '}')) {
+            *value = (JsonValue){{at, (size_t)(stop - at)}, JSON_INTEGER};
+            return stop;
+        }
+    }
+    json->at = at;
+    return json_value(json, value, depth) ? json->at : NULL;
+}
+
+static Outcome read_members(Decoder *decoder, Json *json, Event *event) {
+    const uint8_t *start = json->at, *at = start;
+    unsigned seen = 0, present = 0, repeated = 0, unknown = 0;
+    decoder->extra.size = 0;
+    for (Joint *joint = &decoder->joints[EXTRA];;) {
+        const uint8_t *member = at;
+        if (joint_is_at(joint, at, json)) {
+            at += joint->size;
+        } else if (at < json->end && *at == '}') {
+            json->at = at + 1;
+            break;
+        } else {
+            json->at = at;
+            if (!read_joint(json, at == start, joint)) break;
+            at = json->at;
+        }
+        int field = joint->field;
+        JsonValue *value = &event->values[field];
+        if (!(at = read_value(json, at, value, decoder->nesting - 1))) break;
+        if (field != EXTRA) {
+            repeated |= seen & 1u << field;
+            seen |= 1u << field;
+            present |= (unsigned)(value->kind != JSON_NULL && value->text.size) << field;
+            joint = &decoder->joints[field];
+        } else {
+            if (at - start <= decoder->event_bytes && !keep_unknown(&decoder->extra, member + joint->name, at))
+                return EVENT_FAILED;
+            joint = &decoder->joints[FIELDS + unknown++ % UNKNOWN_JOINTS];
+        }
+    }
+    event->present = present;
+    event->repeated = repeated;
+    return json->error ? EVENT_MALFORMED : EVENT_ACCEPTED;
 }
 
 static Outcome write_row(Decoder *decoder, const Event *event, const uint8_t *readable, uint8_t *row, Buffer *rows) {
@@ -118,8 +173,9 @@ static Outcome write_row(Decoder *decoder, const Event *event, const uint8_t *re
         if (event->present & 1u << field) {
             if (value->kind != JSON_STRING && value->kind != JSON_INTEGER)
                 return reject(decoder, "%s is %s; send text or an integer", NAMES[field], KINDS[value->kind]);
-            if (!value->escaped && value->text.size <= BLOCK && readable - value->text.at >= BLOCK)
-                end = (uint8_t *)memcpy(end, value->text.at, BLOCK) + value->text.size;
+            size_t usual = USUAL_BYTES[field];
+            if (!value->escaped && value->text.size <= usual && (size_t)(readable - value->text.at) >= usual)
+                end = (uint8_t *)memcpy(end, value->text.at, usual) + value->text.size;
             else
                 end = json_unescape(value, end);
         }
@@ -149,7 +205,6 @@ Outcome decode_event(Decoder *decoder, Json *json, Buffer *rows) {
     }
     const uint8_t *start = json->at;
     Event event;
-    event.seen = event.present = event.repeated = 0;
     Outcome outcome = read_members(decoder, json, &event);
     if (outcome != EVENT_ACCEPTED) return outcome;
 
@@ -163,6 +218,6 @@ Outcome decode_event(Decoder *decoder, Json *json, Buffer *rows) {
         return reject(decoder, "%s is missing or empty; every event needs id, type, advertiser, campaign and time",
                       NAMES[__builtin_ctz(REQUIRED & ~event.present)]);
     /* Texts only shrink on their way into a row. */
-    uint8_t *row = buffer_reserve(rows, ROW_HEADER + (size_t)size + BLOCK);
-    return row ? write_row(decoder, &event, json->end, row, rows) : EVENT_FAILED;
+    uint8_t *row = buffer_reserve(rows, ROW_HEADER + (size_t)size + LONGEST_USUAL);
+    return row ? write_row(decoder, &event, json->readable, row, rows) : EVENT_FAILED;
 }

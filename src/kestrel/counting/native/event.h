@@ -2,9 +2,27 @@
 #pragma once
 
 #include "json.h"
+#include "row.h"
+
+/* An event's fields are a row's texts and these. An unknown name stands for EXTRA. */
+enum { TYPE = TEXT_FIELDS, TIME, FIELDS };
+
+/* The text from one value to the next, such as `,"type":`. Senders repeat theirs, so it rarely has to be parsed. */
+typedef struct {
+    uint8_t text[VECTOR];
+    /* 0 if the text is not known, or too long to keep. */
+    size_t size;
+    /* The field that it names, and where in the text that name's quote is. */
+    int field;
+    size_t name;
+} Joint;
+
+#define UNKNOWN_JOINTS 16
 
 typedef struct {
     int event_bytes, nesting, name_bytes;
+    /* What last followed each field, and each of an event's unknown members. In EXTRA's place, what began an event. */
+    Joint joints[FIELDS + UNKNOWN_JOINTS];
     /* The current event's unknown fields, as JSON. */
     Buffer extra;
     /* Why the current event was rejected. */

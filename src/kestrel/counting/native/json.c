@@ -73,10 +73,9 @@ static bool skip_byte(Json *json, uint8_t one, uint8_t other) {
 }
 
 static bool skip_digits(Json *json) {
-    const uint8_t *start = json->at, *at = start;
-    while (at < json->end && is_digit(*at)) at++;
-    json->at = at;
-    return at > start || json_fail(json, "a number has no digits");
+    const uint8_t *start = json->at;
+    json->at = json_skip_digits(start, json->readable);
+    return json->at > start || json_fail(json, "a number has no digits");
 }
 
 static bool read_number(Json *json, JsonValue *value) {

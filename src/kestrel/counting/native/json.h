@@ -1,14 +1,12 @@
 /* A strict, allocation-free JSON scanner. */
 #pragma once
 
-#include "base.h"
-
-#ifdef __SSE2__
-#include <emmintrin.h>
-#endif
+#include "vectors.h"
 
 typedef struct {
     const uint8_t *at, *end;
+    /* How far vectors may be loaded. If that is past `end`, a line break is at `end`. */
+    const uint8_t *readable;
     /* The text is not JSON, and the scanner has stopped. */
     const char *error;
     /* The structure is intact, but the current event can't be accepted: bad Unicode, or too much nesting. */
@@ -23,6 +21,8 @@ typedef struct {
     JsonKind kind;
     bool escaped;
 } JsonValue;
+
+static inline Json json_of(const uint8_t *at, const uint8_t *end) { return (Json){at, end, end}; }
 
 static inline bool json_is_space(uint8_t c) { return c <= ' ' && (c == ' ' || c == '\n' || c == '\r' || c == '\t'); }
 
@@ -52,23 +52,29 @@ bool json_close(Json *json, uint8_t bracket);
 /* Steps over one character of a string that is not plain ASCII. */
 bool json_skip_special(Json *json, JsonValue *value);
 
+static inline uint32_t json_special_lanes(const uint8_t *at) {
+    Bytes bytes = load_bytes(at);
+    return byte_lanes((bytes == '"') | (bytes == '\\') | (bytes < ' '));
+}
+
 /* The first quote, backslash, control character or byte outside ASCII. */
-static inline const uint8_t *json_skip_plain(const uint8_t *at, const uint8_t *end) {
-#ifdef __SSE2__
-    for (; end - at >= 16; at += 16) {
-        int8_t __attribute__((vector_size(16))) bytes;
-        memcpy(&bytes, at, sizeof bytes);
-        int special = _mm_movemask_epi8((__m128i)((bytes == '"') | (bytes == '\\') | (bytes < ' ')));
-        if (special) return at + __builtin_ctz((unsigned)special);
+static ALWAYS_INLINE const uint8_t *json_skip_plain(const uint8_t *at, const uint8_t *readable) {
+    for (; readable - at >= VECTOR; at += VECTOR) {
+        uint32_t special = json_special_lanes(at);
+        if (special) return at + __builtin_ctz(special);
     }
-#else
-    for (; end - at >= 8; at += 8) {
-        uint64_t word = load_word(at);
-        uint64_t special = bytes_equal(word, '"') | bytes_equal(word, '\\') | bytes_below(word, ' ');
-        if ((special |= word & EACH_BYTE(0x80))) return at + first_byte(special);
+    while (at < readable && *at >= ' ' && *at < 0x80 && *at != '"' && *at != '\\') at++;
+    return at;
+}
+
+/* The first byte that is not a digit. */
+static ALWAYS_INLINE const uint8_t *json_skip_digits(const uint8_t *at, const uint8_t *readable) {
+    for (; readable - at >= VECTOR; at += VECTOR) {
+        Bytes bytes = load_bytes(at);
+        uint32_t others = byte_lanes((bytes < '0') | (bytes > '9'));
+        if (others) return at + __builtin_ctz(others);
     }
-#endif
-    while (at < end && *at >= ' ' && *at < 0x80 && *at != '"' && *at != '\\') at++;
+    while (at < readable && is_digit(*at)) at++;
     return at;
 }
 
@@ -77,7 +83,7 @@ static ALWAYS_INLINE bool json_string(Json *json, JsonValue *value) {
     const uint8_t *start = json->at + 1, *at = start;
     value->kind = JSON_STRING;
     value->escaped = false;
-    while ((at = json_skip_plain(at, json->end)) == json->end || *at != '"') {
+    while ((at = json_skip_plain(at, json->readable)) == json->end || *at != '"') {
         json->at = at;
         if (!json_skip_special(json, value)) return false;
         at = json->at;

@@ -46,7 +46,7 @@ PyObject *text_gather(PyObject *module, PyObject *source) {
 
 /* Writes the last member called `wanted`, as most JSON readers would take it. `out` has room for twice the object. */
 static size_t write_member(Slice object, Slice wanted, uint8_t *out) {
-    Json json = {.at = object.at, .end = object.at + object.size};
+    Json json = json_of(object.at, object.at + object.size);
     uint8_t *scratch = out + object.size, *end = out;
     if (!json_take(&json, '{')) return 0;
     do {
