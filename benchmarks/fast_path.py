@@ -78,23 +78,38 @@ def requests(options: argparse.Namespace, source: EventSource, lateness_ms: int)
     yield from ready
 
 
+def read(folds: list[Fold]) -> None:
+    """What streams ask of the folds, with one advertiser in six watched."""
+    for fold in folds:
+        for advertiser, minute in fold.changed()[::6]:
+            fold.render(advertiser, minute)
+
+
 def live(options: argparse.Namespace, source: EventSource, epoch: Epoch) -> None:
     settings = Settings(partitions=options.partitions)
     router, folds = Router(settings.partitions), [Fold(settings) for _ in range(settings.partitions)]
     clock, schedule, closed_until = Clock(), [(0, epoch)], 0
+    other_work = np.zeros(options.evict << 20, np.uint8)
     for now, bodies in requests(options, source, settings.lateness_ms):
+        other_work += 1
         with clock.timing("decode"):
             for body in bodies:
                 router.add(body, array=False)
             chunks = router.drain()
         if closed_until < settings.closed_until(now):
             closed_until = settings.closed_until(now)
-            with clock.timing("forget"):
+            with clock.timing("cutover"):
                 for fold in folds:
+                    fold.digest(0, closed_until)
                     fold.forget(closed_until)
+        other_work += 1
         with clock.timing("fold"):
             for chunk in chunks:
                 folds[chunk.partition].add(Columns.from_rows(chunk.rows), closed_until, schedule)
+        if options.reads:
+            other_work += 1
+            with clock.timing("read"):
+                read(folds)
     ids, peak = sum(fold.remembered for fold in folds), resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10
     each = sum(fold.memory_bytes for fold in folds) / ids
     print(f"  {ids:,} ids remembered, {each:.1f} bytes each with the counts; peak resident memory {peak} MiB")
@@ -110,6 +125,8 @@ def main() -> None:
     parser.add_argument("--partitions", type=int, default=6, help="folds that the events are spread over")
     parser.add_argument("--shape", choices=SHAPES, default="standard", help="kind of traffic")
     parser.add_argument("--long-lists", action="store_true", help="100,000 values in each block list")
+    parser.add_argument("--evict", type=int, default=0, help="MiB to overwrite before each stage, to cool the caches")
+    parser.add_argument("--reads", action="store_true", help="also time what streams ask after each drain")
     parser.add_argument("--seed", type=int, default=1, help="for the traffic")
     options = parser.parse_args()
     source = EventSource(SHAPES[options.shape], seed=options.seed)

@@ -7,7 +7,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from kestrel.counting import _native
-from kestrel.counting.text import Mask, Text
+from kestrel.counting.text import BOOL, INT64, Mask, Text
 from kestrel.errors import Damaged
 from kestrel.settings import MINUTE_MS
 
@@ -21,8 +21,6 @@ SCHEMA = pa.schema(
     for name in ("id", "type", "advertiser", "campaign", "time", *TEXT_FIELDS[3:])
 )
 
-_PLACE = {name: place for place, name in enumerate(TEXT_FIELDS)}
-_STRIDE = len(TEXT_FIELDS) + 1
 _TYPES = Text(b"impressionclick", np.array([0, 10, 15], np.int32), 0, 1, 2)
 _CLICK = _native.names([b"click"])
 
@@ -52,15 +50,11 @@ class Columns:
     def from_rows(cls, rows: Rows) -> "Columns":
         """Raises `Damaged` unless `rows` is whole rows of a known version."""
         try:
-            count, time, minute, click, bounds, span = _native.scan_rows(rows)
+            time, minute, click, texts, span = _native.scan_rows(rows, Text, TEXT_FIELDS)
         except ValueError as error:
             raise Damaged(str(error)) from None
-
-        def text(name: str) -> Text:
-            return Text(rows, bounds, _PLACE[name], _STRIDE, count)
-
-        times, minutes = np.frombuffer(time, np.int64), np.frombuffer(minute, np.int64)
-        return cls(times, minutes, np.frombuffer(click, np.bool_), text, span)
+        minutes, clicks = np.frombuffer(minute, INT64), np.frombuffer(click, BOOL)
+        return cls(lambda: np.frombuffer(time, INT64), minutes, clicks, texts.__getitem__, span)
 
     @classmethod
     def from_arrow(cls, table: pa.Table | pa.RecordBatch) -> "Columns":
@@ -97,14 +91,17 @@ class Columns:
     def take(self, mask: Mask) -> "Columns":
         if len(mask) != len(self):
             raise ValueError(f"a mask of {len(mask)} does not fit {len(self)} records")
-        kept = mask.nonzero()[0]
-        codes = kept.astype(np.int32)
+        return self.pick(mask.nonzero()[0].astype(np.int32))
+
+    def pick(self, records: NDArray[np.int32]) -> "Columns":
+        """`take`, given the records' indexes."""
         return Columns(
-            lambda: self.time[kept],
-            self.minute[kept],
-            self.click[kept],
-            lambda name: self.text(name).take(codes),
-            ipv4=lambda: None if (addresses := self.ipv4()) is None else addresses[kept],
+            lambda: self.time.take(records),
+            self.minute.take(records),
+            self.click.take(records),
+            lambda name: self.text(name).take(records),
+            None,
+            lambda: None if (addresses := self.ipv4()) is None else addresses.take(records),
         )
 
     def to_arrow(self, names: Iterable[str] = tuple(SCHEMA.names)) -> pa.Table:

@@ -13,7 +13,7 @@ from kestrel.counting import _native
 from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.rules import Definition
-from kestrel.counting.text import Keys, Mask, Text, hash_keys, utf8
+from kestrel.counting.text import INT32, UINT8, Keys, Mask, Text, hash_keys, utf8
 from kestrel.counting.versions import definition_of
 from kestrel.errors import Invalid
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
@@ -62,7 +62,7 @@ class Ids:
 
     def flags(self, keys: Keys, minute: NDArray[np.int64], late: Mask | None) -> NDArray[np.uint8]:
         """`mark_keys` with more detail: `DUPLICATE`, and also `ECHOES_LATE` if an earlier copy was `late`."""
-        flags = np.empty(len(minute), np.uint8)
+        flags = np.empty(len(minute), UINT8)
         self._set.mark(keys, minute, late, flags)
         return flags
 
@@ -119,15 +119,11 @@ class Counter:
 
     def _apply(self, definition: Definition, columns: Columns, where: Mask) -> Mask:
         invalid = definition.blocked(columns)
-        if definition.click_cap is not None:
-            passed = columns.click & where & ~invalid
-            if np.count_nonzero(passed):
-                clicks = columns.take(passed)
-                clicker = definition.clicker(clicks)
-                keys = hash_keys(clicks.text("advertiser"), clicks.text("campaign"), clicker)
-                rank = np.empty(len(clicks), np.uint32)
-                self._clicks.add(keys, clicks.minute, clicker.present(), rank)
-                invalid[passed] = rank > definition.click_cap
+        if definition.click_cap is not None and (passed := _native.valid_clicks(columns.click, where, invalid)):
+            clicks = np.frombuffer(passed, INT32)
+            clicker = definition.clicker(columns.pick(clicks))
+            advertiser, campaign = columns.text("advertiser"), columns.text("campaign")
+            self._clicks.cap(advertiser, campaign, columns.minute, clicks, clicker, definition.click_cap, invalid)
         return invalid
 
     def _definition(self, epoch: Epoch) -> Definition:

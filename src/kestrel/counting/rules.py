@@ -9,7 +9,7 @@ from kestrel.counting import _native
 from kestrel.counting.columns import Columns
 from kestrel.counting.custom import BoundRule
 from kestrel.counting.epoch import Rules
-from kestrel.counting.text import Mask, Text, utf8
+from kestrel.counting.text import BOOL, Mask, Text, utf8
 from kestrel.errors import Invalid
 
 _BLOCK_LISTS: tuple[tuple[str, str, Callable[[list[bytes]], _native.Matcher]], ...] = (
@@ -40,7 +40,7 @@ class Definition:
 
     def blocked(self, events: Columns) -> Mask:
         """The events that fail a rule other than the click cap."""
-        blocked = np.zeros(len(events), np.bool_)
+        blocked = np.zeros(len(events.minute), BOOL)
         for field, matcher in self._lists:
             if field == "ip" and (addresses := events.ipv4()) is not None:
                 matcher.flag_ipv4(addresses, blocked)

@@ -12,6 +12,10 @@ Mask = NDArray[np.bool_]
 Keys = NDArray[np.uint64]
 """One 128-bit hash for each record, with shape (records, 2)."""
 
+# NumPy takes these faster than the types that they stand for, which counts in a batch of 50 events.
+BOOL, UINT8, INT32 = np.dtype(np.bool_), np.dtype(np.uint8), np.dtype(np.int32)
+INT64, UINT64 = np.dtype(np.int64), np.dtype(np.uint64)
+
 
 def utf8(text: str) -> bytes:
     """Never fails: a name that is not valid Unicode just equals no event's."""
@@ -66,6 +70,6 @@ class Text(NamedTuple):
 
 def hash_keys(*texts: Text, flag: Mask | None = None) -> Keys:
     """Hash each record's values together. The result is the same in every process and every release."""
-    keys = np.empty((texts[0].records, 2), np.uint64)
+    keys = np.empty((texts[0].records, 2), UINT64)
     _native.hash_keys(texts, flag, keys)
     return keys

@@ -1,4 +1,7 @@
-/* A hash table that only grows. Its entries begin with their Key, lie in one array and are numbered from 1. */
+/* A hash table that only grows. Its entries begin with their Key, lie in one array and are numbered from 1.
+ *
+ * When its index is half full, the keys move to a larger one a few at a time, so that no call pauses.
+ */
 #pragma once
 
 #include "base.h"
@@ -8,11 +11,20 @@ typedef struct {
     uint32_t hash, number;
 } MapSlot;
 
+typedef struct {
+    MapSlot *slots;
+    /* A power of two. */
+    uint32_t capacity;
+} MapIndex;
+
 /* All zeros is an empty map. */
 typedef struct {
+    /* Only `map_add` and `map_free` may resize it. */
     Buffer entries;
-    MapSlot *slots;
-    uint32_t count, capacity;
+    MapIndex index, old;
+    /* Hashes below this are still in the old index. */
+    uint64_t unmoved;
+    uint32_t count;
 } Map;
 
 static inline void *map_entry(const Map *map, uint32_t number, size_t entry_size) {
@@ -21,15 +33,27 @@ static inline void *map_entry(const Map *map, uint32_t number, size_t entry_size
 
 static inline uint32_t map_hash(Key key) { return (uint32_t)(key.high >> 32); }
 
-static inline uint32_t map_home(const Map *map, uint32_t hash) {
-    return (uint32_t)((uint64_t)hash * map->capacity >> 32);
+static inline MapIndex map_index(const Map *map, Key key) {
+    return map_hash(key) < map->unmoved ? map->old : map->index;
+}
+
+static inline uint32_t map_home(MapIndex index, uint32_t hash) {
+    return (uint32_t)((uint64_t)hash * index.capacity >> 32);
+}
+
+static inline uint32_t map_next(MapIndex index, uint32_t at) { return (at + 1) & (index.capacity - 1); }
+
+static inline MapSlot *map_first_slot(const Map *map, Key key) {
+    MapIndex index = map_index(map, key);
+    return &index.slots[map_home(index, map_hash(key))];
 }
 
 static inline void *map_find(const Map *map, Key key, size_t entry_size) {
     if (!map->count) return NULL;
-    for (uint32_t at = map_home(map, map_hash(key)); map->slots[at].number; at = (at + 1) & (map->capacity - 1)) {
-        if (map->slots[at].hash != map_hash(key)) continue;
-        Key *entry = map_entry(map, map->slots[at].number, entry_size);
+    MapIndex index = map_index(map, key);
+    for (uint32_t at = map_home(index, map_hash(key)); index.slots[at].number; at = map_next(index, at)) {
+        if (index.slots[at].hash != map_hash(key)) continue;
+        Key *entry = map_entry(map, index.slots[at].number, entry_size);
         if (keys_equal(*entry, key)) return entry;
     }
     return NULL;
@@ -37,11 +61,11 @@ static inline void *map_find(const Map *map, Key key, size_t entry_size) {
 
 /* To overlap cache misses, call the first of these for a block of keys, then the second, and then find them. */
 static ALWAYS_INLINE void map_prefetch_slot(const Map *map, Key key) {
-    if (map->count) __builtin_prefetch(&map->slots[map_home(map, map_hash(key))]);
+    if (map->count) __builtin_prefetch(map_first_slot(map, key));
 }
 
 static ALWAYS_INLINE void map_prefetch_entry(const Map *map, Key key, size_t entry_size) {
-    uint32_t number = map->count ? map->slots[map_home(map, map_hash(key))].number : 0;
+    uint32_t number = map->count ? map_first_slot(map, key)->number : 0;
     if (!number) return;
     __builtin_prefetch(map_entry(map, number, entry_size), 1);
     __builtin_prefetch((uint8_t *)map_entry(map, number + 1, entry_size) - 1, 1);
@@ -51,4 +75,6 @@ static ALWAYS_INLINE void map_prefetch_entry(const Map *map, Key key, size_t ent
 void *map_add(Map *map, Key key, size_t entry_size);
 void map_free(Map *map);
 
-static inline size_t map_bytes(const Map *map) { return map->entries.capacity + map->capacity * sizeof(MapSlot); }
+static inline size_t map_bytes(const Map *map) {
+    return map->entries.capacity + ((size_t)map->index.capacity + map->old.capacity) * sizeof(MapSlot);
+}

@@ -21,12 +21,13 @@ extern PyTypeObject RouterType, MatcherType, IdSetType, RanksType, TallyType, Pa
 
 PyObject *partition_of(PyObject *module, PyObject *args);
 PyObject *count_lines(PyObject *module, PyObject *body);
-PyObject *scan_rows(PyObject *module, PyObject *rows);
+PyObject *scan_rows(PyObject *module, PyObject *args);
 PyObject *select_rows(PyObject *module, PyObject *args);
 PyObject *text_present(PyObject *module, PyObject *args);
 PyObject *text_gather(PyObject *module, PyObject *text);
 PyObject *text_member(PyObject *module, PyObject *args);
 PyObject *hash_keys(PyObject *module, PyObject *args);
+PyObject *valid_clicks(PyObject *module, PyObject *args);
 PyObject *sum_words(PyObject *module, PyObject *args);
 PyObject *match_names(PyObject *module, PyObject *values);
 PyObject *match_substrings(PyObject *module, PyObject *values);

@@ -1,8 +1,10 @@
-/* Numbers the occurrences of each key within a minute, for the click cap. */
+/* Counts each user's clicks in a campaign's minute, for the click cap. */
 #include "map.h"
 #include "minutes.h"
 #include "module.h"
 #include "views.h"
+
+#define BLOCK 32
 
 typedef struct {
     Key key;
@@ -17,24 +19,83 @@ typedef struct {
 
 static void clear_minute(void *map) { map_free(map); }
 
-static PyObject *ranks_add(Ranks *self, PyObject *args) {
-    PyObject *key_array, *minute_array, *mask, *output;
-    if (!PyArg_ParseTuple(args, "OOOO", &key_array, &minute_array, &mask, &output)) return NULL;
+PyObject *valid_clicks(PyObject *module, PyObject *args) {
+    PyObject *click_mask, *where_mask, *invalid_mask;
+    if (!PyArg_ParseTuple(args, "OOO", &click_mask, &where_mask, &invalid_mask)) return NULL;
     SCOPED_VIEWS(views);
-    Slice where = view_bytes(&views, mask);
-    const Key *keys = view_array(&views, key_array, where.size * sizeof(Key));
-    const int64_t *minute = view_array(&views, minute_array, where.size * sizeof(int64_t));
-    uint32_t *rank = view_output(&views, output, where.size * sizeof(uint32_t));
+    Slice click = view_bytes(&views, click_mask);
+    const uint8_t *where = view_array(&views, where_mask, click.size);
+    const uint8_t *invalid = view_array(&views, invalid_mask, click.size);
     if (views.failed) return NULL;
-    for (size_t i = 0; i < where.size; i++) {
-        rank[i] = 0;
-        if (!where.at[i]) continue;
-        Map *map = minutes_state(&self->minutes, minute[i], sizeof(Map));
-        if (!map) return NULL;
-        Occurrences *entry = map_find(map, keys[i], sizeof *entry);
-        if (!entry && !(entry = map_add(map, keys[i], sizeof *entry))) return NULL;
-        rank[i] = entry->seen += entry->seen < UINT32_MAX;
+    if (click.size > INT32_MAX) return PyErr_Format(PyExc_OverflowError, "a batch must have fewer than 2**31 records");
+    uint32_t count = 0;
+    for (size_t i = 0; i < click.size; i++) count += (click.at[i] != 0) & (where[i] != 0) & !invalid[i];
+    PyObject *result = new_bytes(count * sizeof(uint32_t));
+    if (!result) return NULL;
+    uint32_t *next = bytes_of(result), *end = next + count;
+    for (uint32_t i = 0; next < end && i < click.size; i++) {
+        *next = i;
+        next += (click.at[i] != 0) & (where[i] != 0) & !invalid[i];
     }
+    return result;
+}
+
+typedef struct {
+    /* `clickers` has a value for each of `records`, and the rest one for each record of the batch. */
+    Hasher advertisers, campaigns, clickers;
+    const uint32_t *records;
+    const int64_t *minute;
+    uint8_t *invalid;
+    uint32_t cap;
+} Clicks;
+
+static bool cap_block(Ranks *self, const Clicks *clicks, size_t start, size_t end) {
+    struct {
+        size_t record;
+        Map *map;
+        Key key;
+    } block[BLOCK], *last = block;
+    for (size_t i = start; i < end; i++) {
+        if (!text_at(clicks->clickers.text, i).size) continue;
+        size_t record = last->record = clicks->records[i];
+        if (!(last->map = minutes_state(&self->minutes, clicks->minute[record], sizeof(Map)))) return false;
+        Key pair = key_join(hasher_key(&clicks->advertisers, record), hasher_key(&clicks->campaigns, record));
+        last->key = key_join(pair, hasher_key(&clicks->clickers, i));
+        map_prefetch_slot(last->map, last->key);
+        last++;
+    }
+    for (typeof(last) item = block; item < last; item++) {
+        Occurrences *entry = map_find(item->map, item->key, sizeof *entry);
+        if (!entry && !(entry = map_add(item->map, item->key, sizeof *entry))) return false;
+        entry->seen += entry->seen < UINT32_MAX;
+        if (entry->seen > clicks->cap) clicks->invalid[item->record] = true;
+    }
+    return true;
+}
+
+static PyObject *ranks_cap(Ranks *self, PyObject *args) {
+    PyObject *advertiser_text, *campaign_text, *minute, *record_array, *clicker_text, *output;
+    unsigned cap;
+    if (!PyArg_ParseTuple(args, "OOOOOIO", &advertiser_text, &campaign_text, &minute, &record_array, &clicker_text,
+                          &cap, &output))
+        return NULL;
+    SCOPED_VIEWS(views);
+    Text advertisers = view_text(&views, advertiser_text), campaigns = view_text(&views, campaign_text);
+    Text clickers = view_text(&views, clicker_text);
+    size_t records = advertisers.records, count = clickers.records;
+    Clicks clicks = {.records = view_array(&views, record_array, count * sizeof(uint32_t)), .cap = cap};
+    clicks.minute = view_array(&views, minute, records * sizeof(int64_t));
+    clicks.invalid = view_output(&views, output, records);
+    if (views.failed) return NULL;
+    if (campaigns.records != records) return PyErr_Format(PyExc_TypeError, "the columns differ in length");
+    for (size_t i = 0; i < count; i++)
+        if (clicks.records[i] >= records) return PyErr_Format(PyExc_IndexError, "there is no such record");
+
+    SCOPED_HASHER advertiser_keys = hasher_for(&advertisers, count), campaign_keys = hasher_for(&campaigns, count);
+    SCOPED_HASHER clicker_keys = hasher_new(&clickers);
+    clicks.advertisers = advertiser_keys, clicks.campaigns = campaign_keys, clicks.clickers = clicker_keys;
+    for (size_t start = 0; start < count; start += BLOCK)
+        if (!cap_block(self, &clicks, start, Py_MIN(start + BLOCK, count))) return NULL;
     Py_RETURN_NONE;
 }
 
@@ -56,5 +117,5 @@ static void ranks_dealloc(Ranks *self) {
     Py_TYPE(self)->tp_free(self);
 }
 
-DEFINE_TYPE(Ranks, PyType_GenericNew, ranks_dealloc, METHOD("add", ranks_add, METH_VARARGS),
+DEFINE_TYPE(Ranks, PyType_GenericNew, ranks_dealloc, METHOD("cap", ranks_cap, METH_VARARGS),
             METHOD("forget", ranks_forget, METH_VARARGS), METHOD("memory_bytes", ranks_memory_bytes, METH_NOARGS));

@@ -18,14 +18,37 @@ static inline size_t measure(Slice rows, size_t offset) {
     return 0;
 }
 
-PyObject *scan_rows(PyObject *module, PyObject *source) {
+/* Each row's place depends on the one before, so the processor can't read ahead by itself. */
+#define LEAD_BYTES 1024
+
+/* A dictionary of each field's `Text`, as text.py lays it out. */
+static PyObject *name_texts(PyTypeObject *type, PyObject *names, PyObject *rows, PyObject *bounds, size_t count) {
+    if (!PyType_IsSubtype(type, &PyTuple_Type) || PyTuple_GET_SIZE(names) != TEXT_FIELDS)
+        return PyErr_Format(PyExc_TypeError, "expected a type of tuple, and a name for each field");
+    SCOPED_OBJECT *texts = PyDict_New(), *stride = PyLong_FromLong(TEXT_FIELDS + 1), *values = PyLong_FromSize_t(count);
+    for (int field = 0; field < TEXT_FIELDS; field++) {
+        SCOPED_OBJECT *first = PyLong_FromLong(field);
+        PyObject *items[] = {rows, bounds, first, stride, values, Py_None};
+        SCOPED_OBJECT *text = texts && first && stride && values ? type->tp_alloc(type, Py_ARRAY_LENGTH(items)) : NULL;
+        if (!text) return NULL;
+        for (size_t i = 0; i < Py_ARRAY_LENGTH(items); i++) PyTuple_SET_ITEM(text, i, Py_NewRef(items[i]));
+        if (PyDict_SetItem(texts, PyTuple_GET_ITEM(names, field), text) < 0) return NULL;
+    }
+    return Py_NewRef(texts);
+}
+
+PyObject *scan_rows(PyObject *module, PyObject *args) {
+    PyObject *source, *type, *names;
+    if (!PyArg_ParseTuple(args, "OO!O!", &source, &PyType_Type, &type, &PyTuple_Type, &names)) return NULL;
     SCOPED_VIEWS(views);
     Slice rows = view_bytes(&views, source);
     if (views.failed) return NULL;
     if (rows.size > INT32_MAX) return PyErr_Format(PyExc_OverflowError, "a batch of rows must be under 2 GiB");
     size_t count = 0;
-    for (size_t offset = 0, size; offset < rows.size; offset += size, count++)
+    for (size_t offset = 0, size; offset < rows.size; offset += size, count++) {
+        for (size_t line = 0; line < 3; line++) prefetch_at(rows.at, offset + LEAD_BYTES + 64 * line);
         if (!(size = measure(rows, offset))) return NULL;
+    }
 
     SCOPED_OBJECT *times = new_bytes(count * sizeof(int64_t)), *minutes = new_bytes(count * sizeof(int64_t));
     SCOPED_OBJECT *clicks = new_bytes(count), *bounds = new_bytes(count * (TEXT_FIELDS + 1) * sizeof(uint32_t));
@@ -43,7 +66,9 @@ PyObject *scan_rows(PyObject *module, PyObject *source) {
         *bound++ = offset += ROW_HEADER;
         for (int field = 0; field < TEXT_FIELDS; field++) *bound++ = offset += (uint32_t)row_length(row, field);
     }
-    return Py_BuildValue("nOOOO(LL)", count, times, minutes, clicks, bounds, (long long)start, (long long)end);
+    return Py_BuildValue("OOON(LL)", times, minutes, clicks,
+                         name_texts((PyTypeObject *)type, names, source, bounds, count), (long long)start,
+                         (long long)end);
 }
 
 PyObject *select_rows(PyObject *module, PyObject *args) {

@@ -56,7 +56,10 @@ typedef struct {
     Key *keys;
 } Hasher;
 
-Hasher hasher_new(const Text *text);
+/* For when only `uses` of the records will be asked for. */
+Hasher hasher_for(const Text *text, size_t uses);
+
+static inline Hasher hasher_new(const Text *text) { return hasher_for(text, text->records); }
 
 static inline void hasher_free(Hasher *hasher) { free(hasher->keys); }
 
