@@ -16,24 +16,38 @@ typedef struct {
     Filter touched;
 } Networks;
 
-/* Four numbers up to 255. Leading zeros are refused, since some programs read them as octal. */
+/* Reads a number up to 255 from the low end of a word, and shifts it out. Leading zeros are refused, since some
+ * programs read them as octal. No branch depends on the digits, whose number no processor can predict. */
+static ALWAYS_INLINE uint32_t read_octet(uint64_t *word, size_t *digits, bool *valid) {
+    uint32_t values = (uint32_t)(*word ^ EACH_BYTE('0'));
+    size_t count = first_byte(((values | (values + 0x060606)) & 0xf0f0f0) | 0x1000000);
+    uint32_t aligned = (uint32_t)((uint64_t)values << 8 * (3 - count)) & 0xffffff;
+    uint32_t number = (aligned & 0xff) * 100 + (aligned >> 8 & 0xff) * 10 + (aligned >> 16);
+    *valid &= (count > 0) & (number <= 255) & ((count == 1) | ((uint8_t)values != 0));
+    *word >>= 8 * count;
+    *digits += count;
+    return number;
+}
+
+/* Reads two numbers with a dot between them, and then expects `next`. */
+static ALWAYS_INLINE uint32_t read_half(uint64_t word, uint8_t next, size_t *digits, bool *valid) {
+    uint32_t first = read_octet(&word, digits, valid);
+    *valid &= (uint8_t)word == '.';
+    word >>= 8;
+    uint32_t second = read_octet(&word, digits, valid);
+    *valid &= (uint8_t)word == next;
+    return first << 8 | second;
+}
+
 static bool parse_v4(Slice text, Address *address) {
     if (text.size > sizeof "255.255.255.255" - 1) return false;
-    /* Without branches on the digits, whose number no processor can predict. */
-    uint8_t padded[24] = {0};
-    const uint8_t *at = memcpy(padded, text.at, text.size);
-    uint32_t whole = 0, valid = 1;
-    for (int part = 0; part < 4; part++) {
-        uint32_t first = at[0] - '0', second = at[1] - '0', third = at[2] - '0';
-        uint32_t two = (first != 0) & (second < 10), three = two & (third < 10);
-        uint32_t number = first + two * (first * 9 + second);
-        number += three * (number * 9 + third);
-        at += 2 + two + three;
-        valid &= (first < 10) & (number <= 255) & (part == 3 ? at - 1 == padded + text.size : at[-1] == '.');
-        whole = whole << 8 | number;
-    }
-    *address = whole;
-    return valid;
+    uint8_t padded[16] = {0};
+    memcpy(padded, text.at, text.size);
+    size_t digits = 0;
+    bool valid = true;
+    uint32_t high = read_half(load_word(padded), '.', &digits, &valid);
+    *address = high << 16 | read_half(load_word(padded + digits + 2), 0, &digits, &valid);
+    return valid && digits + 3 == text.size;
 }
 
 static bool parse_v6(Slice text, Address *address) {
@@ -118,6 +132,12 @@ static void flag_ipv4(const void *state, const uint32_t *addresses, size_t count
 
 static bool matches(void *state, Slice text) {
     const Networks *networks = state;
+    if (text.size >= sizeof(uint64_t)) { /* The first half of an IPv4 address is enough to rule out most. */
+        size_t digits = 0;
+        bool valid = true;
+        uint16_t high = (uint16_t)read_half(load_word(text.at), '.', &digits, &valid);
+        if (valid && !filter_has(&networks->touched, high)) return false;
+    }
     Address address;
     if (parse_v4(text, &address)) return contains_v4(networks, (uint32_t)address);
     if (!parse_v6(text, &address)) return false;

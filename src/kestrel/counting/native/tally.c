@@ -10,6 +10,7 @@ static void clear_sheet(void *state) {
     map_free(&sheet->cells);
     map_free(&sheet->windows);
     buffer_free(&sheet->names);
+    buffer_free(&sheet->lists);
     buffer_free(&sheet->changed);
 }
 
@@ -29,18 +30,30 @@ static Window *add_window(Sheet *sheet, Key key, Slice advertiser) {
     return window;
 }
 
+/* A full list moves to the end, with twice the room. Unlike links, a list lets a reader fetch all its cells at once. */
+static bool make_room_in_list(Sheet *sheet, Window *window) {
+    if (window->cells & (window->cells - 1)) return true;
+    size_t bytes = window->cells * sizeof(uint32_t), room = Py_MAX(2 * bytes, sizeof(uint32_t));
+    if (sheet->lists.size + room > UINT32_MAX) return PyErr_NoMemory();
+    uint8_t *list = buffer_reserve(&sheet->lists, room);
+    if (!list) return false;
+    memcpy(list, sheet_list(sheet, window), bytes);
+    window->list = (uint32_t)(sheet->lists.size / sizeof(uint32_t));
+    sheet->lists.size += room;
+    return true;
+}
+
 static Cell *add_cell(Sheet *sheet, Key key, Slice advertiser, Slice campaign) {
     Name name;
     Key advertiser_key = key_of(advertiser);
     Window *window = map_find(&sheet->windows, advertiser_key, sizeof *window);
     if (!window && !(window = add_window(sheet, advertiser_key, advertiser))) return NULL;
-    Cell *cell = keep_name(sheet, campaign, &name) ? map_add(&sheet->cells, key, sizeof *cell) : NULL;
+    if (!make_room_in_list(sheet, window) || !keep_name(sheet, campaign, &name)) return NULL;
+    Cell *cell = map_add(&sheet->cells, key, sizeof *cell);
     if (!cell) return NULL;
     cell->campaign = name;
     cell->window = (uint32_t)(window - sheet_window(sheet, 1)) + 1;
-    if (window->last_cell) sheet_cell(sheet, window->last_cell)->next = sheet->cells.count;
-    else window->first_cell = sheet->cells.count;
-    window->last_cell = sheet->cells.count;
+    sheet_list(sheet, window)[window->cells++] = sheet->cells.count;
     return cell;
 }
 
@@ -114,7 +127,7 @@ static PyObject *tally_memory_bytes(Tally *self, PyObject *unused) {
     FOR_ALL_MINUTES(index, &self->minutes) {
         const Sheet *sheet = minutes_at(&self->minutes, index).state;
         bytes += sizeof *sheet + map_bytes(&sheet->cells) + map_bytes(&sheet->windows);
-        bytes += sheet->names.capacity + sheet->changed.capacity;
+        bytes += sheet->names.capacity + sheet->lists.capacity + sheet->changed.capacity;
     }
     return PyLong_FromSize_t(bytes);
 }

@@ -10,25 +10,27 @@ typedef struct {
     uint32_t start, size;
 } Name;
 
-/* One campaign's minute. Links are entry numbers, and 0 ends a list. */
+/* One campaign's minute. The digest covers all that precedes `campaign`. */
 typedef struct {
     Key key;
     /* Impressions, clicks, invalid impressions and invalid clicks. */
     uint32_t counts[COUNTS];
     Name campaign;
-    uint32_t window, next;
+    /* An entry number. */
+    uint32_t window;
 } Cell;
 
 /* One advertiser's minute. */
 typedef struct {
     Key key;
     Name advertiser;
-    uint32_t first_cell, last_cell;
+    /* Where its cells' numbers lie in `lists`. There is room for the next power of two. */
+    uint32_t list, cells;
 } Window;
 
 typedef struct {
     Map cells, windows;
-    Buffer names;
+    Buffer names, lists;
     /* A flag for each window, and whether any is set. */
     Buffer changed;
     bool any_changed;
@@ -41,11 +43,15 @@ typedef struct {
 } Tally;
 
 static inline Cell *sheet_cell(const Sheet *sheet, uint32_t number) {
-    return number ? map_entry(&sheet->cells, number, sizeof(Cell)) : NULL;
+    return map_entry(&sheet->cells, number, sizeof(Cell));
 }
 
 static inline Window *sheet_window(const Sheet *sheet, uint32_t number) {
     return map_entry(&sheet->windows, number, sizeof(Window));
+}
+
+static inline uint32_t *sheet_list(const Sheet *sheet, const Window *window) {
+    return (uint32_t *)sheet->lists.at + window->list;
 }
 
 static inline Slice sheet_name(const Sheet *sheet, Name name) {

@@ -2,15 +2,28 @@
 #include "json.h"
 #include "tally.h"
 
-#define FOR_CELLS(cell, sheet, first) for (const Cell *cell = first; cell; cell = sheet_cell(sheet, cell->next))
+/* Readers come to a sheet with cold caches, so they fetch this many cells or windows at once, and then their names. */
+#define BLOCK 32
 
-static const Cell *first_cell(const Sheet *sheet, PyObject *advertiser) {
+typedef struct {
+    const uint32_t *numbers;
+    size_t count;
+} Cells;
+
+static Cells cells_of(const Sheet *sheet, PyObject *advertiser) {
     const Window *window = map_find(&sheet->windows, key_of(slice_of(advertiser)), sizeof *window);
-    return window ? sheet_cell(sheet, window->first_cell) : NULL;
+    return window ? (Cells){sheet_list(sheet, window), window->cells} : (Cells){0};
 }
 
-static const Cell *find_cell(const Sheet *sheet, PyObject *advertiser, PyObject *campaign) {
-    return map_find(&sheet->cells, key_join(key_of(slice_of(advertiser)), key_of(slice_of(campaign))), sizeof(Cell));
+/* Ask for the cells in order. */
+static inline const Cell *cell_at(const Sheet *sheet, Cells cells, size_t index) {
+    if (index % BLOCK == 0) {
+        size_t end = Py_MIN(index + BLOCK, cells.count);
+        for (size_t i = index; i < end; i++) __builtin_prefetch(sheet_cell(sheet, cells.numbers[i])->counts);
+        for (size_t i = index; i < end; i++)
+            __builtin_prefetch(sheet_name(sheet, sheet_cell(sheet, cells.numbers[i])->campaign).at);
+    }
+    return sheet_cell(sheet, cells.numbers[index]);
 }
 
 static PyObject *name_to_str(const Sheet *sheet, Name name) {
@@ -25,11 +38,12 @@ PyObject *tally_counts(Tally *self, PyObject *args) {
     if (!result) return NULL;
     FOR_MINUTES(index, &self->minutes, start, end) {
         Minute item = minutes_at(&self->minutes, index);
-        const Cell *first = first_cell(item.state, advertiser);
-        if (!first) continue;
+        Cells cells = cells_of(item.state, advertiser);
+        if (!cells.count) continue;
         SCOPED_OBJECT *minute = PyLong_FromLongLong(item.minute), *campaigns = PyDict_New();
         if (!minute || !campaigns || PyDict_SetItem(result, minute, campaigns) < 0) return NULL;
-        FOR_CELLS(cell, item.state, first) {
+        for (size_t i = 0; i < cells.count; i++) {
+            const Cell *cell = cell_at(item.state, cells, i);
             const uint32_t *count = cell->counts;
             SCOPED_OBJECT *campaign = name_to_str(item.state, cell->campaign);
             SCOPED_OBJECT *counts = Py_BuildValue("IIII", count[0], count[1], count[2], count[3]);
@@ -49,32 +63,57 @@ static inline uint8_t *write_count(uint8_t *out, Slice label, uint32_t count) {
     return end;
 }
 
-PyObject *tally_render(Tally *self, PyObject *args) {
+/* Writes a member of the `campaigns` object, and a comma. */
+static bool write_cell(Buffer *json, const Sheet *sheet, const Cell *cell) {
     enum { ROOM_FOR_COUNTS = 160 };
+    uint8_t *out = buffer_reserve(json, 6 * (size_t)cell->campaign.size + ROOM_FOR_COUNTS);
+    if (!out) return false;
+    out = json_quote(sheet_name(sheet, cell->campaign), out);
+    out = write_count(out, SLICE(":{\"impressions\":"), cell->counts[0]);
+    out = write_count(out, SLICE(",\"clicks\":"), cell->counts[1]);
+    out = write_count(out, SLICE(",\"invalid_impressions\":"), cell->counts[2]);
+    out = write_count(out, SLICE(",\"invalid_clicks\":"), cell->counts[3]);
+    *out++ = '}';
+    *out++ = ',';
+    json->size = (size_t)(out - json->at);
+    return true;
+}
+
+static bool write_cells(Buffer *json, const Sheet *sheet, PyObject *advertiser, PyObject *campaign) {
+    if (campaign != Py_None) {
+        Key key = key_join(key_of(slice_of(advertiser)), key_of(slice_of(campaign)));
+        const Cell *cell = map_find(&sheet->cells, key, sizeof *cell);
+        return !cell || write_cell(json, sheet, cell);
+    }
+    Cells cells = cells_of(sheet, advertiser);
+    for (size_t i = 0; i < cells.count; i++)
+        if (!write_cell(json, sheet, cell_at(sheet, cells, i))) return false;
+    return true;
+}
+
+PyObject *tally_render(Tally *self, PyObject *args) {
+    enum { USUAL_BYTES = 2048 };
     PyObject *advertiser, *campaign;
     long long minute;
     if (!PyArg_ParseTuple(args, "SLO", &advertiser, &minute, &campaign)) return NULL;
-    bool all = campaign == Py_None;
-    if (!all && !PyBytes_Check(campaign)) return PyErr_Format(PyExc_TypeError, "a campaign is bytes or None");
+    if (campaign != Py_None && !PyBytes_Check(campaign))
+        return PyErr_Format(PyExc_TypeError, "a campaign is bytes or None");
     SCOPED_BUFFER json = {0};
-    if (!buffer_append(&json, "{", 1)) return NULL;
-    FOR_MINUTES(index, &self->minutes, minute, Py_MIN(minute, END_OF_TIME) + 1) {
-        const Sheet *sheet = minutes_at(&self->minutes, index).state;
-        FOR_CELLS(cell, sheet, all ? first_cell(sheet, advertiser) : find_cell(sheet, advertiser, campaign)) {
-            uint8_t *out = buffer_reserve(&json, 6 * (size_t)cell->campaign.size + ROOM_FOR_COUNTS);
-            if (!out) return NULL;
-            out = json_quote(sheet_name(sheet, cell->campaign), out);
-            out = write_count(out, SLICE(":{\"impressions\":"), cell->counts[0]);
-            out = write_count(out, SLICE(",\"clicks\":"), cell->counts[1]);
-            out = write_count(out, SLICE(",\"invalid_impressions\":"), cell->counts[2]);
-            out = write_count(out, SLICE(",\"invalid_clicks\":"), cell->counts[3]);
-            *out++ = '}';
-            if (all && cell->next) *out++ = ',';
-            json.size = (size_t)(out - json.at);
-            if (!all) break;
-        }
-    }
+    if (!buffer_reserve(&json, USUAL_BYTES) || !buffer_append(&json, "{", 1)) return NULL;
+    FOR_MINUTES(index, &self->minutes, minute, Py_MIN(minute, END_OF_TIME) + 1)
+    if (!write_cells(&json, minutes_at(&self->minutes, index).state, advertiser, campaign)) return NULL;
+    json.size -= json.size > 1; /* The last comma. */
     return buffer_append(&json, "}", 1) ? buffer_to_bytes(&json) : NULL;
+}
+
+static bool list_windows(PyObject *list, const Sheet *sheet, const Window **windows, size_t count, PyObject *minute) {
+    for (size_t i = 0; i < count; i++) __builtin_prefetch(sheet_name(sheet, windows[i]->advertiser).at);
+    for (size_t i = 0; i < count; i++) {
+        SCOPED_OBJECT *advertiser = name_to_str(sheet, windows[i]->advertiser);
+        SCOPED_OBJECT *window = advertiser ? PyTuple_Pack(2, advertiser, minute) : NULL;
+        if (!window || PyList_Append(list, window) < 0) return false;
+    }
+    return true;
 }
 
 PyObject *tally_changed(Tally *self, PyObject *unused) {
@@ -85,11 +124,14 @@ PyObject *tally_changed(Tally *self, PyObject *unused) {
         Sheet *sheet = item.state;
         if (!sheet->any_changed) continue;
         SCOPED_OBJECT *minute = PyLong_FromLongLong(item.minute);
+        if (!minute) return NULL;
         uint8_t *flags = sheet->changed.at, *end = flags + sheet->changed.size;
-        for (uint8_t *flag = flags; (flag = memchr(flag, true, (size_t)(end - flag))); *flag = false) {
-            Name advertiser = sheet_window(sheet, (uint32_t)(flag - flags) + 1)->advertiser;
-            SCOPED_OBJECT *window = Py_BuildValue("NO", name_to_str(sheet, advertiser), minute);
-            if (!window || PyList_Append(result, window) < 0) return NULL;
+        for (uint8_t *flag = flags; flag;) {
+            const Window *windows[BLOCK];
+            size_t count = 0;
+            for (; count < BLOCK && (flag = memchr(flag, true, (size_t)(end - flag))); *flag++ = false)
+                __builtin_prefetch(&(windows[count++] = sheet_window(sheet, (uint32_t)(flag - flags) + 1))->advertiser);
+            if (!list_windows(result, sheet, windows, count, minute)) return NULL;
         }
         sheet->any_changed = false;
     }
