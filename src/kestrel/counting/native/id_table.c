@@ -147,9 +147,15 @@ static uint8_t examine(const IdTable *table, const Batch *batch, Visit visit) {
     return flags | ADDED;
 }
 
-static ALWAYS_INLINE void prefetch_tags(const Shard *shard, Key key) {
-    size_t home = shard_home(shard, key) * sizeof *shard->tags;
-    for (size_t line = 0; line < LINES; line++) prefetch_at(shard->tags, home + 64 * line);
+/* A prefetch waits for its page walk, and only in a tight loop do the walks overlap. */
+static ALWAYS_INLINE void prefetch_some(const IdTable *table, const Key *keys, size_t count) {
+    const Shard *shards[BURST];
+    uintptr_t tags[BURST];
+    for (size_t i = 0; i < count; i++) __builtin_prefetch(shards[i] = shard_of(table, keys[i]), 1);
+    for (size_t i = 0; i < count; i++)
+        tags[i] = (uintptr_t)shards[i]->tags + shard_home(shards[i], keys[i]) * sizeof(uint16_t);
+    for (size_t i = 0; i < count; i++)
+        for (size_t line = 0; line < LINES; line++) prefetch_at((void *)tags[i], 64 * line);
 }
 
 /* Marks at most BURST records, in stages, so that their cache misses overlap.
@@ -159,6 +165,7 @@ static ALWAYS_INLINE void prefetch_tags(const Shard *shard, Key key) {
 static bool mark_some(IdTable *table, const Batch batch, size_t start, size_t end) {
     Visit fresh[BURST], alike[BURST];
     size_t added = 0, suspects = 0;
+    prefetch_some(table, batch.keys + end, Py_MIN(BURST, batch.records - end));
     for (size_t i = start; i < end; i++) {
         Shard *shard = shard_of(table, batch.keys[i]);
         bool fits = shard->room >= BURST && batch.minute[i] < shard->until;
@@ -166,8 +173,6 @@ static bool mark_some(IdTable *table, const Batch batch, size_t start, size_t en
         fresh[i - start].shard = shard;
     }
     for (size_t i = start; i < end; i++) {
-        if (i + 2 * BURST < batch.records) __builtin_prefetch(shard_of(table, batch.keys[i + 2 * BURST]), 1);
-        if (i + BURST < batch.records) prefetch_tags(shard_of(table, batch.keys[i + BURST]), batch.keys[i + BURST]);
         Shard *shard = fresh[i - start].shard;
         size_t slot = shard_home(shard, batch.keys[i]);
         batch.flags[i] = 0;
@@ -191,8 +196,7 @@ bool id_table_mark(IdTable *table, const Key *keys, const int64_t *minute, const
                    size_t records) {
     if (!table->ahead.shards && !(table->ahead.shards = calloc(1, sizeof(Shard)))) return false;
     Batch batch = {keys, minute, late, flags, records};
-    for (size_t i = 0; i < Py_MIN(2 * BURST, records); i++) __builtin_prefetch(shard_of(table, keys[i]), 1);
-    for (size_t i = 0; i < Py_MIN(BURST, records); i++) prefetch_tags(shard_of(table, keys[i]), keys[i]);
+    prefetch_some(table, keys, Py_MIN(BURST, records));
     for (size_t start = 0; start < records; start += BURST)
         if (!mark_some(table, batch, start, Py_MIN(start + BURST, records))) return false;
     return true;

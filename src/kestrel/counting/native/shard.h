@@ -17,8 +17,8 @@
 #define BURST 64
 
 /* The share of slots in use in a new shard, when it is due to be replaced, and when it must be. */
-#define LOAD_NEW 0.76
-#define LOAD_DUE 0.90
+#define LOAD_NEW 0.72
+#define LOAD_DUE 0.89
 #define LOAD_LIMIT 0.96
 
 /* All zeros has no entries and no room. */

@@ -3,7 +3,7 @@
 #include "module.h"
 #include "views.h"
 
-#define BLOCK 64
+#define BLOCK 256
 
 static void clear_sheet(void *state) {
     Sheet *sheet = state;
@@ -70,17 +70,25 @@ static bool count_block(Tally *self, const Batch *batch, size_t start, size_t en
         size_t record;
         Sheet *sheet;
         Key key;
+        const void *wanted;
     } block[BLOCK], *last = block;
     for (size_t i = start; i < end; i++) {
-        if (!batch->where[i]) continue;
-        if (!(last->sheet = minutes_state(&self->minutes, batch->minute[i], sizeof(Sheet)))) return false;
         last->record = i;
-        last->key = key_join(hasher_key(&batch->advertiser_keys, i), hasher_key(&batch->campaign_keys, i));
-        map_prefetch_slot(&last->sheet->cells, last->key);
-        last++;
+        last += batch->where[i] != 0;
     }
+    for (typeof(last) item = block; item < last; item++) item->key = hasher_key(&batch->advertiser_keys, item->record);
     for (typeof(last) item = block; item < last; item++)
-        map_prefetch_entry(&item->sheet->cells, item->key, sizeof(Cell));
+        item->key = key_join(item->key, hasher_key(&batch->campaign_keys, item->record));
+    for (typeof(last) item = block; item < last; item++) {
+        if (!(item->sheet = minutes_state(&self->minutes, batch->minute[item->record], sizeof(Sheet)))) return false;
+        item->wanted = item->sheet->cells.count ? map_first_slot(&item->sheet->cells, item->key) : NULL;
+    }
+    for (typeof(last) item = block; item < last; item++) __builtin_prefetch(item->wanted);
+    for (typeof(last) item = block; item < last; item++) {
+        const MapSlot *slot = item->wanted;
+        item->wanted = slot && slot->number ? sheet_cell(item->sheet, slot->number) : NULL;
+    }
+    for (typeof(last) item = block; item < last; item++) prefetch_at(item->wanted, 0), prefetch_at(item->wanted, 47);
     for (typeof(last) item = block; item < last; item++) {
         size_t i = item->record;
         Cell *cell = map_find(&item->sheet->cells, item->key, sizeof *cell);
