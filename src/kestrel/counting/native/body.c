@@ -102,15 +102,6 @@ bool read_body(Body *body, Slice text, bool array) {
         return refuse(body, "the body is gzipped; say so with the header Content-Encoding: gzip");
     Intake *intake = body->intake;
     size_t rows = intake->rows.size, placements = intake->placements.size;
-    uint16_t *lanes = (uint16_t *)buffer_reserve(&intake->decoder.specials, text.size / 8 + 32);
-    if (!lanes) return false;
-    size_t at = 0;
-    for (; at + VECTOR <= text.size; at += VECTOR) *lanes++ = (uint16_t)json_special_lanes(text.at + at);
-    uint8_t tail[VECTOR] = {0};
-    memcpy(tail, text.at + at, text.size - at);
-    *lanes++ = (uint16_t)json_special_lanes(tail);
-    memset(lanes, 0xff, 8);
-    intake->decoder.body = text.at;
     bool read = (array ? read_array : read_lines)(body, without_byte_order_mark(text));
     if (read) intake->events += body->events;
     else intake->rows.size = rows, intake->placements.size = placements;

@@ -98,12 +98,9 @@ static __attribute__((noinline)) bool read_joint(Json *json, bool first, Joint *
 }
 
 /* `json_value`, from `at`. Returns the value's end, or NULL. The usual values are read without a call. */
-static ALWAYS_INLINE const uint8_t *read_value(const uint8_t *body, const uint8_t *bits, Json *json, const uint8_t *at, JsonValue *value, int depth) {
+static ALWAYS_INLINE const uint8_t *read_value(Json *json, const uint8_t *at, JsonValue *value, int depth) {
     if (at < json->end && *at == '"') {
-        size_t offset = (size_t)(at + 1 - body);
-        uint64_t word;
-        while (!(word = load_word(bits + offset / 8) >> offset % 8)) offset += 56;
-        const uint8_t *stop = body + offset + __builtin_ctzll(word);
+        const uint8_t *stop = json_skip_plain(at + 1, json->readable);
         if (stop < json->end && *stop == '"') {
             *value = (JsonValue){{at + 1, (size_t)(stop - at - 1)}, JSON_STRING};
             return stop + 1;
@@ -137,7 +134,7 @@ static Outcome read_members(Decoder *decoder, Json *json, Event *event) {
         }
         int field = joint->field;
         JsonValue *value = &event->values[field];
-        if (!(at = read_value(decoder->body, decoder->specials.at, json, at, value, decoder->nesting - 1))) break;
+        if (!(at = read_value(json, at, value, decoder->nesting - 1))) break;
         if (field != EXTRA) {
             repeated |= seen & 1u << field;
             seen |= 1u << field;

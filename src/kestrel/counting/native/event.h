@@ -23,8 +23,6 @@ typedef struct {
     int event_bytes, nesting, name_bytes;
     /* What last followed each field, and each of an event's unknown members. In EXTRA's place, what began an event. */
     Joint joints[FIELDS + UNKNOWN_JOINTS];
-    const uint8_t *body;
-    Buffer specials;
     /* The current event's unknown fields, as JSON. */
     Buffer extra;
     /* Why the current event was rejected. */
