@@ -26,6 +26,7 @@ from kestrel.counting.definition import Counter, Ids, supports
 from kestrel.counting.fold import Fold
 from kestrel.counting.sums import Sums
 from kestrel.counting.text import Text, hash_keys
+from kestrel.counting.versions import definition_of
 from kestrel.errors import Damaged, Invalid
 from kestrel.history.schema import PACKED
 from kestrel.history.tally import count_batches
@@ -140,6 +141,45 @@ def fuzz_decoding(random: Random) -> None:
         assert not router.drain()
 
 
+def decode(router: Router, body: bytes, array: bool):
+    try:
+        outcome = router.add(exactly(body), array)
+    except Invalid as error:
+        return str(error)
+    return outcome, b"".join(chunk.rows for chunk in router.drain())
+
+
+def fuzz_repeated_layout(random: Random) -> None:
+    """A router remembers what lay between the last event's values. It must decode as one that has seen nothing."""
+    model = random_event(random, NOW, 20) | {random.choice("xyé") * n: random.choice(UNKNOWN) for n in (1, 2, 12)}
+    names = random.sample(list(model), len(model))
+    style = random.choice([{"separators": (",", ":")}, {}, {"indent": 0}, {"separators": (" ,", "\t: ")}])
+    router, texts = Router(1), []
+    for _ in range(12):
+        event = model | random_event(random, NOW, 20)
+        text = json.dumps({name: event[name] for name in names if random.random() < 0.97}, **style).encode()
+        texts.append(mutate(random, text))
+        for body, array in ((b"[%s]" % texts[-1], True), (texts[-1], False)):
+            assert decode(router, body, array) == decode(Router(1), body, array)
+    lines = [line for line in b"\n".join([b"{}", *texts]).split(b"\n") if line.strip(b" \t\r")]
+    alone = [decode(Router(1), b"\n" + line, array=False) for line in lines]
+    rejected = [(index, reason) for index, ((_, reasons), _) in enumerate(alone) for _, reason in reasons]
+    assert decode(router, b"\n".join(lines), False) == ((len(lines), rejected), b"".join(rows for _, rows in alone))
+
+
+def fuzz_addresses(random: Random) -> None:
+    def address() -> str:
+        return ".".join(str(random.choice([0, 1, 9, 10, 99, 100, 255, random.randrange(256)])) for _ in range(4))
+
+    networks = [f"{address()}/{random.choice([2, 8, 13, 14, 15, 16, 17, 24, 32])}" for _ in range(random.randrange(12))]
+    texts = [address() for _ in range(20)] + [network.partition("/")[0] for network in networks]
+    texts = [mutate(random, text.encode()).decode("latin-1") for text in texts]
+    minute = np.zeros(len(texts), np.int64)
+    columns = Columns(minute, minute, minute > 0, lambda _: Text.from_arrow(pa.array(texts)))
+    blocked = definition_of(epoch(block_ips=networks)).blocked(columns)
+    assert blocked.tolist() == [naive.in_networks(text, networks) for text in texts]
+
+
 def fuzz_rows(random: Random) -> None:
     """Checksums keep damaged rows away, but even such rows must not be read out of bounds."""
     rows = exactly(mutate(random, rows_of([random_event(random, NOW, 5) | {"x": UNKNOWN} for _ in range(4)])))
@@ -179,7 +219,14 @@ def fuzz_packing(random: Random) -> None:
 
 
 def run(seed: int) -> None:
-    for target in (fuzz_decoding, fuzz_rows, fuzz_columns_and_rules, fuzz_packing):
+    for target in (
+        fuzz_decoding,
+        fuzz_repeated_layout,
+        fuzz_addresses,
+        fuzz_rows,
+        fuzz_columns_and_rules,
+        fuzz_packing,
+    ):
         target(Random(seed))
 
 

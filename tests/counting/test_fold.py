@@ -152,6 +152,35 @@ def test_the_digest_notices_any_difference():
     assert len(set(digests)) == len(logs) and digests[-1] == 0 and max(digests) < 2**63
 
 
+def test_the_digest_is_the_same_in_every_release():
+    fold = Fold(Settings())
+    fold.add(columns_of([event(), event(id="2", type="click", campaign="d", time=NOW + 60_000)]), 0, PLAIN)
+    assert fold.digest(0, END_OF_TIME) == 2546283272884832357
+
+
+def test_counts_and_caps_hold_while_their_tables_grow():
+    """Each batch brings new campaigns and users, and repeats earlier ones that may not have moved yet."""
+    random, fold, rules, log = Random(1), Fold(Settings()), {"max_clicks_per_user": 1}, []
+    for known in range(1000, 121_000, 1000):
+        numbers = [*range(known - 1000, known), *random.sample(range(known), 300)]
+        batch = [event(advertiser=n % 7, campaign=n, user="u", type="click") for n in numbers]
+        log += [each | {"id": len(log) + index} for index, each in enumerate(batch)]
+        fold.add(columns_of(log[-len(batch) :]), 0, [(0, epoch(**rules))])
+    expected = naive.count(log, lambda _: rules)
+    assert counts_of(fold.table()) == expected
+    for advertiser, minute in fold.changed():
+        for campaign, counts in json.loads(fold.render(advertiser, minute)).items():
+            assert tuple(counts.values()) == expected.pop((advertiser, campaign, minute))
+    assert not expected
+
+
+def test_many_changed_windows_are_each_listed_once():
+    fold, names = Fold(Settings()), [str(n) for n in range(200)]
+    for number, some in enumerate([names, names[:32], names[1::3], names[-64:], []]):
+        fold.add(columns_of([event(id=number, advertiser=name) for name in some]), 0, PLAIN)
+        assert fold.changed() == [(name, MINUTE) for name in some]
+
+
 def test_an_empty_window():
     fold = Fold(Settings())
     assert (fold.render("\ud800", MINUTE), fold.counts("a", 0, END_OF_TIME), len(fold.table())) == (b"{}", {}, 0)

@@ -51,14 +51,17 @@ class Ranks:
         self,
         advertiser: Text,
         campaign: Text,
-        minute: _Minutes,
         clicks: NDArray[np.int32],
+        minute: _Minutes,
         clicker: Text,
         cap: int,
         out: Mask,
         /,
     ) -> None:
-        """Set `out` for each of `clicks` that `cap` others precede for its clicker, campaign and minute."""
+        """Set `out` for each of `clicks` that `cap` others precede for its clicker, campaign and minute.
+
+        `minute` and `clicker` have a value for each of `clicks`, which are indexes into the rest.
+        """
     def forget(self, until: int, /) -> None: ...
     def memory_bytes(self) -> int: ...
 

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from kestrel import limits
 from kestrel.counting import _native
-from kestrel.counting.text import utf8
+from kestrel.counting.text import UINT32, utf8
 from kestrel.errors import Invalid
 
 
@@ -55,7 +55,7 @@ class Router:
     def drain(self, max_bytes: int = sys.maxsize) -> list[Chunk]:
         """By partition. One with more than `max_bytes` of rows gets several chunks, in order."""
         return [
-            Chunk(partition, rows, len(ordinals) // 4, min_time, max_time, np.frombuffer(ordinals, np.uint32))
+            Chunk(partition, rows, len(ordinals) // 4, min_time, max_time, np.frombuffer(ordinals, UINT32))
             for partition, rows, min_time, max_time, ordinals in sorted(
                 self._router.drain(max_bytes), key=itemgetter(0)
             )

@@ -120,10 +120,11 @@ class Counter:
     def _apply(self, definition: Definition, columns: Columns, where: Mask) -> Mask:
         invalid = definition.blocked(columns)
         if definition.click_cap is not None and (passed := _native.valid_clicks(columns.click, where, invalid)):
-            clicks = np.frombuffer(passed, INT32)
-            clicker = definition.clicker(columns.pick(clicks))
+            records = np.frombuffer(passed, INT32)
+            clicks = columns.pick(records)
             advertiser, campaign = columns.text("advertiser"), columns.text("campaign")
-            self._clicks.cap(advertiser, campaign, columns.minute, clicks, clicker, definition.click_cap, invalid)
+            clicker = definition.clicker(clicks)
+            self._clicks.cap(advertiser, campaign, records, clicks.minute, clicker, definition.click_cap, invalid)
         return invalid
 
     def _definition(self, epoch: Epoch) -> Definition:

@@ -14,7 +14,7 @@ Keys = NDArray[np.uint64]
 
 # NumPy takes these faster than the types that they stand for, which counts in a batch of 50 events.
 BOOL, UINT8, INT32 = np.dtype(np.bool_), np.dtype(np.uint8), np.dtype(np.int32)
-INT64, UINT64 = np.dtype(np.int64), np.dtype(np.uint64)
+UINT32, INT64, UINT64 = np.dtype(np.uint32), np.dtype(np.int64), np.dtype(np.uint64)
 
 
 def utf8(text: str) -> bytes:

@@ -10,10 +10,14 @@ typedef struct {
     Address first, last;
 } Range;
 
+#define SECTION_BITS 14
+
 typedef struct {
     Buffer v4, v6;
     /* The IPv4 /16 networks that a range touches. */
     Filter touched;
+    /* For each section of the IPv4 addresses, how many ranges start before it. A search then stays in few lines. */
+    uint32_t before[(1 << SECTION_BITS) + 1];
 } Networks;
 
 /* Reads a number up to 255 from the low end of a word, and shifts it out. Leading zeros are refused, since some
@@ -107,22 +111,26 @@ static bool compile(void *state, Slice *values, size_t count) {
     }
     merge(&networks->v6);
     const Range *v4 = (const Range *)networks->v4.at;
-    for (size_t i = 0, kept = merge(&networks->v4); i < kept; i++)
+    for (size_t i = 0, kept = merge(&networks->v4); i < kept; i++) {
+        networks->before[(v4[i].first >> (32 - SECTION_BITS)) + 1]++;
         for (size_t top = (size_t)(v4[i].first >> 16); top <= v4[i].last >> 16; top++)
             filter_add(&networks->touched, top);
+    }
+    for (size_t i = 1; i < Py_ARRAY_LENGTH(networks->before); i++) networks->before[i] += networks->before[i - 1];
     return true;
 }
 
-static bool contains(const Buffer *list, Address address) {
-    const Range *range = (const Range *)list->at;
-    size_t count = list->size / sizeof(Range);
+static bool contains(const Range *range, size_t count, Address address) {
     for (; count > 1; count -= count / 2) range += range[count / 2].first <= address ? count / 2 : 0;
     return count && range->first <= address && address <= range->last;
 }
 
 static inline bool contains_v4(const void *state, uint32_t address) {
     const Networks *networks = state;
-    return filter_has(&networks->touched, address >> 16) && contains(&networks->v4, address);
+    if (!filter_has(&networks->touched, address >> 16)) return false;
+    const uint32_t *before = &networks->before[address >> (32 - SECTION_BITS)];
+    size_t first = before[0] - (before[0] > 0); /* The last range to start before the section may reach into it. */
+    return contains((const Range *)networks->v4.at + first, before[1] - first, address);
 }
 
 static void flag_ipv4(const void *state, const uint32_t *addresses, size_t count, uint8_t *flags) {
@@ -142,7 +150,8 @@ static bool matches(void *state, Slice text) {
     if (parse_v4(text, &address)) return contains_v4(networks, (uint32_t)address);
     if (!parse_v6(text, &address)) return false;
     /* A dual-stack server logs an IPv4 client as ::ffff:a.b.c.d. */
-    return contains(&networks->v6, address) || (address >> 32 == 0xffff && contains_v4(networks, (uint32_t)address));
+    return contains((const Range *)networks->v6.at, networks->v6.size / sizeof(Range), address) ||
+           (address >> 32 == 0xffff && contains_v4(networks, (uint32_t)address));
 }
 
 static void clear(void *state) {

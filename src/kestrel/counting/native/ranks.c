@@ -41,7 +41,7 @@ PyObject *valid_clicks(PyObject *module, PyObject *args) {
 }
 
 typedef struct {
-    /* `clickers` has a value for each of `records`, and the rest one for each record of the batch. */
+    /* `clickers` and `minute` have a value for each of `records`, and the rest one for each record of the batch. */
     Hasher advertisers, campaigns, clickers;
     const uint32_t *records;
     const int64_t *minute;
@@ -58,7 +58,7 @@ static bool cap_block(Ranks *self, const Clicks *clicks, size_t start, size_t en
     for (size_t i = start; i < end; i++) {
         if (!text_at(clicks->clickers.text, i).size) continue;
         size_t record = last->record = clicks->records[i];
-        if (!(last->map = minutes_state(&self->minutes, clicks->minute[record], sizeof(Map)))) return false;
+        if (!(last->map = minutes_state(&self->minutes, clicks->minute[i], sizeof(Map)))) return false;
         Key pair = key_join(hasher_key(&clicks->advertisers, record), hasher_key(&clicks->campaigns, record));
         last->key = key_join(pair, hasher_key(&clicks->clickers, i));
         map_prefetch_slot(last->map, last->key);
@@ -76,7 +76,7 @@ static bool cap_block(Ranks *self, const Clicks *clicks, size_t start, size_t en
 static PyObject *ranks_cap(Ranks *self, PyObject *args) {
     PyObject *advertiser_text, *campaign_text, *minute, *record_array, *clicker_text, *output;
     unsigned cap;
-    if (!PyArg_ParseTuple(args, "OOOOOIO", &advertiser_text, &campaign_text, &minute, &record_array, &clicker_text,
+    if (!PyArg_ParseTuple(args, "OOOOOIO", &advertiser_text, &campaign_text, &record_array, &minute, &clicker_text,
                           &cap, &output))
         return NULL;
     SCOPED_VIEWS(views);
@@ -84,7 +84,7 @@ static PyObject *ranks_cap(Ranks *self, PyObject *args) {
     Text clickers = view_text(&views, clicker_text);
     size_t records = advertisers.records, count = clickers.records;
     Clicks clicks = {.records = view_array(&views, record_array, count * sizeof(uint32_t)), .cap = cap};
-    clicks.minute = view_array(&views, minute, records * sizeof(int64_t));
+    clicks.minute = view_array(&views, minute, count * sizeof(int64_t));
     clicks.invalid = view_output(&views, output, records);
     if (views.failed) return NULL;
     if (campaigns.records != records) return PyErr_Format(PyExc_TypeError, "the columns differ in length");

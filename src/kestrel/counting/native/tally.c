@@ -64,32 +64,42 @@ typedef struct {
     const uint8_t *click, *invalid, *where;
 } Batch;
 
+/* A record on its way to its cell. */
+typedef struct {
+    size_t record;
+    Sheet *sheet;
+    Key key;
+    /* What to fetch next: its slot, and then its cell. */
+    const void *wanted;
+} Item;
+
+/* A prefetch waits for its page walk, and only in a tight loop do the walks overlap. */
+static void prefetch_cells(Item *items, Item *end) {
+    for (Item *item = items; item < end; item++)
+        item->wanted = item->sheet->cells.count ? map_first_slot(&item->sheet->cells, item->key) : NULL;
+    for (Item *item = items; item < end; item++) __builtin_prefetch(item->wanted);
+    for (Item *item = items; item < end; item++) {
+        const MapSlot *slot = item->wanted;
+        item->wanted = slot && slot->number ? sheet_cell(item->sheet, slot->number) : NULL;
+    }
+    for (Item *item = items; item < end; item++)
+        prefetch_at(item->wanted, 0), prefetch_at(item->wanted, sizeof(Cell) - 1);
+}
+
 /* Counts the records from `start` to `end`, at most BLOCK of them. */
 static bool count_block(Tally *self, const Batch *batch, size_t start, size_t end) {
-    struct {
-        size_t record;
-        Sheet *sheet;
-        Key key;
-        const void *wanted;
-    } block[BLOCK], *last = block;
+    Item items[BLOCK], *last = items;
     for (size_t i = start; i < end; i++) {
         last->record = i;
         last += batch->where[i] != 0;
     }
-    for (typeof(last) item = block; item < last; item++) item->key = hasher_key(&batch->advertiser_keys, item->record);
-    for (typeof(last) item = block; item < last; item++)
+    for (Item *item = items; item < last; item++) item->key = hasher_key(&batch->advertiser_keys, item->record);
+    for (Item *item = items; item < last; item++) {
         item->key = key_join(item->key, hasher_key(&batch->campaign_keys, item->record));
-    for (typeof(last) item = block; item < last; item++) {
         if (!(item->sheet = minutes_state(&self->minutes, batch->minute[item->record], sizeof(Sheet)))) return false;
-        item->wanted = item->sheet->cells.count ? map_first_slot(&item->sheet->cells, item->key) : NULL;
     }
-    for (typeof(last) item = block; item < last; item++) __builtin_prefetch(item->wanted);
-    for (typeof(last) item = block; item < last; item++) {
-        const MapSlot *slot = item->wanted;
-        item->wanted = slot && slot->number ? sheet_cell(item->sheet, slot->number) : NULL;
-    }
-    for (typeof(last) item = block; item < last; item++) prefetch_at(item->wanted, 0), prefetch_at(item->wanted, 47);
-    for (typeof(last) item = block; item < last; item++) {
+    prefetch_cells(items, last);
+    for (Item *item = items; item < last; item++) {
         size_t i = item->record;
         Cell *cell = map_find(&item->sheet->cells, item->key, sizeof *cell);
         if (!cell)
