@@ -174,6 +174,21 @@ def test_counts_and_caps_hold_while_their_tables_grow():
     assert not expected
 
 
+@pytest.mark.parametrize("traffic_goes_on", [True, False])
+def test_a_large_minute_is_freed_by_later_batches_or_by_the_next_cutover(traffic_goes_on):
+    counter, schedule = Counter(), [(0, epoch(max_clicks_per_user=1))]
+    counter.add(columns_of([event(campaign=n, user="u", type="click") for n in range(100_000)]), schedule)
+    assert counter.memory_bytes > 10 << 20
+    counter.forget(MINUTE + 1)
+    assert not len(counter.table())
+    if traffic_goes_on:
+        for _ in range(20):
+            counter.add(columns_of([event(type="click", time=NOW + 60_000)]), schedule)
+    else:
+        counter.forget(MINUTE + 2)
+    assert counter.memory_bytes < 4096
+
+
 def test_many_changed_windows_are_each_listed_once():
     fold, names = Fold(Settings()), [str(n) for n in range(200)]
     for number, some in enumerate([names, names[:32], names[1::3], names[-64:], []]):

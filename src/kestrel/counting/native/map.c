@@ -1,46 +1,8 @@
 #include "map.h"
 
-#include <sys/mman.h>
-
 /* While a map grows, each MOVE_EVERY new entries move the contents of MOVED_SLOTS old slots. */
 #define MOVE_EVERY 32
 #define MOVED_SLOTS 256
-
-/* malloc may copy or clear up to 32 MiB in one call. Mapped memory is remapped instead, and cleared as it is used. */
-#ifdef MREMAP_MAYMOVE
-#define MAPPED_BYTES (1 << 20)
-#else
-#define MAPPED_BYTES SIZE_MAX
-#endif
-
-static void *allocate(size_t bytes) {
-    if (bytes < MAPPED_BYTES) return calloc(1, bytes);
-    void *mapped = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    return mapped == MAP_FAILED ? NULL : mapped;
-}
-
-static void release(void *block, size_t bytes) {
-    if (bytes < MAPPED_BYTES) free(block);
-    else munmap(block, bytes);
-}
-
-static void *enlarge(void *block, size_t bytes, size_t new_bytes) {
-    if (new_bytes < MAPPED_BYTES) return realloc(block, new_bytes);
-#ifdef MREMAP_MAYMOVE
-    if (bytes >= MAPPED_BYTES) {
-        void *mapped = mremap(block, bytes, new_bytes, MREMAP_MAYMOVE);
-        return mapped == MAP_FAILED ? NULL : mapped;
-    }
-#endif
-    void *larger = allocate(new_bytes);
-    if (larger && block) memcpy(larger, block, bytes), free(block);
-    return larger;
-}
-
-static void index_free(MapIndex *index) {
-    release(index->slots, index->capacity * sizeof(MapSlot));
-    *index = (MapIndex){0};
-}
 
 static void place(MapIndex index, MapSlot slot) {
     uint32_t at = map_home(index, slot.hash);
@@ -57,12 +19,14 @@ static void move_some(Map *map) {
         MapSlot slot = old.slots[at & last];
         if (slot.number && slot.hash >= start * each && slot.hash < map->unmoved) place(map->index, slot);
     }
-    if (!(map->unmoved = start * each)) index_free(&map->old);
+    if ((map->unmoved = start * each)) return;
+    block_free(old.slots, old.capacity * sizeof(MapSlot));
+    map->old = (MapIndex){0};
 }
 
 static bool grow_index(Map *map) {
     uint32_t capacity = map->index.capacity ? map->index.capacity * 2 : 8;
-    MapSlot *slots = capacity ? allocate(capacity * sizeof(MapSlot)) : NULL;
+    MapSlot *slots = capacity ? block_new(capacity * sizeof(MapSlot)) : NULL;
     if (!slots) return false;
     map->old = map->index;
     map->index = (MapIndex){slots, capacity};
@@ -72,7 +36,7 @@ static bool grow_index(Map *map) {
 
 static bool grow_entries(Buffer *entries, size_t entry_size) {
     size_t capacity = entries->size + entries->size / 2 + 2 * entry_size;
-    uint8_t *at = enlarge(entries->at, entries->capacity, capacity);
+    uint8_t *at = block_enlarge(entries->at, entries->capacity, capacity);
     if (at) *entries = (Buffer){at, entries->size, capacity};
     return at;
 }
@@ -89,9 +53,15 @@ void *map_add(Map *map, Key key, size_t entry_size) {
     return entry;
 }
 
-void map_free(Map *map) {
-    release(map->entries.at, map->entries.capacity);
-    index_free(&map->index);
-    index_free(&map->old);
+void map_discard(Map *map, Litter **litter) {
+    block_discard(map->entries.at, map->entries.capacity, litter);
+    block_discard(map->index.slots, map->index.capacity * sizeof(MapSlot), litter);
+    block_discard(map->old.slots, map->old.capacity * sizeof(MapSlot), litter);
     *map = (Map){0};
+}
+
+void map_free(Map *map) {
+    Litter *litter = NULL;
+    map_discard(map, &litter);
+    litter_free_all(&litter);
 }

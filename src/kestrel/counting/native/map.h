@@ -4,7 +4,7 @@
  */
 #pragma once
 
-#include "base.h"
+#include "blocks.h"
 
 typedef struct {
     /* Having part of the key here spares most visits to the entries, both to probe and to grow. */
@@ -19,7 +19,7 @@ typedef struct {
 
 /* All zeros is an empty map. */
 typedef struct {
-    /* Only `map_add` and `map_free` may resize it. */
+    /* Only map.c may resize it. */
     Buffer entries;
     MapIndex index, old;
     /* Hashes below this are still in the old index. */
@@ -73,7 +73,9 @@ static ALWAYS_INLINE void map_prefetch_entry(const Map *map, Key key, size_t ent
 
 /* Adds a zeroed entry for a new key, which may move the others. NULL with MemoryError set on failure. */
 void *map_add(Map *map, Key key, size_t entry_size);
+/* Both leave it empty. */
 void map_free(Map *map);
+void map_discard(Map *map, Litter **litter);
 
 static inline size_t map_bytes(const Map *map) {
     return map->entries.capacity + ((size_t)map->index.capacity + map->old.capacity) * sizeof(MapSlot);

@@ -15,6 +15,8 @@ typedef struct {
     PyObject_HEAD
     /* A Map of Occurrences for each minute. */
     Minutes minutes;
+    /* Of the minutes last forgotten. Each batch of clicks frees some. */
+    Litter *litter;
 } Ranks;
 
 static void clear_minute(void *map) { map_free(map); }
@@ -91,6 +93,7 @@ static PyObject *ranks_cap(Ranks *self, PyObject *args) {
     for (size_t i = 0; i < count; i++)
         if (clicks.records[i] >= records) return PyErr_Format(PyExc_IndexError, "there is no such record");
 
+    litter_free_some(&self->litter);
     SCOPED_HASHER advertiser_keys = hasher_for(&advertisers, count), campaign_keys = hasher_for(&campaigns, count);
     SCOPED_HASHER clicker_keys = hasher_new(&clickers);
     clicks.advertisers = advertiser_keys, clicks.campaigns = campaign_keys, clicks.clickers = clicker_keys;
@@ -102,18 +105,21 @@ static PyObject *ranks_cap(Ranks *self, PyObject *args) {
 static PyObject *ranks_forget(Ranks *self, PyObject *args) {
     long long until;
     if (!PyArg_ParseTuple(args, "L", &until)) return NULL;
-    minutes_forget(&self->minutes, until, clear_minute);
+    litter_free_all(&self->litter);
+    FOR_MINUTES(index, &self->minutes, 0, until) map_discard(minutes_at(&self->minutes, index).state, &self->litter);
+    minutes_forget(&self->minutes, until, NULL);
     Py_RETURN_NONE;
 }
 
 static PyObject *ranks_memory_bytes(Ranks *self, PyObject *unused) {
-    size_t bytes = self->minutes.items.capacity;
+    size_t bytes = self->minutes.items.capacity + litter_bytes(self->litter);
     FOR_ALL_MINUTES(index, &self->minutes) bytes += sizeof(Map) + map_bytes(minutes_at(&self->minutes, index).state);
     return PyLong_FromSize_t(bytes);
 }
 
 static void ranks_dealloc(Ranks *self) {
     minutes_forget(&self->minutes, END_OF_TIME, clear_minute);
+    litter_free_all(&self->litter);
     Py_TYPE(self)->tp_free(self);
 }
 

@@ -125,6 +125,7 @@ static PyObject *tally_add(Tally *self, PyObject *args) {
     if (views.failed) return NULL;
     if (batch.campaigns.records != records) return PyErr_Format(PyExc_TypeError, "the columns differ in length");
 
+    litter_free_some(&self->litter);
     SCOPED_HASHER advertiser_keys = hasher_new(&batch.advertisers), campaign_keys = hasher_new(&batch.campaigns);
     batch.advertiser_keys = advertiser_keys;
     batch.campaign_keys = campaign_keys;
@@ -136,12 +137,18 @@ static PyObject *tally_add(Tally *self, PyObject *args) {
 static PyObject *tally_forget(Tally *self, PyObject *args) {
     long long until;
     if (!PyArg_ParseTuple(args, "L", &until)) return NULL;
+    litter_free_all(&self->litter);
+    FOR_MINUTES(index, &self->minutes, 0, until) {
+        Sheet *sheet = minutes_at(&self->minutes, index).state;
+        map_discard(&sheet->cells, &self->litter);
+        map_discard(&sheet->windows, &self->litter);
+    }
     minutes_forget(&self->minutes, until, clear_sheet);
     Py_RETURN_NONE;
 }
 
 static PyObject *tally_memory_bytes(Tally *self, PyObject *unused) {
-    size_t bytes = self->minutes.items.capacity;
+    size_t bytes = self->minutes.items.capacity + litter_bytes(self->litter);
     FOR_ALL_MINUTES(index, &self->minutes) {
         const Sheet *sheet = minutes_at(&self->minutes, index).state;
         bytes += sizeof *sheet + map_bytes(&sheet->cells) + map_bytes(&sheet->windows);
@@ -152,6 +159,7 @@ static PyObject *tally_memory_bytes(Tally *self, PyObject *unused) {
 
 static void tally_dealloc(Tally *self) {
     minutes_forget(&self->minutes, END_OF_TIME, clear_sheet);
+    litter_free_all(&self->litter);
     Py_TYPE(self)->tp_free(self);
 }
 

@@ -40,6 +40,8 @@ typedef struct {
     PyObject_HEAD
     /* A Sheet for each minute. */
     Minutes minutes;
+    /* Of the minutes last forgotten. Each batch frees some. */
+    Litter *litter;
 } Tally;
 
 static inline Cell *sheet_cell(const Sheet *sheet, uint32_t number) {
