@@ -4,7 +4,7 @@
 #include "module.h"
 #include "views.h"
 
-#define BLOCK 32
+#define BLOCK 128
 
 typedef struct {
     Key key;
@@ -63,9 +63,9 @@ static bool cap_block(Ranks *self, const Clicks *clicks, size_t start, size_t en
         if (!(last->map = minutes_state(&self->minutes, clicks->minute[i], sizeof(Map)))) return false;
         Key pair = key_join(hasher_key(&clicks->advertisers, record), hasher_key(&clicks->campaigns, record));
         last->key = key_join(pair, hasher_key(&clicks->clickers, i));
-        map_prefetch_slot(last->map, last->key);
         last++;
     }
+    for (typeof(last) item = block; item < last; item++) map_prefetch_slot(item->map, item->key);
     for (typeof(last) item = block; item < last; item++) {
         Occurrences *entry = map_find(item->map, item->key, sizeof *entry);
         if (!entry && !(entry = map_add(item->map, item->key, sizeof *entry))) return false;
