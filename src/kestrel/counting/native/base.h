@@ -100,9 +100,7 @@ typedef struct {
 
 static inline Key key_of(Slice text) {
     XXH128_hash_t hash = XXH3_128bits(text.at, text.size);
-    Key key = {hash.low64, hash.high64};
-    __asm__("" : "+r"(key.low), "+r"(key.high)); /* Or GCC joins the halves through memory, which stalls. */
-    return key;
+    return (Key){hash.low64, hash.high64};
 }
 
 /* The key of a tuple, from the key of its first values and that of its last. Archives store keys: never change this. */
