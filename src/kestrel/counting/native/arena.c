@@ -5,8 +5,11 @@
 #define LINE 64
 #define HUGE_PAGE ((size_t)2 << 20)
 /* About two slabs lie idle, so an arena takes slabs of a size only when it would fill many. */
-#define SLABS_FROM (8 * HUGE_PAGE)
-#define LARGE_SLABS_FROM (128 * HUGE_PAGE)
+#define SMALL_SLAB HUGE_PAGE
+#define SMALL_SLABS_FROM (8 * SMALL_SLAB)
+/* Only these are on huge pages. Those spare a large table its page walks, but a first touch can take milliseconds. */
+#define LARGE_SLAB (2 * HUGE_PAGE)
+#define LARGE_SLABS_FROM (16 * LARGE_SLAB)
 
 struct Slab {
     size_t size, used, blocks;
@@ -20,7 +23,7 @@ typedef struct {
 } Label;
 
 static size_t slab_size(const Arena *arena) {
-    return arena->taken < SLABS_FROM ? 0 : arena->taken < LARGE_SLABS_FROM ? HUGE_PAGE : 4 * HUGE_PAGE;
+    return arena->taken < SMALL_SLABS_FROM ? 0 : arena->taken < LARGE_SLABS_FROM ? SMALL_SLAB : LARGE_SLAB;
 }
 
 static Slab *map_slab(Arena *arena, size_t size) {
@@ -30,7 +33,7 @@ static Slab *map_slab(Arena *arena, size_t size) {
     if (skipped) munmap(mapped, skipped);
     munmap(mapped + skipped + size, HUGE_PAGE - skipped);
 #ifdef MADV_HUGEPAGE
-    madvise(mapped + skipped, size, MADV_HUGEPAGE); /* Probes land anywhere, and each would miss the TLB. */
+    if (size == LARGE_SLAB) madvise(mapped + skipped, size, MADV_HUGEPAGE);
 #endif
     Slab *slab = (Slab *)(mapped + skipped);
     slab->size = size;

@@ -1,6 +1,6 @@
 /* Memory for blocks that are given back in about the order in which they were taken. It needs no interpreter.
  *
- * A large arena cuts its blocks from slabs of huge pages, and reuses a slab once it is empty. So steady traffic
+ * A large arena cuts its blocks from mapped slabs, and reuses a slab once it is empty. So steady traffic
  * takes no page faults and leaves no holes. A small arena uses malloc.
  */
 #pragma once
