@@ -2,6 +2,7 @@
 #include "map.h"
 #include "minutes.h"
 #include "module.h"
+#include "vectors.h"
 #include "views.h"
 
 #define BLOCK 128
@@ -21,6 +22,14 @@ typedef struct {
 
 static void clear_minute(void *map) { map_free(map); }
 
+/* Which of a mask's VECTOR values from `start` on are set. */
+static ALWAYS_INLINE uint32_t set_lanes(const uint8_t *mask, size_t start, size_t size) {
+    if (size - start >= VECTOR) return byte_lanes(load_bytes(mask + start) != 0);
+    uint32_t lanes = 0;
+    for (size_t i = start; i < size; i++) lanes |= (uint32_t)(mask[i] != 0) << (i - start);
+    return lanes;
+}
+
 PyObject *valid_clicks(PyObject *module, PyObject *args) {
     PyObject *click_mask, *where_mask, *invalid_mask;
     if (!PyArg_ParseTuple(args, "OOO", &click_mask, &where_mask, &invalid_mask)) return NULL;
@@ -30,16 +39,15 @@ PyObject *valid_clicks(PyObject *module, PyObject *args) {
     const uint8_t *invalid = view_array(&views, invalid_mask, click.size);
     if (views.failed) return NULL;
     if (click.size > INT32_MAX) return PyErr_Format(PyExc_OverflowError, "a batch must have fewer than 2**31 records");
-    uint32_t count = 0;
-    for (size_t i = 0; i < click.size; i++) count += (click.at[i] != 0) & (where[i] != 0) & !invalid[i];
-    PyObject *result = new_bytes(count * sizeof(uint32_t));
-    if (!result) return NULL;
-    uint32_t *next = bytes_of(result), *end = next + count;
-    for (uint32_t i = 0; next < end && i < click.size; i++) {
-        *next = i;
-        next += (click.at[i] != 0) & (where[i] != 0) & !invalid[i];
+    SCOPED_BUFFER found = {0};
+    for (uint32_t start = 0; start < click.size; start += VECTOR) {
+        uint32_t *next = (uint32_t *)buffer_reserve(&found, VECTOR * sizeof *next);
+        if (!next) return NULL;
+        uint32_t lanes = set_lanes(click.at, start, click.size) & set_lanes(where, start, click.size);
+        for (lanes &= ~set_lanes(invalid, start, click.size); lanes; lanes &= lanes - 1, found.size += sizeof *next)
+            *next++ = start + (uint32_t)__builtin_ctz(lanes);
     }
-    return result;
+    return buffer_to_bytes(&found);
 }
 
 typedef struct {
