@@ -10,30 +10,48 @@ typedef struct {
     Address first, last;
 } Range;
 
+#define SECTION_BITS 14
+
 typedef struct {
     Buffer v4, v6;
     /* The IPv4 /16 networks that a range touches. */
     Filter touched;
+    /* For each section of the IPv4 addresses, how many ranges start before it. A search then stays in few lines. */
+    uint32_t before[(1 << SECTION_BITS) + 1];
 } Networks;
 
-/* Four numbers up to 255. Leading zeros are refused, since some programs read them as octal. */
+/* Reads a number up to 255 from the low end of a word, and shifts it out. Leading zeros are refused, since some
+ * programs read them as octal. No branch depends on the digits, whose number no processor can predict. */
+static ALWAYS_INLINE uint32_t read_octet(uint64_t *word, size_t *digits, bool *valid) {
+    uint32_t values = (uint32_t)(*word ^ EACH_BYTE('0'));
+    size_t count = first_byte(((values | (values + 0x060606)) & 0xf0f0f0) | 0x1000000);
+    uint32_t aligned = (uint32_t)((uint64_t)values << 8 * (3 - count)) & 0xffffff;
+    uint32_t number = (aligned & 0xff) * 100 + (aligned >> 8 & 0xff) * 10 + (aligned >> 16);
+    *valid &= (count > 0) & (number <= 255) & ((count == 1) | ((uint8_t)values != 0));
+    *word >>= 8 * count;
+    *digits += count;
+    return number;
+}
+
+/* Reads two numbers with a dot between them, and then expects `next`. */
+static ALWAYS_INLINE uint32_t read_half(uint64_t word, uint8_t next, size_t *digits, bool *valid) {
+    uint32_t first = read_octet(&word, digits, valid);
+    *valid &= (uint8_t)word == '.';
+    word >>= 8;
+    uint32_t second = read_octet(&word, digits, valid);
+    *valid &= (uint8_t)word == next;
+    return first << 8 | second;
+}
+
 static bool parse_v4(Slice text, Address *address) {
     if (text.size > sizeof "255.255.255.255" - 1) return false;
-    /* Without branches on the digits, whose number no processor can predict. */
-    uint8_t padded[24] = {0};
-    const uint8_t *at = memcpy(padded, text.at, text.size);
-    uint32_t whole = 0, valid = 1;
-    for (int part = 0; part < 4; part++) {
-        uint32_t first = at[0] - '0', second = at[1] - '0', third = at[2] - '0';
-        uint32_t two = (first != 0) & (second < 10), three = two & (third < 10);
-        uint32_t number = first + two * (first * 9 + second);
-        number += three * (number * 9 + third);
-        at += 2 + two + three;
-        valid &= (first < 10) & (number <= 255) & (part == 3 ? at - 1 == padded + text.size : at[-1] == '.');
-        whole = whole << 8 | number;
-    }
-    *address = whole;
-    return valid;
+    uint8_t padded[16] = {0};
+    memcpy(padded, text.at, text.size);
+    size_t digits = 0;
+    bool valid = true;
+    uint32_t high = read_half(load_word(padded), '.', &digits, &valid);
+    *address = high << 16 | read_half(load_word(padded + digits + 2), 0, &digits, &valid);
+    return valid && digits + 3 == text.size;
 }
 
 static bool parse_v6(Slice text, Address *address) {
@@ -93,22 +111,26 @@ static bool compile(void *state, Slice *values, size_t count) {
     }
     merge(&networks->v6);
     const Range *v4 = (const Range *)networks->v4.at;
-    for (size_t i = 0, kept = merge(&networks->v4); i < kept; i++)
+    for (size_t i = 0, kept = merge(&networks->v4); i < kept; i++) {
+        networks->before[(v4[i].first >> (32 - SECTION_BITS)) + 1]++;
         for (size_t top = (size_t)(v4[i].first >> 16); top <= v4[i].last >> 16; top++)
             filter_add(&networks->touched, top);
+    }
+    for (size_t i = 1; i < Py_ARRAY_LENGTH(networks->before); i++) networks->before[i] += networks->before[i - 1];
     return true;
 }
 
-static bool contains(const Buffer *list, Address address) {
-    const Range *range = (const Range *)list->at;
-    size_t count = list->size / sizeof(Range);
+static bool contains(const Range *range, size_t count, Address address) {
     for (; count > 1; count -= count / 2) range += range[count / 2].first <= address ? count / 2 : 0;
     return count && range->first <= address && address <= range->last;
 }
 
 static inline bool contains_v4(const void *state, uint32_t address) {
     const Networks *networks = state;
-    return filter_has(&networks->touched, address >> 16) && contains(&networks->v4, address);
+    if (!filter_has(&networks->touched, address >> 16)) return false;
+    const uint32_t *before = &networks->before[address >> (32 - SECTION_BITS)];
+    size_t first = before[0] - (before[0] > 0); /* The last range to start before the section may reach into it. */
+    return contains((const Range *)networks->v4.at + first, before[1] - first, address);
 }
 
 static void flag_ipv4(const void *state, const uint32_t *addresses, size_t count, uint8_t *flags) {
@@ -118,11 +140,18 @@ static void flag_ipv4(const void *state, const uint32_t *addresses, size_t count
 
 static bool matches(void *state, Slice text) {
     const Networks *networks = state;
+    if (text.size >= sizeof(uint64_t)) { /* The first half of an IPv4 address is enough to rule out most. */
+        size_t digits = 0;
+        bool valid = true;
+        uint16_t high = (uint16_t)read_half(load_word(text.at), '.', &digits, &valid);
+        if (valid && !filter_has(&networks->touched, high)) return false;
+    }
     Address address;
     if (parse_v4(text, &address)) return contains_v4(networks, (uint32_t)address);
     if (!parse_v6(text, &address)) return false;
     /* A dual-stack server logs an IPv4 client as ::ffff:a.b.c.d. */
-    return contains(&networks->v6, address) || (address >> 32 == 0xffff && contains_v4(networks, (uint32_t)address));
+    return contains((const Range *)networks->v6.at, networks->v6.size / sizeof(Range), address) ||
+           (address >> 32 == 0xffff && contains_v4(networks, (uint32_t)address));
 }
 
 static void clear(void *state) {
