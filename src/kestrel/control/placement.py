@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from kestrel.log.route import COPIES, Plan, Route
 
-SHARES = (1.0, 0.6, 0.25)
+SHARES = (1.0, 0.45, 0.25)
 """What a partition's load costs its leader, its standby and its third replica, which only stores it."""
 IDLE_LOAD = 5000.0
 """What an idle partition costs, in events a second. It keeps light traffic from causing moves."""

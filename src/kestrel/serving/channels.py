@@ -37,6 +37,9 @@ LOOP_SHARE = 0.12
 
 The leaders spend about as much again.
 """
+QUICK_ANSWER_S = 0.05
+BACK_OFF = 5
+"""Polls are this many times as far apart as leaders' answers are slower than that, so that busy leaders get fewer."""
 HEARTBEAT_S = 0.7
 SWEEP_S = 0.15
 """A silent stream gets a message after `HEARTBEAT_S`, plus this much at most."""
@@ -57,9 +60,11 @@ class Pace:
     def __init__(self, beat_s: float) -> None:
         self._beat_s = beat_s
         self._round_s: dict[int, float] = {}
+        self._answer_s = 0.0
 
-    def note(self, partition: int, seconds: float) -> None:
-        """Smooths what the channel's rounds cost, so that one stall doesn't slow every stream."""
+    def note(self, partition: int, seconds: float, answer_s: float) -> None:
+        """Smooths what a channel's rounds cost and wait for, so that one stall doesn't slow every stream."""
+        self._answer_s += (min(answer_s, HEARTBEAT_S / 2) - self._answer_s) / (8 * (1 + len(self._round_s)))
         self._round_s[partition] = 0.7 * self._round_s.get(partition, 0.0) + 0.3 * seconds
 
     def forget(self, partition: int) -> None:
@@ -67,7 +72,8 @@ class Pace:
 
     @property
     def interval_s(self) -> float:
-        return min(max(BEATS_IN_POLL * self._beat_s, sum(self._round_s.values()) / LOOP_SHARE), HEARTBEAT_S - SWEEP_S)
+        affordable = max(sum(self._round_s.values()) / LOOP_SHARE, BACK_OFF * (self._answer_s - QUICK_ANSWER_S))
+        return min(max(BEATS_IN_POLL * self._beat_s, affordable), HEARTBEAT_S - SWEEP_S)
 
     def wait_s(self, round_s: float) -> float:
         """From the end of a round that took so long until the next, which begins just after a flush."""
@@ -127,7 +133,7 @@ class Channel:
         answered = time.monotonic()
         served, left = deliver(groups, update, began)
         if self._open:
-            self._pace.note(self._partition, asked - began + time.monotonic() - answered)
+            self._pace.note(self._partition, asked - began + time.monotonic() - answered, answered - asked)
         for stream in served:
             if stream.settled < update.rewritten and not stream.feed.closed:
                 (self._owed_switch if stream.settled < update.switched else self._owed_cutover).add(stream)
