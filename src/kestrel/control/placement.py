@@ -12,10 +12,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from kestrel.log.route import Plan, Route
+from kestrel.log.route import COPIES, Plan, Route
 
-COPIES = 3
-SHARES = (1.0, 0.6, 0.25)
+SHARES = (1.0, 0.45, 0.25)
 """What a partition's load costs its leader, its standby and its third replica, which only stores it."""
 IDLE_LOAD = 5000.0
 """What an idle partition costs, in events a second. It keeps light traffic from causing moves."""

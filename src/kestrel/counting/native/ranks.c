@@ -1,8 +1,11 @@
-/* Numbers the occurrences of each key within a minute, for the click cap. */
+/* Counts each user's clicks in a campaign's minute, for the click cap. */
 #include "map.h"
 #include "minutes.h"
 #include "module.h"
+#include "vectors.h"
 #include "views.h"
+
+#define BLOCK 128
 
 typedef struct {
     Key key;
@@ -13,48 +16,120 @@ typedef struct {
     PyObject_HEAD
     /* A Map of Occurrences for each minute. */
     Minutes minutes;
+    /* Of the minutes last forgotten. Each batch of clicks frees some. */
+    Litter *litter;
 } Ranks;
 
 static void clear_minute(void *map) { map_free(map); }
 
-static PyObject *ranks_add(Ranks *self, PyObject *args) {
-    PyObject *key_array, *minute_array, *mask, *output;
-    if (!PyArg_ParseTuple(args, "OOOO", &key_array, &minute_array, &mask, &output)) return NULL;
+/* Which of a mask's VECTOR values from `start` on are set. */
+static ALWAYS_INLINE uint32_t set_lanes(const uint8_t *mask, size_t start, size_t size) {
+    if (size - start >= VECTOR) return byte_lanes(load_bytes(mask + start) != 0);
+    uint32_t lanes = 0;
+    for (size_t i = start; i < size; i++) lanes |= (uint32_t)(mask[i] != 0) << (i - start);
+    return lanes;
+}
+
+PyObject *valid_clicks(PyObject *module, PyObject *args) {
+    PyObject *click_mask, *where_mask, *invalid_mask;
+    if (!PyArg_ParseTuple(args, "OOO", &click_mask, &where_mask, &invalid_mask)) return NULL;
     SCOPED_VIEWS(views);
-    Slice where = view_bytes(&views, mask);
-    const Key *keys = view_array(&views, key_array, where.size * sizeof(Key));
-    const int64_t *minute = view_array(&views, minute_array, where.size * sizeof(int64_t));
-    uint32_t *rank = view_output(&views, output, where.size * sizeof(uint32_t));
+    Slice click = view_bytes(&views, click_mask);
+    const uint8_t *where = view_array(&views, where_mask, click.size);
+    const uint8_t *invalid = view_array(&views, invalid_mask, click.size);
     if (views.failed) return NULL;
-    for (size_t i = 0; i < where.size; i++) {
-        rank[i] = 0;
-        if (!where.at[i]) continue;
-        Map *map = minutes_state(&self->minutes, minute[i], sizeof(Map));
-        if (!map) return NULL;
-        Occurrences *entry = map_find(map, keys[i], sizeof *entry);
-        if (!entry && !(entry = map_add(map, keys[i], sizeof *entry))) return NULL;
-        rank[i] = entry->seen += entry->seen < UINT32_MAX;
+    if (click.size > INT32_MAX) return PyErr_Format(PyExc_OverflowError, "a batch must have fewer than 2**31 records");
+    SCOPED_BUFFER found = {0};
+    for (uint32_t start = 0; start < click.size; start += VECTOR) {
+        uint32_t *next = (uint32_t *)buffer_reserve(&found, VECTOR * sizeof *next);
+        if (!next) return NULL;
+        uint32_t lanes = set_lanes(click.at, start, click.size) & set_lanes(where, start, click.size);
+        for (lanes &= ~set_lanes(invalid, start, click.size); lanes; lanes &= lanes - 1, found.size += sizeof *next)
+            *next++ = start + (uint32_t)__builtin_ctz(lanes);
     }
+    return buffer_to_bytes(&found);
+}
+
+typedef struct {
+    /* `clickers` and `minute` have a value for each of `records`, and the rest one for each record of the batch. */
+    Hasher advertisers, campaigns, clickers;
+    const uint32_t *records;
+    const int64_t *minute;
+    uint8_t *invalid;
+    uint32_t cap;
+} Clicks;
+
+static bool cap_block(Ranks *self, const Clicks *clicks, size_t start, size_t end) {
+    struct {
+        size_t record;
+        Map *map;
+        Key key;
+    } block[BLOCK], *last = block;
+    for (size_t i = start; i < end; i++) {
+        if (!text_at(clicks->clickers.text, i).size) continue;
+        size_t record = last->record = clicks->records[i];
+        if (!(last->map = minutes_state(&self->minutes, clicks->minute[i], sizeof(Map)))) return false;
+        Key pair = key_join(hasher_key(&clicks->advertisers, record), hasher_key(&clicks->campaigns, record));
+        last->key = key_join(pair, hasher_key(&clicks->clickers, i));
+        last++;
+    }
+    for (typeof(last) item = block; item < last; item++) map_prefetch_slot(item->map, item->key);
+    for (typeof(last) item = block; item < last; item++) {
+        Occurrences *entry = map_find(item->map, item->key, sizeof *entry);
+        if (!entry && !(entry = map_add(item->map, item->key, sizeof *entry))) return false;
+        entry->seen += entry->seen < UINT32_MAX;
+        if (entry->seen > clicks->cap) clicks->invalid[item->record] = true;
+    }
+    return true;
+}
+
+static PyObject *ranks_cap(Ranks *self, PyObject *args) {
+    PyObject *advertiser_text, *campaign_text, *minute, *record_array, *clicker_text, *output;
+    unsigned cap;
+    if (!PyArg_ParseTuple(args, "OOOOOIO", &advertiser_text, &campaign_text, &record_array, &minute, &clicker_text,
+                          &cap, &output))
+        return NULL;
+    SCOPED_VIEWS(views);
+    Text advertisers = view_text(&views, advertiser_text), campaigns = view_text(&views, campaign_text);
+    Text clickers = view_text(&views, clicker_text);
+    size_t records = advertisers.records, count = clickers.records;
+    Clicks clicks = {.records = view_array(&views, record_array, count * sizeof(uint32_t)), .cap = cap};
+    clicks.minute = view_array(&views, minute, count * sizeof(int64_t));
+    clicks.invalid = view_output(&views, output, records);
+    if (views.failed) return NULL;
+    if (campaigns.records != records) return PyErr_Format(PyExc_TypeError, "the columns differ in length");
+    for (size_t i = 0; i < count; i++)
+        if (clicks.records[i] >= records) return PyErr_Format(PyExc_IndexError, "there is no such record");
+
+    litter_free_some(&self->litter);
+    SCOPED_HASHER advertiser_keys = hasher_for(&advertisers, count), campaign_keys = hasher_for(&campaigns, count);
+    SCOPED_HASHER clicker_keys = hasher_new(&clickers);
+    clicks.advertisers = advertiser_keys, clicks.campaigns = campaign_keys, clicks.clickers = clicker_keys;
+    for (size_t start = 0; start < count; start += BLOCK)
+        if (!cap_block(self, &clicks, start, Py_MIN(start + BLOCK, count))) return NULL;
     Py_RETURN_NONE;
 }
 
 static PyObject *ranks_forget(Ranks *self, PyObject *args) {
     long long until;
     if (!PyArg_ParseTuple(args, "L", &until)) return NULL;
-    minutes_forget(&self->minutes, until, clear_minute);
+    litter_free_all(&self->litter);
+    FOR_MINUTES(index, &self->minutes, 0, until) map_discard(minutes_at(&self->minutes, index).state, &self->litter);
+    minutes_forget(&self->minutes, until, NULL);
     Py_RETURN_NONE;
 }
 
 static PyObject *ranks_memory_bytes(Ranks *self, PyObject *unused) {
-    size_t bytes = self->minutes.items.capacity;
+    size_t bytes = self->minutes.items.capacity + litter_bytes(self->litter);
     FOR_ALL_MINUTES(index, &self->minutes) bytes += sizeof(Map) + map_bytes(minutes_at(&self->minutes, index).state);
     return PyLong_FromSize_t(bytes);
 }
 
 static void ranks_dealloc(Ranks *self) {
     minutes_forget(&self->minutes, END_OF_TIME, clear_minute);
+    litter_free_all(&self->litter);
     Py_TYPE(self)->tp_free(self);
 }
 
-DEFINE_TYPE(Ranks, PyType_GenericNew, ranks_dealloc, METHOD("add", ranks_add, METH_VARARGS),
+DEFINE_TYPE(Ranks, PyType_GenericNew, ranks_dealloc, METHOD("cap", ranks_cap, METH_VARARGS),
             METHOD("forget", ranks_forget, METH_VARARGS), METHOD("memory_bytes", ranks_memory_bytes, METH_NOARGS));

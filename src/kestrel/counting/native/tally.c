@@ -3,13 +3,14 @@
 #include "module.h"
 #include "views.h"
 
-#define BLOCK 64
+#define BLOCK 256
 
 static void clear_sheet(void *state) {
     Sheet *sheet = state;
     map_free(&sheet->cells);
     map_free(&sheet->windows);
     buffer_free(&sheet->names);
+    buffer_free(&sheet->lists);
     buffer_free(&sheet->changed);
 }
 
@@ -29,18 +30,30 @@ static Window *add_window(Sheet *sheet, Key key, Slice advertiser) {
     return window;
 }
 
+/* A full list moves to the end, with twice the room. Unlike links, a list lets a reader fetch all its cells at once. */
+static bool make_room_in_list(Sheet *sheet, Window *window) {
+    if (window->cells & (window->cells - 1)) return true;
+    size_t bytes = window->cells * sizeof(uint32_t), room = Py_MAX(2 * bytes, sizeof(uint32_t));
+    if (sheet->lists.size + room > UINT32_MAX) return PyErr_NoMemory();
+    uint8_t *list = buffer_reserve(&sheet->lists, room);
+    if (!list) return false;
+    memcpy(list, sheet_list(sheet, window), bytes);
+    window->list = (uint32_t)(sheet->lists.size / sizeof(uint32_t));
+    sheet->lists.size += room;
+    return true;
+}
+
 static Cell *add_cell(Sheet *sheet, Key key, Slice advertiser, Slice campaign) {
     Name name;
     Key advertiser_key = key_of(advertiser);
     Window *window = map_find(&sheet->windows, advertiser_key, sizeof *window);
     if (!window && !(window = add_window(sheet, advertiser_key, advertiser))) return NULL;
-    Cell *cell = keep_name(sheet, campaign, &name) ? map_add(&sheet->cells, key, sizeof *cell) : NULL;
+    if (!make_room_in_list(sheet, window) || !keep_name(sheet, campaign, &name)) return NULL;
+    Cell *cell = map_add(&sheet->cells, key, sizeof *cell);
     if (!cell) return NULL;
     cell->campaign = name;
     cell->window = (uint32_t)(window - sheet_window(sheet, 1)) + 1;
-    if (window->last_cell) sheet_cell(sheet, window->last_cell)->next = sheet->cells.count;
-    else window->first_cell = sheet->cells.count;
-    window->last_cell = sheet->cells.count;
+    sheet_list(sheet, window)[window->cells++] = sheet->cells.count;
     return cell;
 }
 
@@ -51,24 +64,42 @@ typedef struct {
     const uint8_t *click, *invalid, *where;
 } Batch;
 
+/* A record on its way to its cell. */
+typedef struct {
+    size_t record;
+    Sheet *sheet;
+    Key key;
+    /* What to fetch next: its slot, and then its cell. */
+    const void *wanted;
+} Item;
+
+/* A prefetch waits for its page walk, and only in a tight loop do the walks overlap. */
+static void prefetch_cells(Item *items, Item *end) {
+    for (Item *item = items; item < end; item++)
+        item->wanted = item->sheet->cells.count ? map_first_slot(&item->sheet->cells, item->key) : NULL;
+    for (Item *item = items; item < end; item++) __builtin_prefetch(item->wanted);
+    for (Item *item = items; item < end; item++) {
+        const MapSlot *slot = item->wanted;
+        item->wanted = slot && slot->number ? sheet_cell(item->sheet, slot->number) : NULL;
+    }
+    for (Item *item = items; item < end; item++)
+        prefetch_at(item->wanted, 0), prefetch_at(item->wanted, sizeof(Cell) - 1);
+}
+
 /* Counts the records from `start` to `end`, at most BLOCK of them. */
 static bool count_block(Tally *self, const Batch *batch, size_t start, size_t end) {
-    struct {
-        size_t record;
-        Sheet *sheet;
-        Key key;
-    } block[BLOCK], *last = block;
+    Item items[BLOCK], *last = items;
     for (size_t i = start; i < end; i++) {
-        if (!batch->where[i]) continue;
-        if (!(last->sheet = minutes_state(&self->minutes, batch->minute[i], sizeof(Sheet)))) return false;
         last->record = i;
-        last->key = key_join(hasher_key(&batch->advertiser_keys, i), hasher_key(&batch->campaign_keys, i));
-        map_prefetch_slot(&last->sheet->cells, last->key);
-        last++;
+        last += batch->where[i] != 0;
     }
-    for (typeof(last) item = block; item < last; item++)
-        map_prefetch_entry(&item->sheet->cells, item->key, sizeof(Cell));
-    for (typeof(last) item = block; item < last; item++) {
+    for (Item *item = items; item < last; item++) item->key = hasher_key(&batch->advertiser_keys, item->record);
+    for (Item *item = items; item < last; item++) {
+        item->key = key_join(item->key, hasher_key(&batch->campaign_keys, item->record));
+        if (!(item->sheet = minutes_state(&self->minutes, batch->minute[item->record], sizeof(Sheet)))) return false;
+    }
+    prefetch_cells(items, last);
+    for (Item *item = items; item < last; item++) {
         size_t i = item->record;
         Cell *cell = map_find(&item->sheet->cells, item->key, sizeof *cell);
         if (!cell)
@@ -94,6 +125,7 @@ static PyObject *tally_add(Tally *self, PyObject *args) {
     if (views.failed) return NULL;
     if (batch.campaigns.records != records) return PyErr_Format(PyExc_TypeError, "the columns differ in length");
 
+    litter_free_some(&self->litter);
     SCOPED_HASHER advertiser_keys = hasher_new(&batch.advertisers), campaign_keys = hasher_new(&batch.campaigns);
     batch.advertiser_keys = advertiser_keys;
     batch.campaign_keys = campaign_keys;
@@ -105,22 +137,29 @@ static PyObject *tally_add(Tally *self, PyObject *args) {
 static PyObject *tally_forget(Tally *self, PyObject *args) {
     long long until;
     if (!PyArg_ParseTuple(args, "L", &until)) return NULL;
+    litter_free_all(&self->litter);
+    FOR_MINUTES(index, &self->minutes, 0, until) {
+        Sheet *sheet = minutes_at(&self->minutes, index).state;
+        map_discard(&sheet->cells, &self->litter);
+        map_discard(&sheet->windows, &self->litter);
+    }
     minutes_forget(&self->minutes, until, clear_sheet);
     Py_RETURN_NONE;
 }
 
 static PyObject *tally_memory_bytes(Tally *self, PyObject *unused) {
-    size_t bytes = self->minutes.items.capacity;
+    size_t bytes = self->minutes.items.capacity + litter_bytes(self->litter);
     FOR_ALL_MINUTES(index, &self->minutes) {
         const Sheet *sheet = minutes_at(&self->minutes, index).state;
         bytes += sizeof *sheet + map_bytes(&sheet->cells) + map_bytes(&sheet->windows);
-        bytes += sheet->names.capacity + sheet->changed.capacity;
+        bytes += sheet->names.capacity + sheet->lists.capacity + sheet->changed.capacity;
     }
     return PyLong_FromSize_t(bytes);
 }
 
 static void tally_dealloc(Tally *self) {
     minutes_forget(&self->minutes, END_OF_TIME, clear_sheet);
+    litter_free_all(&self->litter);
     Py_TYPE(self)->tp_free(self);
 }
 
