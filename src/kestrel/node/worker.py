@@ -17,6 +17,7 @@ import psutil
 import pyarrow as pa
 
 from kestrel.errors import KestrelError, Unavailable
+from kestrel.history.memory import keep_freed_memory
 from kestrel.storage import disk
 from kestrel.storage.shelf import Shelf
 from kestrel.storage.trickle import TricklingShelf
@@ -65,6 +66,8 @@ def _take_lane(lane: str) -> None:
     if lane == "replay":
         os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
         psutil.Process().ionice(psutil.IOPRIO_CLASS_IDLE)
+    if lane in ("step", "compact", "replay"):
+        keep_freed_memory()
     pa.set_cpu_count(1)
     pa.set_io_thread_count(1)
 
