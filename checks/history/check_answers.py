@@ -27,6 +27,10 @@ def check_each(record: Record, answers: list[Answer], findings: Findings) -> Non
             findings.fail("staleness", f"as_of lies in the future: {describe(answer)}")
         if not answer.stale and answer.as_of < answer.sent - FRESH_MS - error:
             findings.fail("staleness", f"old, but not marked stale: {describe(answer)}")
+        if answer.age_ms is not None and answer.stale != (answer.age_ms > FRESH_MS):
+            findings.fail("staleness", f"stale contradicts age_ms {answer.age_ms}: {describe(answer)}")
+        if answer.age_ms is not None and answer.as_of + answer.age_ms < answer.sent - error:
+            findings.fail("staleness", f"older than its age_ms {answer.age_ms}: {describe(answer)}")
         findings.seen["stale answers"] += answer.stale
         for window in windows:
             if window.closed and answer.done + error < window.end + record.settings.lateness_ms:

@@ -11,13 +11,14 @@ NEVER_WRITTEN, PERHAPS_WRITTEN, DURABLE = range(3)
 
 
 class Fates:
-    """By serial: the most that is known of an event, and when it was first known to be saved."""
+    """By serial: the most that is known of an event, and when it was first known to be durable, and saved."""
 
     def __init__(self, record: Record, findings: Findings) -> None:
         self._record, self._findings = record, findings
         count = len(record.events.key)
         self.state = bytearray(count)
         self.saved_at = array("d", [math.inf]) * count
+        self.durable_at = array("d", [math.inf]) * count
         self._shared = {key for serial, key in enumerate(record.events.key) if key != serial}
         self._receipts = self._check_receipts()
         for post in record.posts:
@@ -72,6 +73,7 @@ class Fates:
             outcome = others.get(index)
             if outcome is None or outcome == "pending":
                 state[serial] = DURABLE
+                self.durable_at[serial] = min(self.durable_at[serial], post.done)
                 moment = counted if outcome else post.done
                 if moment < saved_at[serial]:
                     saved_at[serial] = moment

@@ -9,19 +9,22 @@ from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
 from .gateways import Gateways
-from .local import GONE_AFTER_S, MOST_NODES, Local, Node, Process
+from .local import GONE_AFTER_S, MOST_NODES, WORKERS, Local, Node, Process
 from .operators import Operators
+from .readers import Reader
 from .record import MINUTE, Fault, Record, now
 from .run import say
 
 NODE_FAULTS = [
     *("kill", "bounce", "kill-two", "kill-all", "pause", "pause-two", "pause-in-turn", "empty", "kill-all-empty-one"),
     *("roll-back", "flip-bits", "tear", "lose-file", "rot", "rolling-restart", "add-and-drain", "replace"),
-    *("storm", "lose-machine", "long-pause"),
+    *("storm", "lose-machine", "long-pause", "kill-workers", "hang-worker", "hang-workers"),
 ]
 ZONE_FAULTS = ["lose-zone"]
 ETCD_FAULTS = ["etcd-kill", "etcd-pause", "etcd-outage", "etcd-outage-and-kill"]
 _RECOVERY_S = 150
+_CURE_S = 90
+"""A hung worker is replaced after a minute. The rest is for noticing it, and for the work that has piled up."""
 
 
 class Faults:
@@ -167,6 +170,47 @@ class Faults:
         victims = [*self._cluster.nodes, *self._cluster.etcd[:2]]
         await asyncio.gather(*(harass(each, random.Random(self._draw.random())) for each in victims))
 
+    async def kill_workers(self) -> None:
+        """For 10 s, so that some die in the middle of a job and some while they start."""
+        nodes, draw = self._nodes(self._draw.choice([1, 3])), random.Random(self._draw.random())
+        until = now() + 10_000
+        while now() < until:
+            draw.choice(nodes).signal_workers(draw.sample(WORKERS, draw.choice([1, 3, 6])), signal.SIGKILL)
+            await asyncio.sleep(draw.uniform(0.05, 1))
+
+    async def hang_worker(self) -> None:
+        [node] = self._nodes(1)
+        running = node.workers()
+        await self._hang(node, [kind for kind in self._draw.sample(WORKERS, len(WORKERS)) if kind in running][:1])
+
+    async def hang_workers(self) -> None:
+        [node] = self._nodes(1)
+        await self._hang(node, sorted(node.workers()))
+
+    async def _hang(self, node: Node, kinds: list[str]) -> None:
+        """Nothing wakes them. The fault ends when every advertiser has had each kind of answer that needs a worker."""
+        self._note(f"({' '.join(kinds)})")
+        node.signal_workers(kinds, signal.SIGSTOP)
+        end, waiting = (int(now()) // MINUTE + 1) * MINUTE, set[str]()
+
+        async def probe(name: str, advertiser: int, work: Callable[[Reader, int, int], Awaitable[None]]) -> None:
+            waiting.add(label := f"the {name} of advertiser {advertiser}")
+            await work(Reader(self._record, self._gateways, f"{name} {end}"), advertiser, end)
+            waiting.remove(label)
+
+        probes = {"counts": _read_until_exact, "stream": _stream_until_exact, "log": self._read_oldest_log}
+        advertisers = range(len(self._record.advertisers))
+        try:
+            async with asyncio.timeout(_CURE_S):
+                await asyncio.gather(*(probe(name, n, work) for name, work in probes.items() for n in advertisers))
+        except TimeoutError:
+            text = f"{_CURE_S} s after {self._fault.what}, {len(waiting)} reads still wait, such as {min(waiting)}"
+            self._record.troubles.append(("recovery", text))
+
+    async def _read_oldest_log(self, reader: Reader, advertiser: int, _: int) -> None:
+        while await reader.read_log(advertiser, *self._record.spans[0]) is None:
+            await asyncio.sleep(1)
+
     async def empty(self) -> None:
         [node] = self._nodes(1)
         await self._down([node], lambda: _empty(node.folder))
@@ -285,6 +329,20 @@ class Faults:
 
     async def etcd_outage_and_kill(self) -> None:
         await self._down([*self._cluster.etcd, *self._nodes(1)])
+
+
+async def _read_until_exact(reader: Reader, advertiser: int, end: int) -> None:
+    while reader.seen_exact < end:
+        await reader.read(advertiser, end - 5 * MINUTE, end)
+        await asyncio.sleep(1)
+
+
+async def _stream_until_exact(reader: Reader, advertiser: int, end: int) -> None:
+    async with asyncio.TaskGroup() as group:
+        stream = group.create_task(reader.stream(advertiser))
+        while reader.seen_exact < end:
+            await asyncio.sleep(0.2)
+        stream.cancel()
 
 
 def _empty(folder: Path) -> None:

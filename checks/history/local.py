@@ -7,6 +7,7 @@ import os
 import signal
 import subprocess
 import sys
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,6 +16,7 @@ PORTS = 200
 MOST_NODES = 18
 """Each takes ten ports; etcd has the rest."""
 GONE_AFTER_S = 20
+WORKERS = ("read", "stream", "step", "compact", "audit", "replay")
 COUNTING = ["--lateness", "3s", "--ahead", "2s", "--dedup-window", "2m"]
 
 
@@ -68,6 +70,22 @@ class Node(Process):
     @property
     def url(self) -> str:
         return f"http://127.0.0.1:{self.flag('--port')}"
+
+    def workers(self) -> dict[str, int]:
+        """The pid of each child process, by the kind of worker that its command line names."""
+        found = {}
+        for listing in Path(f"/proc/{self.pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                for pid in listing.read_text().split():
+                    words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+                    found |= {kind: int(pid) for kind in WORKERS if kind in words}
+        return found
+
+    def signal_workers(self, kinds: Iterable[str], number: int) -> None:
+        workers = self.workers()
+        for kind in workers.keys() & kinds:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(workers[kind], number)
 
 
 class Local:

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 import random
 from datetime import datetime
 from typing import Any, Literal
@@ -11,7 +12,7 @@ from msgspec import DecodeError, Raw, Struct, json
 
 from .events import CAMPAIGNS, PROFILES, event_id
 from .gateways import BROKEN, Gateways
-from .record import DAY, MINUTE, Answer, Counts, Log, Record, Window, now
+from .record import DAY, MINUTE, Answer, Counts, Excerpt, Log, Record, Window, now
 
 
 class _Window(Struct):
@@ -31,6 +32,7 @@ class _Answer(Struct):
     advertiser: str
     as_of: datetime
     stale: bool
+    age_ms: float | None
     cursor: int
     exact_until: datetime
     windows: list[_Window]
@@ -88,6 +90,8 @@ class Reader:
         self._record, self._gateways, self._name = record, gateways, name
         self._draw = random.Random(f"{name} {record.seed}")
         self._cursors: dict[int, int] = {}
+        self.seen_exact = 0
+        """The end of the latest window that it has been shown as exact."""
 
     def _keep(self, body: bytes, advertiser: int, **request: Any) -> Answer | None:
         try:
@@ -103,6 +107,7 @@ class Reader:
             advertiser=advertiser,
             as_of=_ms(got.as_of),
             stale=got.stale,
+            age_ms=math.inf if got.age_ms is None else got.age_ms,
             cursor=got.cursor,
             exact_until=_ms(got.exact_until),
             windows=windows,
@@ -110,6 +115,7 @@ class Reader:
         )
         self._record.answers.append(answer)
         self._cursors[advertiser] = got.cursor
+        self.seen_exact = max([self.seen_exact, *(each.end for each in windows if each.exact)])
         return answer
 
     def _failed(self, status: int, body: bytes) -> None:
@@ -186,26 +192,47 @@ class Reader:
                     if now() > leave:
                         return None
 
-    async def download_log(self, advertiser: int) -> None:
-        record = self._record
-        query: dict[str, Any] = {"advertiser": record.advertisers[advertiser], "from": record.spans[0][0]}
-        query["to"] = record.spans[-1][1] + 2 * DAY
-        timeout = aiohttp.ClientTimeout(connect=2, sock_read=60)
+    async def audit(self) -> None:
+        """Reads minutes of the raw log and asks for audits, with a rest that grows with their size."""
+        draw, record = self._draw, self._record
         while True:
-            url, log, rest = self._gateways.pick(), Log(), b""
-            try:
-                async with self._gateways.session.get(f"{url}/v1/log", params=query, timeout=timeout) as response:
-                    if response.status == 200:
-                        async for chunk in response.content.iter_any():
-                            *lines, rest = (rest + chunk).split(b"\n")
-                            self._match(log, advertiser, lines)
-                        self._match(log, advertiser, [rest])
-                        record.logs[advertiser] = log
-                        return
-                    self._failed(response.status, await response.read())
-            except BROKEN:
-                self._gateways.rest(url)
+            advertiser = draw.randrange(len(record.advertisers))
+            first, last = record.spans[-1] if draw.random() < 0.8 else draw.choice(record.spans)
+            start = draw.choice(range(first, min(last, int(now())), MINUTE)[-3:])
+            log = await self.read_log(advertiser, start, start + MINUTE)
+            if draw.random() < 0.3:
+                body = {"advertiser": record.advertisers[advertiser], "from": first, "to": last}
+                await self._gateways.call(record.calls, "POST", "/v1/audit", body)
+            await asyncio.sleep(0.5 + (len(log.serials) / 20_000 if log else 0))
+
+    async def read_log(self, advertiser: int, start: int, end: int) -> Log | None:
+        sent = now()
+        if (log := await self._fetch_log(advertiser, start, end, patience=10)) is not None:
+            self._record.excerpts.append(Excerpt(advertiser, sent, start, end, log))
+        return log
+
+    async def download_log(self, advertiser: int) -> None:
+        start, end = self._record.spans[0][0], self._record.spans[-1][1] + 2 * DAY
+        while (log := await self._fetch_log(advertiser, start, end, patience=60)) is None:
             await asyncio.sleep(0.5)
+        self._record.logs[advertiser] = log
+
+    async def _fetch_log(self, advertiser: int, start: int, end: int, patience: float) -> Log | None:
+        query: dict[str, Any] = {"advertiser": self._record.advertisers[advertiser], "from": start, "to": end}
+        timeout = aiohttp.ClientTimeout(connect=2, sock_read=patience)
+        url, log, rest = self._gateways.pick(), Log(), b""
+        try:
+            async with self._gateways.session.get(f"{url}/v1/log", params=query, timeout=timeout) as response:
+                if response.status == 200:
+                    async for chunk in response.content.iter_any():
+                        *lines, rest = (rest + chunk).split(b"\n")
+                        self._match(log, advertiser, lines)
+                    self._match(log, advertiser, [rest])
+                    return log
+                self._failed(response.status, await response.read())
+        except BROKEN:
+            self._gateways.rest(url)
+        return None
 
     def _match(self, log: Log, advertiser: int, lines: list[bytes]) -> None:
         """Keeps only a record's serial, after comparing every field with the event that was sent."""

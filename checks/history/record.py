@@ -100,6 +100,8 @@ class Answer(Struct):
     step: str = "minute"
     campaign: str | None = None
     streamed: bool = False
+    age_ms: float | None = None
+    """Infinite if the answer gave null. None in a record that did not keep it."""
 
 
 class Call(Struct):
@@ -120,6 +122,16 @@ class Log(Struct):
     positions: Column = field(default_factory=lambda: Column("q"))
     serials: Column = field(default_factory=lambda: Column("I"))
     foreign: list[str] = []
+
+
+class Excerpt(Struct):
+    """A whole answer from `/v1/log`, read during the run."""
+
+    advertiser: int
+    sent: float
+    start: int
+    end: int
+    log: Log
 
 
 class Fault(Struct):
@@ -147,6 +159,7 @@ class Record(Struct):
     fences: dict[int, int] = {}
     """For each advertiser, the serial of a last late event, which was saved before its final reads."""
     logs: dict[int, Log] = {}
+    excerpts: list[Excerpt] = []
     faults: list[Fault] = []
     troubles: list[tuple[str, str]] = []
     """Violations that were plain at once: the check's name, and what happened."""

@@ -48,6 +48,7 @@ async def run(urls: list[str], token: str, plan: Plan, inject: Injector | None) 
         async with asyncio.TaskGroup() as group:
             watchers = [group.create_task(senders.follow_receipts()) for _ in range(2)]
             watchers.append(group.create_task(senders.stay_connected()))
+            watchers.append(group.create_task(Reader(record, gateways, "auditor").audit()))
             for n in range(plan.readers):
                 polling, streaming = Reader(record, gateways, f"poll{n}"), Reader(record, gateways, f"stream{n}")
                 watchers.append(group.create_task(polling.poll(cursors=n % 3 / 2)))

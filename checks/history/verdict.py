@@ -19,6 +19,7 @@ def check(record: Record) -> Findings:
     _check_calls(record, findings)
     fates, epochs = Fates(record, findings), Epochs(record, findings)
     _check_logs(record, fates, findings)
+    _check_excerpts(record, fates, findings)
     judges = {each["epoch"]: Judge(each["rules"]) for each in record.epochs}
     by_advertiser: defaultdict[int, list[Answer]] = defaultdict(list)
     for answer in record.answers:
@@ -48,6 +49,10 @@ def _check_calls(record: Record, findings: Findings) -> None:
         conflict = call.status == 409 and (call.method == "POST" or call.path.endswith("/preview"))
         if call.status >= 300 and call.status not in (429, 503) and not conflict:
             findings.fail("errors", f"{call.method} {call.path} at {clock(call.sent)}: {call.status} {call.reply}")
+        if call.path == "/v1/audit" and call.status == 200:
+            findings.seen["audits"] += 1
+            if not call.reply["ok"]:
+                findings.fail("audits", f"at {clock(call.sent)}: {str(call.reply)[:900]}")
 
 
 def _check_logs(record: Record, fates: Fates, findings: Findings) -> None:
@@ -68,6 +73,24 @@ def _check_logs(record: Record, fates: Fates, findings: Findings) -> None:
             findings.fail("durability", f"{_describe(record, serial)} was acknowledged, and is not in the log")
 
 
+def _check_excerpts(record: Record, fates: Fates, findings: Findings) -> None:
+    """Each is a prefix of the final log's records in its range, with all that was durable before the request."""
+    times = record.events.time
+    for excerpt in record.excerpts:
+        if (final := record.logs.get(excerpt.advertiser)) is None:
+            continue
+        findings.seen["log excerpts"] += 1
+        what = f"the log of advertiser {excerpt.advertiser} for {clock(excerpt.start)}, read at {clock(excerpt.sent)},"
+        records = zip(final.positions, final.serials, strict=True)
+        whole = [(position, serial) for position, serial in records if excerpt.start <= times[serial] < excerpt.end]
+        got = list(zip(excerpt.log.positions, excerpt.log.serials, strict=True))
+        if excerpt.log.foreign or got != whole[: len(got)]:
+            findings.fail("log excerpts", f"{what} is no prefix of the final log")
+        absent = {serial for _, serial in whole[len(got) :]}.difference(excerpt.log.serials)
+        if owed := [serial for serial in absent if fates.durable_at[serial] < excerpt.sent]:
+            findings.fail("log excerpts", f"{what} lacks {len(owed)} acknowledged events, such as {min(owed)}")
+
+
 def _describe(record: Record, serial: int) -> str:
     return f"event {serial} of advertiser {record.events.advertiser[serial]} at {clock(record.events.time[serial])}"
 
@@ -83,6 +106,7 @@ def _check_progress(record: Record, findings: Findings) -> None:
         "exact recounts": seconds,
         "provisional recounts": seconds,
         **dict.fromkeys(["cutovers", "amendments", "saved receipts", "roll-ups", "invoices", "rejected"], 1),
+        **dict.fromkeys(["log excerpts", "audits"], 1),
     }
     if not record.may_wait:
         least |= {"activated epochs": 1, "adjustments": 1}

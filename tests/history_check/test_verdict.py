@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from checks.history.check_ingest import Fates, pauses
 from checks.history.events import PROFILES, Profile
 from checks.history.findings import Findings
-from checks.history.record import MINUTE, Answer, Call, Column, Log, Outcomes, Post, Record, Settings, Window
+from checks.history.record import MINUTE, Answer, Call, Column, Excerpt, Log, Outcomes, Post, Record, Settings, Window
 from checks.history.recount import Judge, is_blocked, recount
 from checks.history.verdict import check, report
 
@@ -23,7 +23,7 @@ CLICK = next(i for i, p in enumerate(PROFILES) if (p.type, p.campaign, p.publish
 RATES = {"currency": "USD", "cpm": "2.50", "cpc": "0.40", "campaigns": {}}
 RULES = {"block_publishers": ["p7"]}
 OPEN, ROLL_UP, CURSOR, STREAM, CLOSED, EXACT, AMENDED, SWITCHED, FINAL = range(9)
-RATES_SET, INVOICE, RECEIPT, CREATE, ACTIVATE, ACTIVE, LAST_INVOICE = range(7)
+RATES_SET, INVOICE, RECEIPT, CREATE, ACTIVATE, ACTIVE, LAST_INVOICE, AUDIT = range(8)
 
 
 def at(seconds: float) -> int:
@@ -89,6 +89,7 @@ def record() -> Record:
         post(400, 200, [6], Outcomes(1, [], [], [], [], None)),
     ]
     record.logs[0] = Log(Column("q", [10, 11, 12, 30, 60]), Column("I", [0, 1, 2, 5, 6]))
+    record.excerpts = [Excerpt(0, at(5), B, END, Log(Column("q", [10, 11]), Column("I", [0, 1])))]
     record.fences[0] = 6
     provisional = Window(B, END, False, False, 12, 1, counts(1, 1))
     switched = Window(B, END, True, True, 50, 2, counts(2, 0, 1), "epoch", 49)
@@ -112,6 +113,7 @@ def record() -> Record:
         call(200, "POST", "/v1/epochs/2/activate", None, {}),
         call(300, "GET", "/v1/epochs/2", None, dict(record.epochs[1])),
         invoice(405, A, 2, 61, "-0.40", lines=[line(1, 0, "0.00")], adjustments=[line(1, -1, "-0.40", invoice="i21")]),
+        call(406, "POST", "/v1/audit", {"advertiser": "a", "from": A, "to": END}, {"ok": True}),
     ]
     return record
 
@@ -173,6 +175,10 @@ DOCTORED: list[tuple[str, Callable[[Record], object]]] = [
     ("not written", lambda r: log_event(r, 3)),
     ("log", lambda r: r.logs[0].foreign.append("{}")),
     ("log", lambda r: r.logs[0].positions.reverse()),
+    ("log excerpts", lambda r: put(r.excerpts[0], sent=at(5.2))),
+    ("log excerpts", lambda r: put(r.excerpts[0].log, positions=Column("q", [10, 12]))),
+    ("log excerpts", lambda r: r.excerpts[0].log.foreign.append("{")),
+    ("audits", lambda r: r.calls[AUDIT].reply.update(ok=False)),
     ("outcomes", lambda r: put(r.posts[0], status=200)),
     ("outcomes", lambda r: put(r.posts[0], retry_after=False)),
     ("outcomes", lambda r: put(r.posts[0].outcomes, saved=4)),
@@ -194,6 +200,8 @@ DOCTORED: list[tuple[str, Callable[[Record], object]]] = [
     ("staleness", lambda r: put(r.answers[CURSOR], as_of=at(8))),
     ("staleness", lambda r: put(r.answers[CURSOR], as_of=at(20))),
     ("staleness", old_stream),
+    ("staleness", lambda r: put(r.answers[CURSOR], age_ms=3001)),
+    ("staleness", lambda r: put(r.answers[CURSOR], as_of=at(10), age_ms=1000)),
     ("versions", lambda r: again(r, CLOSED, 66, after=0)),
     ("versions", lambda r: again(r, CLOSED, 66, reader="other", cursor=22)),
     ("versions", lambda r: put(window(r, AMENDED), exact=False)),
@@ -236,6 +244,7 @@ DOCTORED: list[tuple[str, Callable[[Record], object]]] = [
     ("completion", lambda r: r.unfinished.append("a window did not close")),
     ("completion", lambda r: put(r.answers[FINAL].windows[0], counts={}, through=0)),
     ("recovery", lambda r: r.troubles.append(("recovery", "n1 ended by itself"))),
+    ("substance", lambda r: r.excerpts.clear()),
     ("substance", lambda r: put(r, ended=at(60))),
     ("substance", lambda r: put(r, answers=r.answers[EXACT:])),
     ("substance", lambda r: put(r, logs={}, may_wait=True)),
