@@ -179,17 +179,20 @@ class Faults:
             await asyncio.sleep(draw.uniform(0.05, 1))
 
     async def hang_worker(self) -> None:
-        [node] = self._nodes(1)
-        running = node.workers()
-        await self._hang(node, [kind for kind in self._draw.sample(WORKERS, len(WORKERS)) if kind in running][:1])
+        await self._hang(1)
 
     async def hang_workers(self) -> None:
-        [node] = self._nodes(1)
-        await self._hang(node, sorted(node.workers()))
+        await self._hang(len(WORKERS))
 
-    async def _hang(self, node: Node, kinds: list[str]) -> None:
+    async def _hang(self, count: int) -> None:
         """Nothing wakes them. The fault ends when every advertiser has had each kind of answer that needs a worker."""
-        self._note(f"({' '.join(kinds)})")
+        nodes = self._draw.sample(self._cluster.nodes, len(self._cluster.nodes))
+        # A node that has just come back may have no workers yet.
+        node = max(nodes, key=lambda node: (bool(node.workers()), node.name in self._leaders))
+        kinds = [kind for kind in self._draw.sample(WORKERS, len(WORKERS)) if kind in node.workers()][:count]
+        self._note(f"{node.name} ({' '.join(kinds)})")
+        if not kinds:
+            self._record.troubles.append(("substance", "no node has a worker to stop"))
         node.signal_workers(kinds, signal.SIGSTOP)
         end, waiting = (int(now()) // MINUTE + 1) * MINUTE, set[str]()
 
