@@ -267,3 +267,21 @@ async def test_work_that_can_wait_leaves_room_for_the_log(rig, monkeypatch):
     node.files.require_room(100 << 20)
     with pytest.raises(Unavailable, match="too full"):
         node.files.require_room(500 << 20)
+
+
+async def test_files_are_not_collected_while_they_are_being_spread(rig, monkeypatch):
+    """A compaction would otherwise replace its inputs with a file that nobody has."""
+    ref, transfers, stalled = rig.write(), rig.nodes["c"].files.transfers, asyncio.Event()
+    download = transfers.download
+
+    async def later(*arguments):
+        await stalled.wait()
+        await download(*arguments)
+
+    monkeypatch.setattr(transfers, "download", later)
+    spreading = asyncio.create_task(rig.nodes["a"].files.spread([ref], "abc", Urgency.REPAIR))
+    await until(lambda: rig.copies(ref) == "ab")
+    await rounds(rig, "ab", garbage.WRITER_ROUNDS + 1)
+    assert rig.copies(ref) == "ab"
+    stalled.set()
+    assert (await spreading)[0].holders == ("a", "b", "c")

@@ -30,8 +30,9 @@ log = logging.getLogger(__name__)
 
 ROUND_S = 10.0
 """How often the shelf is listed, to notice missing files and to collect garbage."""
-STRAGGLER_S = 0.25
-"""How long an urgent `spread` waits for a third copy, if that node was on time before. The keeper lists it later."""
+STRAGGLER_S = 2.0
+"""How long `spread` waits for a third copy, if that node was on time before. Otherwise the keeper lists it later."""
+PACED_STRAGGLER_S = 60.0
 _UNANSWERED_STORES = 64
 """For each node. One that is this far behind is passed over."""
 
@@ -40,6 +41,8 @@ class Files:
     def __init__(self, node: Node) -> None:
         self.shelf = Shelf(node.config.dir / "files")
         self.keepers: dict[int, Keeper] = {}
+        self.spreading: set[str] = set()
+        """About to be published, however long that takes. Their first copies are not garbage."""
         self._node = node
         self._copies = Copies(self.shelf)
         self.transfers = Transfers(node, self._copies)
@@ -72,6 +75,14 @@ class Files:
         """
         if not refs:
             return ()
+        names = {ref.name for ref in refs}
+        self.spreading |= names
+        try:
+            return await self._spread(refs, nodes, urgency)
+        finally:
+            self.spreading -= names
+
+    async def _spread(self, refs: Sequence[FileRef], nodes: Iterable[str], urgency: Urgency) -> tuple[FileRef, ...]:
         await self._copies.run(self.shelf.need, refs)
         targets = list(dict.fromkeys(nodes))
         calls = {name: self._store_on(name, refs, urgency) for name in targets if name != self._node.name}
@@ -90,7 +101,7 @@ class Files:
                 raise Unavailable(f"new files need copies on two machines, but these nodes took none: {failed}")
             await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         if awaited := [call for name, call in calls.items() if name not in self._late]:
-            await asyncio.wait(awaited, timeout=STRAGGLER_S if urgency is Urgency.NOW else None)
+            await asyncio.wait(awaited, timeout=STRAGGLER_S if urgency is Urgency.NOW else PACED_STRAGGLER_S)
         if urgency is Urgency.NOW:
             self._late = (self._late | calls.keys()) - set(holders())
         return tuple(replace(ref, holders=holders()) for ref in refs)
@@ -165,7 +176,7 @@ class Files:
             self._unanswered[name] += 1
             stored = await self.transfers.store_on(name, refs, urgency)
             self._unanswered[name] -= 1
-            if stored and time.monotonic() - started < 4 * STRAGGLER_S:
+            if stored and time.monotonic() - started < 2 * STRAGGLER_S:
                 self._late.discard(name)
             return stored
 

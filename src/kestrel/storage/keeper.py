@@ -103,7 +103,7 @@ class Keeper:
                     verdicts.surplus.append(ref)
             elif name in self._catalog.retired or name.endswith(DAMAGED):
                 verdicts.retired.append(name)
-            else:
+            elif name not in self._node.files.spreading:
                 verdicts.unknown.append(name)
         return verdicts
 
