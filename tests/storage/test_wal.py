@@ -274,3 +274,13 @@ asyncio.run(main())
 def test_a_second_process_is_locked_out(open_wal, tmp_path):
     open_wal()
     assert "another process is using" in run_python("Wal(sys.argv[1], print)", tmp_path).stderr
+
+
+async def test_a_sync_that_began_before_a_mend_does_not_vouch_for_it(open_wal):
+    wal = open_wal()
+    log = wal.log(0)
+    fill(log, 3)
+    log.head.damaged, run = True, log.run
+    log.mend()
+    log.mark_synced(run, log.last)
+    assert log.synced == 0

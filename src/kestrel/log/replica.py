@@ -167,6 +167,8 @@ class Replica:
                 self.candidate = Candidate(self, now, Phase.READ)
 
     def poll(self, now: Now) -> None:
+        if self.log.damaged and self.seated:  # A leader of release 0.1.0 seats a replica without telling it to mend.
+            self.mend()
         if self.leader:
             self.leader.poll(now)
         else:

@@ -1,0 +1,113 @@
+"""A disk's mark of damage is cleared only when its log is whole, and is off the disk before the replica is seated."""
+
+from msgspec.structs import replace
+
+from kestrel.log.entry import Entry
+from kestrel.log.messages import Ack, Append
+from kestrel.log.replica import Replica
+from kestrel.log.route import Plan, Route, Seat
+from kestrel.log.timing import Now
+from tests.simulator.disk import Image
+
+ENTRIES = [Entry(position, 1, 0, False, b"") for position in (1, 2, 3)]
+ROUTE = Route(0, (Seat("a", "a1"), Seat("b", "b1"), Seat("c", "c1")), term=2, leader="a", change=1)
+
+
+class Log(Image):
+    """Syncs at once, unless it is `stuck`: then a mend never reaches the disk."""
+
+    last_time = 0
+    stuck = mending = False
+    synced = property(lambda self: 0 if self.mending else self.last)
+
+    def __init__(self, entries, damaged=False):
+        super().__init__(ROUTE.term, lambda: None, entries, damaged)
+
+    base = 0
+
+    def read(self, position, max_bytes):
+        return [entry for entry in self.entries if entry.position >= position]
+
+    def mend(self):
+        self.damaged, self.mending = False, self.stuck
+
+
+def replica(name, run, log, route=ROUTE):
+    return Replica(name, run, log, route, Now(0, 0))
+
+
+def talk(replicas, seconds, start=0.0):
+    """Returns the routes that were proposed. None is stored."""
+    swaps = []
+    for step in range(int(seconds * 20)):
+        now = Now(start + step / 20, 0)
+        for each in replicas.values():
+            each.poll(now)
+            outbox, requests, each.outbox, each.meta_requests = each.outbox, each.meta_requests, [], []
+            for name, message in outbox:
+                if name in replicas:
+                    replicas[name].receive(each.node, message, now)
+            for request in requests:
+                swaps.append(request.new) if hasattr(request, "new") else each.route_read(each.route, now)
+    return swaps
+
+
+def seats_of(routes):
+    return {seat.incarnation for route in routes for seat in route.seats}
+
+
+def test_the_mark_is_cleared_only_for_this_run_and_once_it_has_caught_up():
+    follower = replica("b", "b2", Log(ENTRIES[:1], damaged=True))
+    follower.receive("a", Append(ROUTE, 1, 0, 1.0, mend=("b1", 1)), Now(0, 0))
+    follower.receive("a", Append(ROUTE, 1, 0, 2.0, ENTRIES[1:2], mend=("b2", 3)), Now(0, 0))
+    assert follower.log.damaged
+    follower.receive("a", Append(ROUTE, 2, 0, 3.0, ENTRIES[2:], mend=("b2", 3)), Now(0, 0))
+    assert not follower.log.damaged
+
+
+def test_a_leader_seats_a_replica_only_when_its_mend_is_synced():
+    leader = replica("a", "a1", Log([]), replace(ROUTE, term=1, leader="", change=0))
+    leader.log.term = 1
+    leader.learn(ROUTE, Now(0, 0))
+    follower = replica("b", "b2", Log([], damaged=True))
+    follower.log.stuck = True
+    replicas = {"a": leader, "b": follower, "c": replica("c", "c1", Log([]))}
+    assert "b2" not in seats_of(talk(replicas, 3))
+    follower.log.mending = False
+    assert "b2" in seats_of(talk(replicas, 3, start=3))
+
+
+def test_a_takeover_seats_a_replica_only_when_its_mend_is_synced():
+    route = replace(ROUTE, seats=(Seat("a", "a1"), Seat("b", "b1"), Seat("c")))
+    replicas = {
+        "a": replica("a", "a1", Log(ENTRIES), route),
+        "b": replica("b", "b2", Log(ENTRIES, damaged=True), route),
+    }
+    replicas["b"].log.stuck, replicas["b"].eligible = True, False
+    assert not talk(replicas, 2)
+    replicas["b"].log.mending = False
+    assert "b2" in seats_of(talk(replicas, 1, start=2))
+
+
+def test_a_replica_says_that_it_is_marked_until_its_mend_is_synced():
+    follower = replica("b", "b2", Log(ENTRIES, damaged=True))
+    follower.log.stuck = True
+    follower.receive("a", Append(ROUTE, 3, 0, 1.0, mend=("b2", 3)), Now(0, 0))
+    follower.poll(Now(0, 0))
+    assert [message.marked for _, message in follower.outbox if isinstance(message, Ack)] == [True]
+
+
+def test_a_log_that_is_merely_trusted_clears_no_mark():
+    replicas = {name: replica(name, f"{name}2", Log(ENTRIES, damaged=True)) for name in "bc"}
+    for each in replicas.values():
+        each.plan = Plan(0, ROUTE.nodes, trust_disks_in_term=ROUTE.term)
+    swaps = talk(replicas, 5)
+    assert swaps
+    assert all(route.loss for route in swaps)
+    assert all(each.log.damaged for each in replicas.values())
+
+
+def test_a_replica_that_is_seated_without_a_word_clears_its_mark():
+    follower = replica("b", "b1", Log(ENTRIES, damaged=True))
+    follower.poll(Now(0, 0))
+    assert not follower.log.damaged
