@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import threading
 import time
 from types import SimpleNamespace
 
@@ -16,6 +17,11 @@ from kestrel.storage.shelf import Shelf
 
 def hang(shelf):
     os.kill(os.getpid(), signal.SIGSTOP)
+
+
+def hang_while_writing(shelf):
+    shelf.new(0, ".block")[1].write_bytes(b"half")
+    threading.Event().wait()
 
 
 def compute(shelf, seconds):
@@ -58,6 +64,11 @@ async def test_a_hung_process_is_replaced_and_a_busy_one_is_not(pool):
     with pytest.raises(Unavailable, match="starts again"):
         await pool.run("step", hang)
     assert await pool.run("step", compute, 0) != first
+
+
+async def test_a_process_that_hangs_in_the_middle_of_a_file_is_replaced(pool):
+    with pytest.raises(Unavailable, match="starts again"):
+        await asyncio.wait_for(pool.run("step", hang_while_writing), 60)
 
 
 async def test_each_reader_gets_its_own_reply_though_others_give_up(pool):
