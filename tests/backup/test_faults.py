@@ -145,6 +145,7 @@ def test_a_killed_backup_leaves_the_last_one_whole_and_goes_on_where_it_was(star
     cluster, start, folder = start_cluster(*FLAGS), story.days_ago(5), tmp_path / "backup"
     story.fill(cluster, start)
     first = run(cluster, "backup", folder)
+    run(cluster, "restore", folder, "--check")
     held = set(folder.glob("files/*/*"))
     copied = run(cluster, "backup", folder)["copied_bytes"]
     # Compaction may have made a file in between. Nothing else is copied again.

@@ -159,3 +159,13 @@ def test_a_reader_that_pauses_holds_up_nobody_and_misses_nothing(cluster: Cluste
         while paused.total < campaigns + rounds:
             changes += bool(paused.next()["windows"])
         assert changes < rounds, "what did not fit in the socket should have been merged"
+
+
+def test_a_page_of_the_log_may_end_in_the_middle_of_an_unarchived_entry(cluster: Cluster) -> None:
+    now = this_minute()
+    events = [event(f"e{n}", "paged") for n in range(PAGE_RECORDS + 500)]
+    for first in range(0, len(events), 1700):
+        assert cluster.send(events[first : first + 1700]).status == 200
+    lines = cluster.get("/v1/log", between("paged", now - MINUTE, now + 2 * MINUTE)).body.splitlines()
+    assert sorted(json.loads(line)["event"]["id"] for line in lines) == sorted(each["id"] for each in events)
+    assert "ValueError" not in cluster.logs(1000)

@@ -99,7 +99,8 @@ class Partition:
         return max(0, self._leader().clocks(self.node.now()).latest - self.timeline.time)
 
     def tail(self, after: int) -> Located:
-        return self.log.locate(after, self.state.position)
+        """The whole entries that hold the unarchived positions after this one."""
+        return self.log.locate(self.state.entry_end_before(after), self.state.position)
 
     def pressure(self) -> Pressure:
         full, leader = self.node.full, self.replica.leader

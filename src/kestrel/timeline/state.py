@@ -87,6 +87,10 @@ class State:
         newest = timeline.closed_until * MINUTE_MS + timeline.settings.lateness_ms
         return (len(timeline.closings) - 1) * MINUTE_MS + max(0, timeline.time - newest)
 
+    def entry_end_before(self, position: int) -> int:
+        """The last unarchived entry's end at or before `position`, or else the archive's."""
+        return self._marks[max(0, bisect_right(self._marks, position, key=lambda mark: mark.position) - 1)].position
+
     def apply(self, entry: Entry) -> Record | NDArray[np.bool_] | None:
         """Returns the control record that took effect, or which events are pending, if any are."""
         timeline, last = self.timeline, self._marks[-1]
