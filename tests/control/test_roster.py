@@ -1,9 +1,13 @@
+from types import SimpleNamespace
+
+from kestrel.control import advice
 from kestrel.control.config import Role
 from kestrel.control.messages import CheckIn
 from kestrel.control.placement import Condition
 from kestrel.control.records import Member
-from kestrel.control.reports import NodeReport
+from kestrel.control.reports import NodeReport, PartitionReport
 from kestrel.control.roster import PROBATION_S, Roster
+from kestrel.control.status import ReplicaStatus
 
 
 def roster_of(count):
@@ -35,6 +39,19 @@ def test_a_new_coordinator_of_thousands_gives_them_time_to_report():
     roster = roster_of(3000)
     roster.review(30)
     assert {host.condition for host in roster.hosts(30)} == {Condition.UNKNOWN}
+
+
+def test_a_partition_whose_leader_has_not_reported_is_not_said_to_be_served():
+    roster = roster_of(3)
+    silent = PartitionReport(partition=0, waiting="the leader is silent")
+    roster.hear(CheckIn("n2", "first", NodeReport(partitions=(silent,))), 1.0, 0)
+    states = {"n0": "unknown", "n1": "unknown", "n2": "joining"}
+    replicas = [ReplicaStatus(node=name, state=state, position=0) for name, state in states.items()]
+    partition = SimpleNamespace(
+        partition=0, state="unknown", leader=None, replicas=replicas, lag_ms=0, closing_lag_ms=0
+    )
+    [problem] = advice.about_partition(partition, roster)
+    assert problem.what.startswith("may be unavailable") and problem.what.endswith("n2: the leader is silent")
 
 
 def test_a_coordinator_that_hears_few_is_slow_to_write_off_the_rest():

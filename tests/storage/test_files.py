@@ -8,7 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from kestrel.errors import Invalid, Unavailable
+from kestrel.history.compaction import Job
 from kestrel.net import connection
+from kestrel.node import duties as leading
 from kestrel.storage import copies, duties, files, garbage, keeper
 from kestrel.storage.shelf import DamagedFile, MissingFiles, Shelf
 from kestrel.storage.transfer import Urgency
@@ -267,6 +269,15 @@ async def test_work_that_can_wait_leaves_room_for_the_log(rig, monkeypatch):
     node.files.require_room(100 << 20)
     with pytest.raises(Unavailable, match="too full"):
         node.files.require_room(500 << 20)
+
+
+async def test_a_small_compaction_of_a_large_partition_waits_for_a_wide_margin(rig, monkeypatch):
+    node = rig.nodes["a"]
+    monkeypatch.setattr(node, "wal", SimpleNamespace(free_bytes=5 << 30), raising=False)
+    held = {name: SimpleNamespace(size=50 << 20, overlaps=lambda start, end: True) for name in range(400)}
+    monkeypatch.setattr(leading, "plan_compaction", lambda timeline: Job((held[0], held[1]), 0, 1))
+    with pytest.raises(Unavailable, match="too full"):
+        await leading.compact_once(node, SimpleNamespace(timeline=SimpleNamespace(files=held)))
 
 
 async def test_files_are_not_collected_while_they_are_being_spread(rig, monkeypatch):

@@ -82,6 +82,8 @@ def about_partition(partition: PartitionStatus, roster: Roster) -> Iterator[Prob
         last_resort = f"`{command}` goes on with the copies that are left, and may lose saved events."
         action = f"Start {' or '.join(down)} again. If that can't be done, " if down else "Wait. If this doesn't pass, "
         yield Problem("critical", subject, f"has no working leader: {why or 'electing one'}", action + last_resort)
+    elif partition.state == "unknown" and reasons:
+        yield Problem("warning", subject, f"may be unavailable, since its leader has not reported yet: {why}")
     elif down or joining:
         yield Problem("warning", subject, f"can't survive another failure: {why}")
     elif partition.state == "moving":

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from kestrel.errors import Damaged, KestrelError
 from kestrel.history.compaction import compact, plan_compaction
 from kestrel.history.step import NeedsOlderFiles, Step, forget_partition, run_step
+from kestrel.limits import MIB
 from kestrel.node.replay import DUTY, follow_epochs
 from kestrel.settings import MINUTE_MS
 from kestrel.storage.keeper import keep
@@ -28,6 +29,8 @@ logger = logging.getLogger(__name__)
 RETRY_S = 1.0
 EXPIRY_SPEED = 10
 """The retention floor rises at most this many times as fast as time passes, so clocks that jump delete little."""
+COMPACTION_MARGIN_BYTES = 4096 * MIB
+"""Replaced files stay for over a minute, so jobs that each fit can fill a disk together."""
 Duty = Callable[["Node", "Partition"], Awaitable[bool]]
 """Does one piece of work, and returns whether there was any."""
 
@@ -99,7 +102,8 @@ async def compact_once(node: Node, partition: Partition) -> bool:
     if job is None:
         return False
     if size := sum(file.size for file in job.files if file.overlaps(job.start, job.end)):
-        node.files.require_room(size)
+        held = sum(file.size for file in partition.timeline.files.values())
+        node.files.require_room(size + min(held // 4, COMPACTION_MARGIN_BYTES))
     rewrite = await node.workers.run("compact", compact, job)
     added = await _spread(node, partition, rewrite.added, Urgency.REPAIR)
     return await partition.propose(replace(rewrite, added=added))
