@@ -124,6 +124,38 @@ the 90-day replay span last a day, during which the cluster rejects every event 
 **A hung worker held its lane for ever.** It is now killed after a minute without CPU time or I/O. A deadline for each job
 was the alternative, but an audit may rightly take hours.
 
+## Found by the independent check of those fixes
+
+Its author read the changes and ran about 17 history checks on them. Three of the five findings were in the fixes
+themselves. Each now has a test.
+
+| Bug | Effect | Fix |
+|---|---|---|
+| Compaction's copies had just been put under the budget, so spreading a file could take longer than the ten minutes for which the collector keeps an unknown one. | **A loss.** The first copies were deleted, and the file was then published as held there, in place of its inputs. | The leader never calls a file unknown while it is being spread. |
+| A leader of the older version seats a repaired replica without telling it to clear its mark. | After a rolling upgrade the mark stayed, and the next takeover waited. Seed 7111 failed. | A replica that finds itself seated clears the mark. |
+| The thread that trickles a job's file to the disk woke every 10 ms for ever. | Its CPU time made a hung worker look alive. | It sleeps after 3 s without growth. |
+| `/v1/log` could end a page in the middle of an unarchived entry. | The next page never came. | Reading goes on from inside an entry. |
+| A new file's third copy got only 0.25 s. | Under load it was often late, the partition showed `degraded`, and `kestrel cluster wait` took up to 112 s. | It gets 2 s. |
+
+The lesson of the first: a time limit elsewhere was an assumption about my speed, and pacing removed the speed.
+
+## Found at size
+
+**Compaction filled a disk, and live events were refused.** On a billion events, a replay's switch made all 90 days count
+as quiet, and six partitions merged 17 GB in about a minute. Each job checked that it fitted, and each did. But replaced
+files stay for 70 s, so the jobs filled the disk together: 0.6% of that run's events were refused, and freshness p99 was
+1.8 s in the worst 10 s. Compaction now leaves half the size of the partition's files free, up to 8 GiB. A share of the disk
+was the alternative, but it would stop a small cluster's compaction on a laptop with 6 GB free.
+
+The rig made this worse. To fit the history on one disk it joined identical copies with hard links. They share a
+modification time, which is how the collector knows that a file is in use, so no surplus copy was ever deleted. I first
+took that for endless moves between homes. The later runs share extents on XFS instead.
+
+**Status was too hopeful after a change of coordinator.** At 3,000 nodes a new coordinator waits 37 s before it calls a
+node down. For that long, a partition that had lost two replicas, with the coordinator, was said to be unable to "survive
+another failure". It is now said that it may be unavailable. Declaring replicas down sooner was the alternative, but a new
+coordinator is flooded by reports, and would then move healthy leaders.
+
 ## Known, and left
 
 - If two of three clocks jump forward, log time follows and never returns.

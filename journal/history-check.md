@@ -86,7 +86,7 @@ and nearly always with parked connections.
 
 - **`kestrel cluster wait` took 112, 51 and 50 s** after three faults with 12 partitions at 1,500 requests a second.
   It wants six steady seconds, and partitions kept turning `degraded`. Status in seed 32 showed a few missing copies at
-  such moments, with every replica in step. The likely cause is new files whose third copy is late; it is not confirmed.
+  such moments, with every replica in step. The cause was new files whose third copy is late: see [bugs](bugs.md#found-by-the-independent-check-of-those-fixes).
 - Two pauses of 2.7 s in seed 22 were the checker's own: it sent nothing for 2.6 s.
 
 ## Changed tests

@@ -79,3 +79,38 @@ also tried an aim of 1.1 times the usual delay once that passes 150 ms. In the m
 standard load replayed 0.4, 1.9 and 8.7 million events a second, where the second design gave 8.3 to 11.3 at the same
 freshness. The two slow ones also spent part of their minute waiting for a cutover. Learning the usual delay faster is the
 next thing to try. History-only nodes hear from no gateway, and still watch only themselves.
+
+## The fourth design: rests that all nodes share
+
+**The slow start was not the price that I had taken it for.** A worker that reads a large row group leaves the bucket in debt.
+When the rate changed, the debt was scaled with it, so that a cut would not lengthen the wait. But it was scaled up too, so
+growth never shortened it. Without that, a replay of 60 million events under the standard load went from 1.0 to 4.9 million
+events a second to 20.5.
+
+The other fault was real: a node can't learn the usual delay while other nodes replay. So while any delay is seen, every
+node rests in the same 0.75 s of each 4.25 s of the wall clock, and what remains then is the usual delay. It needs no
+messages. A wrong clock only makes that node's sample too high.
+
+In the model of `tests/node/test_budget.py`, the share of the spare disk that a replay gets in its first 10 s, and later:
+
+| Live delay | Third design | Fourth |
+|---|---|---|
+| Steady, two models | 0.79, 0.96; 0.14, 0.95 | 0.57, 0.68; 0.45, 0.70 |
+| Noisy, three models | 0.03, 0.52; 0.01, 0.10; 0.02, 0.33 | 0.03, 0.74; 0.01, 0.71; 0.01, 0.68 |
+
+It gives up a quarter of the best case, and no longer starves on a noisy disk, where p99 is about 1.5 times the usual.
+Two variants failed in the model:
+
+- **Sampling whenever a node's own rate is at its floor.** Each node took the others' blast for the usual, and the aims
+  ratcheted up together, to a p99 of 0.55 s.
+- **Only cutting the rate after a bad round**, without stopping for the rest of it: 1.8 times the usual p99.
+
+Leaders now also send their delay to the nodes that run tasks for them, so history-only nodes no longer watch only
+themselves.
+
+## Compaction's own blast
+
+Acknowledgements paused for 300 to 380 ms when a large merge ended. One sync of a 500 MB file held up the log's sync for
+165 ms; synced every 8 MB as it grew, for 3 to 4 ms. Deleting such a file costs 30 to 45 ms. A thread in the worker now starts
+write-back as the file grows, and the result's copies are paced. The longest pause fell to 164 to 174 ms. Pacing those copies
+opened [a hole](bugs.md#found-by-the-independent-check-of-those-fixes).

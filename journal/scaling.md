@@ -73,7 +73,82 @@ events. Twenty gateways times twenty leaders is a poor layout for this load. I h
 cluster with ten partitions or more, on the evidence of the 24 machines; seeing these nodes 70% busy, I blamed that and made
 it a setting. They were as busy at 75 ms, so that guess was wrong too, but no one beat has been shown right for all layouts.
 
-## Not run
+## Eight times the machines, again
 
-The run on 1,000 machines. It is rehearsed on 24 machines with 72 nodes, most of them history nodes, which formed within
-about 12 s and took 100,000 events/s at a freshness p99 of 247 ms, with replays at 5.8 million events a second.
+The same sizes, after the fast path and the archive had become cheaper, on a newer EPYC (family 26). Every count was right.
+
+| Machines | Design | Offered | Saved | Freshness p99 |
+|---|---|---|---|---|
+| 3 | All roles, 3 partitions | 400,000; 430,000 | All | 482; 1,105 ms |
+| | 6 partitions, lz4 | 430,000 | All | 677 ms |
+| | | **470,000** | All | 990 ms; 961 ms with a 50 ms beat |
+| | | 495,000 | All | 1,139 ms |
+| 8 | All roles, 16 partitions | 1,100,000 | 1,010,000 | 3.7 s |
+| | 3 gateways, 5 stores, 10 partitions, lz4, 50 ms beat | **1,100,000** | 1,094,000 | 644 ms |
+| 24 | All roles, 24 partitions | 1,000,000 | All | 225 ms |
+| | | 1,900,000 | 1,720,000; with lz4, 1,870,000 | Over 1 s; with lz4, 914 ms |
+| 24 | 11 gateways, 13 stores | 1,600,000 | All | 292 ms |
+| | | More | About 2,100,000 | Over 1 s |
+| 24 | 8 gateways, 16 stores, 32 partitions, lz4, 50 ms beat | 2,300,000; 2,800,000 | All | 407; 712 ms |
+| | The same, 60 ms beat: **kept** | **3,000,000** | 2,982,000 | 705 ms |
+
+That is 6.3 times. In the last run 1% of attempts were refused and sent again, and the wait is in the freshness.
+
+- **The earlier half-and-half split was wrong for this code.** Stores were 60 to 80% busy and gateways 45%.
+- **lz4 pays here**, because the tunnels charge CPU for each byte. It may not on a real network.
+- **The largest advertiser still sets the limit.** Its partition has 13% of the load with 24 partitions, and 11% with 32.
+- **Range queries timed out for a reason that I had not guessed.** I had blamed the one worker. It was idle: the node sent it
+  one job at a time, and a busy loop got round to the next only every few turns. It now sends 32 ahead.
+- **A generator's machine carries about 600,000 events/s** through its tunnel. One early run overfilled them, and reported
+  15,610 silently old answers. They had probably queued in the generator's own tunnel; I did not confirm it, and no run
+  with enough generators had any.
+
+## A thousand machines
+
+996 machines with one core and three nodes each, three 4-core machines for etcd, and an 8-core generator. There were 24
+gateways, 100 stores and 2,864 history nodes, 32 partitions, and lz4. The rehearsal was the same script on 40 machines. The
+code was commit `8418cc7`.
+
+| | 40 machines, 108 nodes | 1,000 machines, 2,988 nodes |
+|---|---|---|
+| From the command to a healthy cluster | About 4 s | About 10 s |
+| etcd meanwhile: requests; watch events; CPU | 620; 6,900; 1 s | 18,900; 681,000; 29 s |
+| Load, from 3,000 senders | 150,000 events/s for 130 s | 400,000 events/s for 170 s |
+| Freshness p99; maximum | 235 ms; 1.2 s | 237 ms; 1.1 s |
+| Reading the last hour, p99 | 31 ms | 28 ms |
+| Replay, million events/s | 15 | 45 |
+| Counts | All 31 million right | All 112 million right |
+| etcd under that load: requests a second; cores | 21; 0.10 | 23; 0.75 |
+| Destroyed under the history check | 2 machines: passed, longest pause 0.52 s | 50 machines: passed, longest pause 0.35 s |
+| All copies made again after | About 65 s | About 70 s, of which `gone_after` is 60 |
+
+I had expected the one-core coordinator or etcd to give way, and neither came near it. Most of etcd's work under load was
+the benchmark's own: it began 116 replays, and every node watches every epoch. The replay's rate says little about the
+fleet. The history was 40 to 100 million events, so a replay lasted about a second, and in the first two minutes the
+archives were still on the stores.
+
+**The 50 machines were a soft target.** They held five stores and a gateway, and the short pause suggests that none of
+those stores led. So I then cut off 50 more, chosen to hurt: the coordinator, six leaders, a gateway, and a second replica
+of one partition. The cut took about 4 s to spread. Within 2 s more a new coordinator reported 31 of 32 partitions served,
+and the last one waited and said why. It also showed [a fault in status](bugs.md#found-at-size). **That second check has
+no verdict.** It waits a minute longer than I had allowed for work that can't finish, and I had to stop the machines.
+
+**Three copies at random are a limit at this size.** Each partition and day picks its own three history nodes. If 5% of
+1,000 machines are destroyed at once, a given three all go with a chance of 1.2 in 10,000. With 32 partitions and 90 full days
+there are 2,880 such choices, so some day's raw records are lost with a chance of 29%. This history was small enough to
+share files between days, and lost none. Fixed groups of three machines would cut that to 4%, and lose eight times as much
+when it happens. They also fit badly with weights by free space. Zones remove the correlated case that matters most, so I
+left it.
+
+## Planned moves
+
+`benchmarks/moves.py` drains a partition's leader, and sends that partition a request every 10 ms. The longest gap between
+acknowledgements is 87 to 89 ms with no move, because of the beat.
+
+| Cluster | Longest gap in each of 15 moves |
+|---|---|
+| One machine, SQLite, the standard load | 84 to 174 ms |
+| 34 machines, etcd, 150,000 events/s | 79 to 233 ms |
+
+The second load got no score, and I did not keep its report. It began under rules that the history check had left, which
+the benchmark can't judge, so that alone explains it.
