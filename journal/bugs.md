@@ -133,7 +133,7 @@ themselves. Each now has a test.
 |---|---|---|
 | Compaction's copies had just been put under the budget, so spreading a file could take longer than the ten minutes for which the collector keeps an unknown one. | **A loss.** The first copies were deleted, and the file was then published as held there, in place of its inputs. | The leader never calls a file unknown while it is being spread. |
 | A leader of the older version seats a repaired replica without telling it to clear its mark. | After a rolling upgrade the mark stayed, and the next takeover waited. Seed 7111 failed. | A replica that finds itself seated clears the mark. |
-| The thread that trickles a job's file to the disk woke every 10 ms for ever. | Its CPU time made a hung worker look alive. | It sleeps after 3 s without growth. |
+| The thread that trickles a job's file to the disk woke every 10 ms for ever. | Its CPU time made a hung worker look alive. | It looks less often the longer the file stands still. The first fix, sleeping after 3 s, never sent the rest of a slow file, and its test passed without it. The next check found both. |
 | `/v1/log` could end a page in the middle of an unarchived entry. | The next page never came. | Reading goes on from inside an entry. |
 | A new file's third copy got only 0.25 s. | Under load it was often late, the partition showed `degraded`, and `kestrel cluster wait` took up to 112 s. | It gets 2 s. |
 
@@ -163,4 +163,6 @@ coordinator is flooded by reports, and would then move healthy leaders.
   that file or for a restore.
 - After `trust-disks` on an old copy, newer files are collected as unknown, and older ones that it names may be gone.
 - A custom rule that spins for ever uses CPU time, so its worker is not taken for hung.
+- Compaction's margin is the leader's. A follower with a fuller disk takes the output until it has 256 MiB left.
+- Waiting 2 s for a third copy delays one cutover by as much when a follower has just hung: 2.2 s against 0.5.
 - Epoch orders stay in the metadata store for ever, at up to 1 MiB each.

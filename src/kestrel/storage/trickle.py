@@ -11,20 +11,24 @@ from kestrel.storage.shelf import Shelf
 
 EVERY_S = 0.01
 LEAST_BYTES = 4 * MIB
-MOST_IDLE_LOOKS = 300
-"""Then the thread sleeps until the next file, so that a job which hangs is seen to use no CPU."""
+SLOWEST_S = 5.0
+IDLE_SHARE = 0.05
+"""The thread sleeps for this share of the time since the file grew, so that a job which hangs is seen to use no CPU."""
 _SYNC_FILE_RANGE_WRITE = 2
+_start_writing = ctypes.CDLL(None).sync_file_range
+_start_writing.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
 
 
 class TricklingShelf(Shelf):
     def __init__(self, root: str) -> None:
         super().__init__(root)
         self._newest: Path | None = None
-        self._writing = threading.Event()
+        self._writing, self._begun = threading.Event(), threading.Event()
         threading.Thread(target=self._run, name="trickle", daemon=True).start()
 
     def new(self, partition: int, suffix: str) -> tuple[str, Path]:
         name, self._newest = super().new(partition, suffix)
+        self._begun.set()
         self._writing.set()
         return name, self._newest
 
@@ -32,19 +36,20 @@ class TricklingShelf(Shelf):
         self._writing.clear()
 
     def _run(self) -> None:
-        # Unlike a sync, this call leaves a write error for the sync in `seal` to report.
-        start_writing = ctypes.CDLL(None).sync_file_range
-        start_writing.argtypes = (ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint)
-        path, sent, idle = None, 0, 0
+        sent, stirred = 0, time.monotonic()
         while self._writing.wait():
-            time.sleep(EVERY_S)
-            if (idle := idle + 1) > MOST_IDLE_LOOKS:
-                self._writing.clear()
-            if path != self._newest:
-                path, sent, idle = self._newest, 0, 0
-                self._writing.set()
+            if self._begun.wait(min(max(EVERY_S, IDLE_SHARE * (time.monotonic() - stirred)), SLOWEST_S)):
+                self._begun.clear()
+                sent, stirred = 0, time.monotonic()
             with contextlib.suppress(OSError):
-                if path and (size := path.stat().st_size) >= sent + LEAST_BYTES:
-                    with path.open("rb", buffering=0) as file:
-                        start_writing(file.fileno(), sent, size - sent, _SYNC_FILE_RANGE_WRITE)
-                    sent, idle = size, 0
+                if self._newest and (size := send_on(self._newest, sent)) > sent:
+                    sent, stirred = size, time.monotonic()
+
+
+def send_on(path: Path, sent: int) -> int:
+    """Returns how much of the file is now on its way. Unlike a sync, it leaves a write error for `seal` to report."""
+    if (size := path.stat().st_size) < sent + LEAST_BYTES:
+        return sent
+    with path.open("rb", buffering=0) as file:
+        _start_writing(file.fileno(), sent, size - sent, _SYNC_FILE_RANGE_WRITE)
+    return size
