@@ -105,3 +105,23 @@ Commit 5855d85 sends that read to the stored leader. The old step was wrong. At 
 a node that the simulator itself keeps up to 3 s behind, got a correct `NotLeader` from the last term's leader, and did
 not retry. The stored leader answered, and the view caught up within a second. The new step is as strict: one attempt,
 the same 1.5 s, a confirmed read and the same oracle. It no longer samples a view, but that class is the simulator's own.
+
+## After the rewrite of the archive's reader
+
+Ten local runs on `757da16`, seeds 7200 to 7209, by a checker who wrote none of the code, injected all 28 faults at up to
+58,600 events/s. All passed. One failed node paused acknowledgements for at most 0.72 s, a lost zone for 0.52 s, and a
+planned move for 0.17 s. One run upgraded from `fd74e5b` node by node under faults. A folder written by that commit gave
+the same 57 answers under the new one, and the other way round. Of 234,920 single flipped bits in Parquet footers and page
+headers, none gave a wrong value.
+
+On five separate machines with etcd, seed 6101 passed 590 s at 7,700 events/s:
+
+| Fault | Longest pause |
+|---|---|
+| Power cut of one machine; of two; of all, twice | 0.55 s; 12.3 s, with 10 s of downtime; 8.2 and 7.9 s, with 6 and 5 s |
+| Two-way cuts of one machine and of two, which the checker could still reach | 2.6 s |
+| One-way cuts, in each direction | 0.70 s |
+| A disk at 20 operations a second; a full disk; clocks 5 minutes ahead and behind | Under 0.54 s |
+| A machine destroyed, and replaced | 0.54 s |
+
+Simulator seeds 30,000 to 39,999 passed on `8418cc7`.

@@ -114,3 +114,34 @@ Acknowledgements paused for 300 to 380 ms when a large merge ended. One sync of 
 165 ms; synced every 8 MB as it grew, for 3 to 4 ms. Deleting such a file costs 30 to 45 ms. A thread in the worker now starts
 write-back as the file grows, and the result's copies are paced. The longest pause fell to 164 to 174 ms. Pacing those copies
 opened [a hole](bugs.md#found-by-the-independent-check-of-those-fixes).
+
+## A billion events on one machine
+
+Six nodes, 1.02 billion events over 90 days, and the standard load for 150 s, first without a replay and then with. To fit,
+the data lay on XFS in a loop device, with identical copies sharing their extents. Every count was right.
+
+| | Freshness p99 | Worst 10 s | Last hour p99 | Nodes' cores | Replay |
+|---|---|---|---|---|---|
+| No replay | 176 ms | 179 ms | 29 ms | 1.95 | |
+| Replays | 192 ms | 208 ms | 50 ms | 3.34 | 35.8 million events/s, 14.6 million per CPU-second |
+
+The nodes' extra 1.4 cores came with the copying of the replays' blocks, and with a compaction of all 90 days after the switch; I
+did not divide them further. They count against the cluster, which saved 95,000 events per CPU-second instead of 156,000.
+`checks/duckdb_recount.py` then compared all 1.73 billion windows with DuckDB's recount of 1.15 billion events, in 19 minutes.
+None differed.
+
+An earlier pair gave 275 and 1,162 ms, with the replay at 16.0 million per CPU-second. Its disk filled: see
+[bugs](bugs.md#found-at-size).
+
+## Slow disks, with the fourth design
+
+Three 2-core machines with one node each, 50,000 events/s, and 60 to 80 million events of history. Disks had 100 MiB/s, and the
+network 400 Mbit/s. Freshness p99, and the replay's million events a second:
+
+| Disk operations a second | No replay | Off | Fixed, 8 MiB/s | Adaptive |
+|---|---|---|---|---|
+| 400 | 247 ms | 333 ms; 3.0 | | 284 ms; 3.3 |
+| 250 | 310 ms | 340 ms; 3.2 | 307 ms; 0.55 | 326 ms; 2.4 |
+
+**There was hardly a blast to remove**, which I had not expected. A machine had only one worker here, so the disk's queue
+was never deep. The unpaced run at 400 also spent a quarter of its time waiting for its cutover.

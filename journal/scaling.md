@@ -131,7 +131,9 @@ archives were still on the stores.
 those stores led. So I then cut off 50 more, chosen to hurt: the coordinator, six leaders, a gateway, and a second replica
 of one partition. The cut took about 4 s to spread. Within 2 s more a new coordinator reported 31 of 32 partitions served,
 and the last one waited and said why. It also showed [a fault in status](bugs.md#found-at-size). **That second check has
-no verdict.** It waits a minute longer than I had allowed for work that can't finish, and I had to stop the machines.
+no verdict.** It waits a minute longer than I had allowed for work that can't finish, and I had to stop the machines. The
+same check passed on five machines, of which two were cut off for good: one partition waited, and 23 of 24 advertisers
+finished.
 
 **Three copies at random are a limit at this size.** Each partition and day picks its own three history nodes. If 5% of
 1,000 machines are destroyed at once, a given three all go with a chance of 1.2 in 10,000. With 32 partitions and 90 full days
@@ -149,6 +151,10 @@ acknowledgements is 87 to 89 ms with no move, because of the beat.
 |---|---|
 | One machine, SQLite, the standard load | 84 to 174 ms |
 | 34 machines, etcd, 150,000 events/s | 79 to 233 ms |
+| Five 2-core machines that also run etcd, 150,000 events/s | 83 to 200 ms in 13, then 264 and 332 |
 
 The second load got no score, and I did not keep its report. It began under rules that the history check had left, which
-the benchmark can't judge, so that alone explains it.
+the benchmark can't judge, so that alone explains it. The third checked every count, and all were right.
+
+A handover is a commit, a read of the route, a fence, a sync on two disks and a swap in etcd. In the third cluster these share
+two cores and a disk with a gateway and with the replica that starts to warm up. I did not trace the two slow ones.
