@@ -92,3 +92,44 @@ Every count was right, and nothing was refused.
 | Replay progressing; cutover at | 30%; 27 s | 47%; 40 s | 100%; 113 s |
 
 `pacing.md` says why the replay is slower than on `b06c6bb`.
+
+## After the second pass
+
+`baseline` (B) and `757da16` (C) ran alternately on an idle machine of **CPU family 25**, with the command at the top. Every
+count was right, and nothing was refused. The generator of B2 fell behind.
+
+| | B1 | B2 | B3 | C1 | C2 | C3 |
+|---|---|---|---|---|---|---|
+| Saved events per CPU-second | 45,445 | 47,668 | 47,876 | 95,548 | 92,848 | 94,547 |
+| Freshness p99, ms | 333 | 449 | 391 | 217 | 225 | 217 |
+| Freshness max, ms | 1,546 | 1,198 | 1,539 | 364 | 479 | 389 |
+| Reading the last hour, p99, ms | 1,433 | 1,221 | 613 | 82 | 85 | 83 |
+| Replay, million events/s | 0.77 | 0.68 | 0.42 | 6.5 | 5.2 | 4.7 |
+| Replay, million per CPU-second | 1.2 | 1.2 | 1.1 | 9.3 | 8.0 | 7.7 |
+| Cores: nodes | 5.67 | 5.64 | 5.45 | 3.50 | 3.58 | 3.54 |
+| Cores: reads and streams | 1.88 | 1.52 | 1.68 | 0.20 | 0.21 | 0.21 |
+| Cores: slow path and compaction | 1.25 | 1.23 | 1.23 | 0.48 | 0.51 | 0.48 |
+| Stolen, s | 9.6 | 13.2 | 4.7 | 1.3 | 2.9 | 0.9 |
+
+Seeds: B 260678688597691, 85976197228442, 91572984021745; C 56086015580757, 202193054985403, 39874284559921.
+
+On a machine of **family 26**, not alternated, the same command gave the following. `fd74e5b` is the code before this pass.
+
+| | `fd74e5b` | `757da16`, with a profiler on one node | `700d92e` | `700d92e` |
+|---|---|---|---|---|
+| Saved events per CPU-second | 151,988 | 186,888 | 186,940 | 184,786 |
+| Freshness p99, ms | 177 | 172 | 172 | 170 |
+| Reading the last hour, p99, ms | 20 | 18 | 19 | 17 |
+| Replay, million per CPU-second | 9.2 | 17.8 | 20.2 | 17.5 |
+
+**The machine matters as much as all the work since the baseline.** I tuned on family 26, and met family 25 only in this
+last timing. There the ratio to the baseline is 2.0, as it was before this pass, though the slow path and the readers
+became cheaper. My guess is that the nodes lose that gain to the replays, which now really run: about 30 of them in a
+minute, each with blocks to copy. On a billion events that effect was 1.4 cores. I did not profile on family 25.
+
+What is left on family 26, as shares of one node's samples that held the interpreter's lock: writing answers and stream
+messages to sockets 17%, folding 11%, reading and parsing requests 10%, writing to other nodes 9%, and nothing else over
+5%. A 90 ms beat is the one known way to another tenth, and [it costs the 250 ms aim](speed.md#the-beat).
+
+The peak, on `700d92e` and family 26, had a freshness p99 of 242 to 314 ms in each 10 s of two minutes. The earlier runs that
+failed it were on machines that were shared or had minutes stolen, so I can't credit the code alone.

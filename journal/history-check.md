@@ -125,3 +125,4 @@ On five separate machines with etcd, seed 6101 passed 590 s at 7,700 events/s:
 | A machine destroyed, and replaced | 0.54 s |
 
 Simulator seeds 30,000 to 39,999 passed on `8418cc7`.
+Three more history checks, seeds 7300 to 7302, passed after the last change to the source, `700d92e`.

@@ -29,7 +29,7 @@ With 400 disk operations a second, 100 MiB/s of disk and 400 Mbit/s on each mach
 | Fixed, 4 MiB/s a node | 361 ms | 1.27× | 408,000 | 175 s |
 | Adaptive, first design | 301 ms | 1.06× | 0 | For ever |
 | Adaptive, second design | 350 ms | 1.23× | 956,000 | 75 s |
-| Adaptive, third design: **kept** | 330 ms | 1.16× | 206,000 in the first 50 s | Not measured under load |
+| Adaptive, third design | 330 ms | 1.16× | 206,000 in the first 50 s | Not measured under load |
 
 A fixed rate works only if someone has tuned it to this disk and this load, and it stays slow at night.
 
@@ -145,3 +145,14 @@ network 400 Mbit/s. Freshness p99, and the replay's million events a second:
 
 **There was hardly a blast to remove**, which I had not expected. A machine had only one worker here, so the disk's queue
 was never deep. The unpaced run at 400 also spent a quarter of its time waiting for its cutover.
+
+With two nodes on each of three 4-core machines, as in the first measurements, and 400 operations a second, it came back:
+
+| Pacing | Freshness p99 | Against no replay | Replay, events/s |
+|---|---|---|---|
+| No replay | 281 ms | | |
+| Off | 644 ms | 2.3× | 3,100,000 |
+| Fixed, 4 MiB/s a node | 275 ms | 1.0× | 390,000 |
+| Adaptive, fourth design: **kept** | 320 ms | 1.14× | 1,910,000 |
+
+The third design had the same freshness there, at 206,000 events a second.

@@ -158,3 +158,10 @@ the benchmark can't judge, so that alone explains it. The third checked every co
 
 A handover is a commit, a read of the route, a fence, a sync on two disks and a swap in etcd. In the third cluster these share
 two cores and a disk with a gateway and with the replica that starts to warm up. I did not trace the two slow ones.
+
+## Thirty minutes, again
+
+Five 4-core machines, 10 nodes and 10 partitions, lz4, and the code of `c4f5784`. All 734 million events were right, none was
+refused, and no answer was stale. Freshness p99 was 202 to 257 ms in each minute, and 247 ms in that of the switch, which
+had taken 2.1 s before. The nodes' memory was 31.4 GiB after 20 minutes, 29.8 after 22, and 31.1 at the switch. Replays
+recounted 21 million events a second on average, and stood still for 12 minutes while the activated one waited for its windows.
