@@ -135,6 +135,11 @@ They were then offered 390,000 for five minutes, with `--give-up 2s`.
 | Memory | Rose from 2.1 to 5.4 GiB. That fits 49 million ids in three folds; the run ended before any could expire. |
 | Closed to exact | 24 s at the median, 112 s at p99: the slow path shared the one core |
 
+I repeated this on the later code, with a dedup window of one minute so that ids expire. Twice I took a rate that the nodes
+carried for their capacity, and so offered only about twice the real one: 600,000 in requests of 300 events saved 260,000, and 480,000 in the standard
+shape saved 235,000. Capacity in that shape is about 220,000. The run at 900,000 is in `docs/performance.md`. Memory now
+levels off, though its peaks still crept from 4.2 to 4.6 GiB. Two such clusters ran beside it on other cores for part of the time.
+
 ## Not tried
 
 - One poll for each leader node. It saves nothing while each node leads one partition, as from six nodes up.
