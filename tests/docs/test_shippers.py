@@ -42,7 +42,7 @@ class Site:
         settings = re.sub(r"\b74\d\d\b", lambda port: str(ports[int(port[0])]), settings)
         (path := self.folder / f"{program}.conf").write_text(settings.replace("/var/log/nginx", str(self.folder)))
         command = [shutil.which(program, path=f"{UNPACKED}/usr/sbin:{os.environ['PATH']}"), *flags, path]
-        libraries = [*UNPACKED.glob("usr/lib/*-linux-gnu"), UNPACKED / "usr/lib/syslog-ng"]
+        libraries = [*UNPACKED.glob("**/lib/*-linux-gnu"), UNPACKED / "usr/lib/syslog-ng"]
         environment = {"KESTREL_TOKEN": self._token, "LD_LIBRARY_PATH": ":".join(map(str, libraries))}
         process = subprocess.Popen(command, cwd=self.folder, env=environment)
         self._cleanup.callback(process.wait)
