@@ -2,11 +2,12 @@
 
 import asyncio
 import re
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
 from kestrel import times
+from kestrel.cluster.issued import STORE_PATIENCE_S, Issued, issued
 from kestrel.cluster.records import TOKENS
 from kestrel.cluster.view import ClusterView
 from kestrel.errors import Conflict, Invalid, NotFound, Unavailable
@@ -15,22 +16,12 @@ from kestrel.http.messages import Request, Response, json_response
 from kestrel.http.tokens import Kind, Token, Tokens
 from kestrel.meta import codec
 
-_RECORD_S = 2.0
-
 
 class TokenRequest(Struct, forbid_unknown_fields=True):
     kind: Kind
     advertiser: str | None = None
     name: Annotated[str, Meta(max_length=200)] = ""
     expires_in: str | None = None
-
-
-class Issued(Struct, frozen=True):
-    token: Token
-    name: str
-    at: int
-    by: str
-    format: Literal[1] = 1
 
 
 def _claims(token: Token) -> dict[str, Any]:
@@ -45,10 +36,6 @@ def _expiry(order: TokenRequest, issuer: Token, now_ms: int) -> int | None:
     if not 0 < (life_ms := times.parse_duration(order.expires_in, "expires_in")) <= 36_500 * 86_400_000:
         raise Invalid("expires_in must be more than 0, and at most 36500d")
     return min(now_ms + life_ms, issuer.expires or now_ms + life_ms)
-
-
-async def issued(view: ClusterView) -> list[Issued]:
-    return [codec.decode(item.value, Issued, item.key) for item in await view.meta.list(TOKENS)]
 
 
 def _state(token: Token, view: ClusterView, now_ms: int) -> str:
@@ -68,7 +55,7 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
         token = tokens.read(text)
         answer, record = {"token": text, **_claims(token)}, codec.encode(Issued(token, order.name, now_ms, issuer.id))
         try:
-            async with asyncio.timeout(_RECORD_S):
+            async with asyncio.timeout(STORE_PATIENCE_S):
                 await view.meta.commit({}, {TOKENS + token.id: record})
         except (Unavailable, TimeoutError):
             answer["listed"] = False  # An outage is when a token is needed most.

@@ -6,11 +6,11 @@ from msgspec import Struct
 
 from kestrel import times
 from kestrel.cluster import identity, rotation
+from kestrel.cluster.issued import issued
 from kestrel.cluster.records import CLUSTER
 from kestrel.cluster.view import ClusterView
 from kestrel.control.status import Status
 from kestrel.errors import Conflict, Unavailable
-from kestrel.gateway.issuing import issued
 from kestrel.http.api import Api
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.keyring import Keyring, fingerprint

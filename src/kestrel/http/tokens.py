@@ -7,6 +7,8 @@ from collections.abc import Container
 from enum import StrEnum
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from kestrel import limits
 from kestrel.errors import Invalid, KestrelError
 from kestrel.keyring import Keyring
@@ -52,6 +54,14 @@ class Token(NamedTuple):
         """A cluster that has an old secret accepts revoked tokens until a restore names them. Origins let the restore
         also revoke whatever those have been used to issue."""
         return self.origin if self.origin.startswith(cluster) else cluster + self.id
+
+
+class Author(Struct, frozen=True):
+    """The token that made a change. Answers show it as `by`, and only to admins."""
+
+    id: str
+    name: str = ""
+    """Empty if the token has none, or if the metadata store could not be asked for it."""
 
 
 class Signer:

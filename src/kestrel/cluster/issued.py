@@ -1,0 +1,44 @@
+"""The metadata store's list of issued tokens, and the authors of changes, whose names come from it."""
+
+import asyncio
+from typing import Literal
+
+from msgspec import Struct
+
+from kestrel.cluster.records import TOKENS
+from kestrel.cluster.view import ClusterView
+from kestrel.errors import Unavailable
+from kestrel.http.messages import Request
+from kestrel.http.tokens import Author, Kind, Token
+from kestrel.meta import codec
+
+STORE_PATIENCE_S = 2.0
+"""Tokens work without the store, so nothing waits longer than this for their list."""
+
+
+class Issued(Struct, frozen=True):
+    token: Token
+    name: str
+    at: int
+    by: str
+    format: Literal[1] = 1
+
+
+async def issued(view: ClusterView) -> list[Issued]:
+    return [codec.decode(item.value, Issued, item.key) for item in await view.meta.list(TOKENS)]
+
+
+async def author_of(view: ClusterView, request: Request) -> Author | None:
+    """The request's token, to be stored with the change that it makes."""
+    if request.token is None:
+        return None
+    try:
+        async with asyncio.timeout(STORE_PATIENCE_S):
+            item = await view.meta.get(TOKENS + request.token.id)
+    except (Unavailable, TimeoutError):
+        item = None
+    return Author(request.token.id, codec.decode(item.value, Issued, item.key).name if item else "")
+
+
+def sees_authors(request: Request) -> bool:
+    return request.token is not None and request.token.kind == Kind.ADMIN
