@@ -1,3 +1,4 @@
+import errno
 import os
 
 import psutil
@@ -34,9 +35,12 @@ VERSION_1 = {
     [
         ("0::/", version_2("")),
         ("0::/pod/box", version_2("pod/") | {"pod/box/memory.max": "max", "pod/box/cpu.max": "max 100000"}),
+        ("0::/", version_2("") | {"memory.max": "max", "memory.high": 100 * MIB}),
+        ("0::/", version_2("") | {"memory.max": 200 * MIB, "memory.high": 100 * MIB}),
+        ("0::/", version_2("") | {"memory.high": 200 * MIB}),
         ("4:memory:/docker/abc\n2:cpu,cpuacct:/docker/abc\n0::/", VERSION_1),
     ],
-    ids=["a container", "a limit on a parent", "version 1"],
+    ids=["a container", "a limit on a parent", "only high", "high is lower", "max is lower", "version 1"],
 )
 def test_a_control_groups_limits_count_and_its_page_cache_is_free(tmp_path, groups, files):
     root = machine(tmp_path, groups, files)
@@ -48,3 +52,23 @@ def test_without_limits_the_machines_figures_count(tmp_path):
     for root in tmp_path / "nothing", machine(tmp_path, "4:memory:/\n2:cpu:/", unlimited):
         assert resources.free_memory(root) == pytest.approx(psutil.virtual_memory().available, rel=0.2)
         assert resources.cores(root) == len(os.sched_getaffinity(0))
+
+
+@pytest.mark.parametrize(("free", "short"), [(99, True), (101, False)])
+def test_the_last_answer_stands_while_memory_cant_be_measured(monkeypatch, free, short):
+    def unreadable():
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    watch = resources.MemoryWatch(100)
+    for measure in lambda: free, unreadable:
+        monkeypatch.setattr(resources, "free_memory", measure)
+        assert watch.is_short() is short
+
+
+def test_a_file_in_memory_needs_no_support_from_python_and_is_not_inherited(monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    with open(resources.memory_file("test"), "r+b", 0) as file:
+        file.write(b"shared")
+        assert os.pread(file.fileno(), 10, 0) == b"shared" and not os.get_inheritable(file.fileno())
+    with pytest.raises(OSError, match="Invalid argument"):
+        resources.memory_file("too long" * 100)

@@ -1,6 +1,7 @@
 """The memory and cores that this process may use: the machine's, or less if a control group limits them."""
 
 import contextlib
+import ctypes
 import math
 import os
 import threading
@@ -11,10 +12,16 @@ from pathlib import Path
 
 import psutil
 
-_MEMORY_FILES = (("memory.max", "memory.current", ""), ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_"))
-"""For versions 2 and 1: the limit, the usage, and the prefix of the figures that include child groups."""
+_MEMORY_FILES = (
+    ("memory.max", "memory.current", ""),
+    ("memory.high", "memory.current", ""),  # Above it, the kernel throttles the group almost to a standstill.
+    ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),  # Version 1 of control groups
+)
+"""A limit, the usage that it applies to, and the prefix of the figures that include child groups."""
 _FASTEST_GROWTH_PER_S = 2 << 30
 _LONGEST_UNWATCHED_S = 5.0
+_MFD_CLOEXEC = 1
+_libc = ctypes.CDLL(None, use_errno=True)
 
 
 def free_memory(root: Path = Path("/")) -> int:
@@ -36,14 +43,22 @@ class MemoryWatch:
     """Looking takes a millisecond, so it looks again only when the spare memory could have been used up."""
 
     def __init__(self, least: int) -> None:
-        self._least, self._enough_until = least, float("-inf")
+        self._least, self._spare, self._look_at = least, 0, float("-inf")
 
     def is_short(self) -> bool:
-        if (now := time.monotonic()) < self._enough_until:
-            return False
-        spare = free_memory() - self._least
-        self._enough_until = now + min(_LONGEST_UNWATCHED_S, spare / _FASTEST_GROWTH_PER_S)
-        return spare < 0
+        """While the kernel's figures can't be read, as when descriptors have run out, the last answer stands."""
+        if (now := time.monotonic()) >= self._look_at:
+            with contextlib.suppress(OSError):
+                self._spare = free_memory() - self._least
+                self._look_at = now + min(_LONGEST_UNWATCHED_S, self._spare / _FASTEST_GROWTH_PER_S)
+        return self._spare < 0
+
+
+def memory_file(name: str) -> int:
+    """The descriptor of a new file in memory. Pythons built for an old libc, like conda's, lack `os.memfd_create`."""
+    if (descriptor := int(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))) < 0:
+        raise OSError(number := ctypes.get_errno(), os.strerror(number))
+    return descriptor
 
 
 def cores(root: Path = Path("/")) -> int:
