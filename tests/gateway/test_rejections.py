@@ -7,9 +7,10 @@ from datetime import timedelta
 
 import pytest
 
+from kestrel.counting.decode import Router
 from kestrel.http.messages import Caller
 from kestrel.ingest import rejections
-from kestrel.ingest.rejections import SENDERS_FOR_A_CAUSE, TEXT_BYTES, Rejections, text_in_body
+from kestrel.ingest.rejections import SENDERS_FOR_A_CAUSE, TEXT_BYTES, Rejections, causes_of, text_in_body
 from kestrel.times import now_ms
 from tests.cluster import event, wait_until
 
@@ -77,6 +78,15 @@ def test_the_sample_outlasts_a_crash(start_cluster):
     cluster.restart(0)
     assert before["syntax"]["text"] == "nonsense"
     wait_until(lambda: samples(cluster, "before") == before)
+
+
+def test_each_cause_in_a_request_has_its_own_sample_and_count(tmp_path):
+    bad_type, bad_time = event("a", type="hover"), event("b", time=1767225600)
+    body = lines([event("good"), bad_type, bad_time, event("c", type="view"), event("d", time="x"), bad_type]) + b"\n{"
+    kept, (events, invalid) = Rejections(tmp_path / "file"), Router(1).add(body, False)
+    kept.note_invalid(Caller("sender"), causes_of(invalid), body, False, events)
+    found = {each.cause: (each.rejected, each.text) for each in kept.samples()}
+    assert found == {"type": (3, json.dumps(bad_type)), "time": (2, json.dumps(bad_time)), "syntax": (1, "{")}
 
 
 def test_a_flood_is_bounded_and_hides_no_other_cause(tmp_path):

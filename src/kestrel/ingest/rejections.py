@@ -6,8 +6,10 @@ import os
 import re
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from itertools import chain, islice, zip_longest
 from pathlib import Path
 from typing import Literal
@@ -41,7 +43,7 @@ _CAUSES = {field: field for field in (*TEXT_FIELDS, "type", "time")} | {"the": "
 
 
 class Sample(Struct, frozen=True):
-    """One request, and the first event in it that had this cause."""
+    """One request's events that had this cause, with the first of them."""
 
     time: datetime
     cause: str
@@ -64,6 +66,16 @@ class Lately(Struct, frozen=True):
     events: int
     rejected: int
     failed_requests: int
+
+
+@dataclass(slots=True)
+class Cause:
+    """The events of one request that are invalid for one kind of reason. `index` and `reason` are the first one's."""
+
+    name: str
+    index: int
+    reason: str
+    count: int = 0
 
 
 class _File(Struct):
@@ -102,6 +114,12 @@ class Rejections:
             self._taken[cause] = self._taken.get(cause, 0) + 1
             self._keep(Sample(now, cause, _printable(reason), *caller, rejected, text()))
             self._unsaved = True
+
+    def note_invalid(self, caller: Caller, causes: Iterable[Cause], body: Body, array: bool, events: int) -> None:
+        """Samples each cause in one request. It reads only the first `SEARCHED_BYTES` of the unzipped body."""
+        for cause in causes:
+            text = partial(text_in_body, body, array, events, cause.index)
+            self.note(caller, cause.name, cause.reason, cause.count, text)
 
     def note_failure(self, caller: Caller, error: KestrelError, body: Body = b"") -> None:
         """A request that was only asked to come again has lost nothing."""
@@ -151,6 +169,16 @@ class Rejections:
 def cause_of(reason: str) -> str:
     """By the reason's first word. The rest may quote the event, so it can't be a label."""
     return _CAUSES.get(reason.partition(" ")[0], "syntax")
+
+
+def causes_of(invalid: Iterable[tuple[int, str]]) -> list[Cause]:
+    """Groups a request's invalid events, given as (index, reason) in order. There are at most a dozen causes."""
+    causes: dict[str, Cause] = {}
+    for index, reason in invalid:
+        if (name := cause_of(reason)) not in causes:
+            causes[name] = Cause(name, index, reason)
+        causes[name].count += 1
+    return [*causes.values()]
 
 
 def text_in_body(body: Body, array: bool, events: int, index: int) -> str:
