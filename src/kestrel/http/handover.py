@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable
 
 from kestrel import limits
+from kestrel.resources import memory_file
 
 log = logging.getLogger(__name__)
 
@@ -52,7 +53,7 @@ class Handover:
         try:
             descriptors.append(os.dup(connection.fileno()))
             if len(data) > _INLINE_BYTES:
-                descriptors.append(os.memfd_create("request"))
+                descriptors.append(memory_file("request"))
                 os.write(descriptors[1], data)
         except OSError:
             _close(descriptors)
