@@ -120,4 +120,4 @@ def test_a_changed_or_newer_value_is_refused():
 
 def test_a_document_of_a_later_format_is_refused():
     with pytest.raises(Damaged, match="newer Kestrel"):
-        orders.decode(b'{"epoch": {"number": 2}, "format": 3}')
+        orders.decode(b'{"epoch": {"number": 2}, "format": 99}')
