@@ -13,7 +13,7 @@ from kestrel.cluster.mirror import Mirror, by_key, contradicts, is_permanent
 from kestrel.cluster.records import CLUSTER, OUTDATED, RECOVERIES, SHARED, Cluster
 from kestrel.errors import Conflict, Damaged, Unavailable, Unconfirmed
 from kestrel.meta import codec
-from kestrel.meta.store import ABSENT, Attempt, Changes, Item, MetaStore, T
+from kestrel.meta.store import ABSENT, Attempt, Changes, Item, MetaStore, Quorum, T
 
 log = logging.getLogger(__name__)
 
@@ -34,6 +34,8 @@ class CheckedStore(MetaStore):
     def __init__(self, store: MetaStore) -> None:
         self.outdated = ""
         """Says that the store is lost or outdated, and what to do. Empty if it is not known to be."""
+        self.quorum = Quorum()
+        """As the coordinator last found it. Other nodes don't look."""
         self._store = store
         self._mirror = Mirror()
         self._path: Path | None = None
@@ -125,6 +127,9 @@ class CheckedStore(MetaStore):
 
     async def hurry(self, attempt: Attempt[T]) -> T:
         return await self._store.hurry(attempt)
+
+    async def check_quorum(self) -> Quorum:
+        return await self._store.check_quorum()
 
     async def try_writing(self) -> None:
         """Updates `problem` by a write whose condition never holds. A full etcd refuses even that."""

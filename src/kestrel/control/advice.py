@@ -14,6 +14,7 @@ from kestrel.control.roster import Liveness, Record, Roster
 from kestrel.control.status import NodeState, PartitionStatus, Problem, Severity
 from kestrel.log.candidate import Obstacle
 from kestrel.log.route import COPIES
+from kestrel.meta.store import Quorum
 
 _NAMED = 5
 _NAMED_IN_COMMAND = 20
@@ -65,6 +66,8 @@ def about_cluster(view: ClusterView, roster: Roster, others: Set[str], no_coordi
             f"{view.meta.problem}. Healthy partitions keep working, but no node can start, rejoin or take over",
             "Restore the store first, and restart no node meanwhile.",
         )
+    elif view.meta.quorum.failures:
+        yield about_quorum(view.meta.quorum)
     if no_coordinator:
         yield Problem(
             "warning",
@@ -88,6 +91,15 @@ def about_cluster(view: ClusterView, roster: Roster, others: Set[str], no_coordi
         )
     elif not placed:
         yield Problem("notice", "cluster", "waiting for more nodes to arrive before placing the partitions")
+
+
+def about_quorum(quorum: Quorum) -> Problem:
+    what = "; ".join(quorum.failures)
+    action = "Start it again, or replace it as docs/runbook.md says, and keep each machine's etcd addresses current."
+    if not quorum.survives_a_loss:
+        what += ". One more failure would stop all takeovers"
+        action += " Stop no machine that runs etcd until then."
+    return Problem("warning", "metadata store", what, action)
 
 
 def _is_store(record: Record) -> bool:

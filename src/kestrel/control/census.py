@@ -39,8 +39,11 @@ async def _of_store(view: ClusterView) -> list[str]:
     try:
         await view.meta.check()
         await view.meta.commit({}, {PROBE: codec.wrap(view.me.name.encode())})
+        quorum = await view.meta.check_quorum()
     except KestrelError as error:
         return [f"metadata store: {error}"]
+    if quorum.failures and not quorum.survives_a_loss:
+        return [f"metadata store: {advice.about_quorum(quorum).what}"]
     return []
 
 

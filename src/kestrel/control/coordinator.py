@@ -34,7 +34,7 @@ from kestrel.control.roster import Liveness, Roster, interval_for
 from kestrel.errors import Damaged, Unavailable
 from kestrel.log.route import Plan, Route, Voter
 from kestrel.meta import codec
-from kestrel.meta.store import MAX_KEYS_IN_COMMIT, Changes
+from kestrel.meta.store import MAX_KEYS_IN_COMMIT, Changes, Quorum
 
 log = logging.getLogger(__name__)
 
@@ -52,6 +52,7 @@ _LOAD_MEMORY_S = 15.0
 _BURDEN_OF_A_NODE = 10.0
 _STALL_S = 0.5
 _TRY_STORE_EVERY_S = 3.0
+_ELECTION_S = 2.0
 
 
 class Coordinator:
@@ -76,6 +77,7 @@ class Coordinator:
             await self.loaded.wait()
             tasks.create_task(self._keep_time())
             tasks.create_task(self._try_the_store())
+            tasks.create_task(self._watch_quorum())
             while True:
                 await self._wake.wait()
                 self._wake.clear()
@@ -198,6 +200,24 @@ class Coordinator:
         while True:
             await asyncio.sleep(_TRY_STORE_EVERY_S)
             await self._view.meta.try_writing()
+
+    async def _watch_quorum(self) -> None:
+        """A store that has lost one server works as before, so nothing else would notice."""
+        meta = self._view.meta
+        try:
+            while True:
+                with contextlib.suppress(Unavailable):
+                    quorum = await meta.check_quorum()
+                    if quorum.failures and not meta.quorum.failures:
+                        # Sound members refuse reads too while they elect a leader.
+                        await asyncio.sleep(_ELECTION_S)
+                        quorum = await meta.check_quorum()
+                    for failure in sorted({*quorum.failures} - {*meta.quorum.failures}):
+                        log.warning("%s", failure)
+                    meta.quorum = quorum
+                await asyncio.sleep(_TRY_STORE_EVERY_S)
+        finally:
+            meta.quorum = Quorum()
 
     def _measure_loads(self, elapsed_s: float) -> None:
         weight = 1 - math.exp(-elapsed_s / _LOAD_MEMORY_S)

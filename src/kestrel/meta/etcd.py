@@ -5,7 +5,7 @@ import contextlib
 import random
 import re
 import ssl
-from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, Callable, Collection, Mapping, Sequence
 from typing import Any
 from urllib.parse import unquote
 
@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Struct, field
 
 from kestrel.errors import Unavailable, Unconfirmed
-from kestrel.meta.store import Attempt, Changes, Item, MetaStore, T, end_of
+from kestrel.meta.store import Attempt, Changes, Item, MetaStore, Quorum, T, end_of
 
 _FIRST_TIMEOUT_S = 0.75
 _LONGEST_TIMEOUT_S = 6.0
@@ -23,6 +23,11 @@ _CONNECTIONS = 8
 _QUICK_S = 0.1
 _HURRY_S = 0.2
 _HURRIED_ATTEMPTS = 10
+_MEMBER_TIMEOUT_S = 3.0
+_NO_GATEWAY = (
+    "it has no JSON gateway under /v3. Use the client URL of etcd 3.4 or newer, and if etcd reads a --config-file, "
+    "add `enable-grpc-gateway: true` to that"
+)
 # A member without a leader then refuses requests and ends its watches, instead of falling silent.
 _NEEDS_LEADER = {"Grpc-Metadata-Hasleader": "true"}
 _NEEDS_LOGIN = re.compile("invalid auth token|user name is empty|revision of auth store is old")
@@ -30,6 +35,15 @@ _NEEDS_LOGIN = re.compile("invalid auth token|user name is empty|revision of aut
 
 class _Header(Struct):
     revision: int = 0
+    member_id: int = 0
+
+
+class _Member(Struct):
+    id: int = field(name="ID")
+    name: str = ""
+    """Empty from when it is added until it first starts."""
+    urls: list[str] = field(name="clientURLs", default_factory=list)
+    learner: bool = field(name="isLearner", default=False)
 
 
 class _Pair(Struct):
@@ -60,6 +74,7 @@ class _Reply(Struct):
     events: list[_Event] = []
     canceled: bool = False
     token: str = ""
+    members: list[_Member] = []
 
 
 class _StreamLine(Struct):
@@ -175,6 +190,39 @@ class EtcdStore(MetaStore):
             pause_s = min(max(_LONGEST_PAUSE_S, self.patience_s), 2 * pause_s + self.patience_s / 10)
             await asyncio.sleep(random.uniform(0, pause_s))
 
+    async def check_quorum(self) -> Quorum:
+        """A member that none of the given URLs leads to, as behind a load balancer, is asked at its own address."""
+        listed, _ = await self._request("cluster/member/list", {})
+        voters = [member for member in listed.members if not member.learner]
+        given = await self._identify(self._endpoints)
+        advertised = {url for member in voters if member.id not in given.values() for url in member.urls}
+        answering = {*given.values(), *(await self._identify(advertised - given.keys())).values()}
+        silent = [member for member in voters if member.id not in answering]
+        failures = [
+            f"etcd member {member.name} ({member.id:x}) does not answer at {', '.join(member.urls)}"
+            if member.name
+            else f"etcd member {member.id:x} was added and has not started"
+            for member in silent
+        ]
+        unusable = [url for url, member_id in given.items() if member_id is None]
+        if len(unusable) > len(silent):
+            failures += [
+                f"no etcd member answers at {url}" for url in unusable if not any(url in each.urls for each in silent)
+            ]
+        majority_left = len(voters) - len(silent) - 1 > len(voters) // 2
+        return Quorum(tuple(failures), majority_left and (not unusable or len(given) - len(unusable) > 1))
+
+    async def _identify(self, urls: Collection[str]) -> dict[str, int | None]:
+        """The id of the member at each URL. Only one that has a leader and has caught up answers such a read."""
+
+        async def identify(url: str) -> int | None:
+            with contextlib.suppress(*_FAILURES):
+                async with asyncio.timeout(_MEMBER_TIMEOUT_S):
+                    return (await self._call(url, "kv/range", {"key": self._key("")})).header.member_id
+            return None
+
+        return dict(zip(urls, await asyncio.gather(*map(identify, urls)), strict=True))
+
     async def close(self) -> None:
         if self._session is not None:
             await self._session.close()
@@ -183,7 +231,7 @@ class EtcdStore(MetaStore):
         """Changes after `revision`, and empty ones as signs of life. Ends if they have been compacted away."""
         request = {"create_request": {**self._range(prefix), "start_revision": revision + 1}}
         async with asyncio.timeout(self._timeout_s):
-            response = await self._open(member, "watch", request)
+            response = await self._open(self._endpoints[member], "watch", request)
         async with response:
             unfinished = b""
             owed = revision
@@ -238,8 +286,8 @@ class EtcdStore(MetaStore):
 
     async def _ask(self, member: int, path: str, body: object) -> _Reply:
         started = asyncio.get_running_loop().time()
-        async with asyncio.timeout(self._timeout_s), await self._open(member, path, body) as response:
-            reply = msgspec.json.decode(await response.read(), type=_Reply, strict=False)
+        async with asyncio.timeout(self._timeout_s):
+            reply = await self._call(self._endpoints[member], path, body)
         took_s = asyncio.get_running_loop().time() - started
         if took_s < _QUICK_S:
             self._current, self._quick_at[member] = member, started + took_s
@@ -247,24 +295,28 @@ class EtcdStore(MetaStore):
         self.problem, self._failed_in_a_row = "", 0
         return reply
 
-    async def _open(self, member: int, path: str, body: object) -> aiohttp.ClientResponse:
+    async def _call(self, endpoint: str, path: str, body: object) -> _Reply:
+        async with await self._open(endpoint, path, body) as response:
+            return msgspec.json.decode(await response.read(), type=_Reply, strict=False)
+
+    async def _open(self, endpoint: str, path: str, body: object) -> aiohttp.ClientResponse:
         """A token ends after some idle minutes, or when a member restarts or the roles change."""
-        token = await self._log_in(member)
+        token = await self._log_in(endpoint)
         try:
-            return await self._post(member, path, body, token)
+            return await self._post(endpoint, path, body, token)
         except _Refused as error:
             if not (self._login and _NEEDS_LOGIN.search(str(error))):
                 raise
         if self._token == token:
             self._token = None
-        return await self._post(member, path, body, await self._log_in(member))
+        return await self._post(endpoint, path, body, await self._log_in(endpoint))
 
-    async def _log_in(self, member: int) -> str:
+    async def _log_in(self, endpoint: str) -> str:
         if self._login and self._token is None:
             async with self._logging_in:
                 if self._token is None:
                     try:
-                        async with await self._post(member, "auth/authenticate", self._login, "") as response:
+                        async with await self._post(endpoint, "auth/authenticate", self._login, "") as response:
                             self._token = msgspec.json.decode(await response.read(), type=_Reply, strict=False).token
                     except _Refused as error:
                         if "authentication is not enabled" not in str(error):
@@ -272,19 +324,21 @@ class EtcdStore(MetaStore):
                         self._token = ""
         return self._token or ""
 
-    async def _post(self, member: int, path: str, body: object, token: str) -> aiohttp.ClientResponse:
+    async def _post(self, endpoint: str, path: str, body: object, token: str) -> aiohttp.ClientResponse:
         if self._session is None:
             connector = aiohttp.TCPConnector(limit_per_host=_CONNECTIONS, keepalive_timeout=60)
             self._session = aiohttp.ClientSession(
                 connector=connector, headers=_NEEDS_LEADER, timeout=aiohttp.ClientTimeout()
             )
         self.operations += 1
-        url, data = f"{self._endpoints[member]}/v3/{path}", msgspec.json.encode(body)
+        url, data = f"{endpoint}/v3/{path}", msgspec.json.encode(body)
         headers = {"Authorization": token} if token else None
         response = await self._session.post(url, data=data, headers=headers, ssl=self._tls() if self._tls else True)
         if response.status != 200:
             async with response:
-                raise _Refused(f"status {response.status}: {(await response.text(errors='replace'))[:200].strip()}")
+                text = (await response.text(errors="replace"))[:200].strip()
+            hint = f"; {_NO_GATEWAY}" if response.status == 404 else ""
+            raise _Refused(f"status {response.status}: {text}{hint}")
         return response
 
     def _give_up_on(self, member: int, error: Exception) -> None:

@@ -29,6 +29,15 @@ class Changes(NamedTuple):
     """True: `items` is all there is under the prefix, and any other key is gone."""
 
 
+class Quorum(NamedTuple):
+    """Which of a replicated store's servers fail to answer."""
+
+    failures: tuple[str, ...] = ()
+    """One for each such server, in words for an operator."""
+    survives_a_loss: bool = False
+    """Whether the store would still be usable if one more server failed."""
+
+
 class MetaStore(ABC):
     """Reads and writes are linearizable."""
 
@@ -74,6 +83,10 @@ class MetaStore(ABC):
     async def hurry(self, attempt: Attempt[T]) -> T:
         """Runs requests that a takeover waits for. It must be harmless to run several attempts at once."""
         return await attempt()
+
+    async def check_quorum(self) -> Quorum:
+        """Asks each of the store's servers, if it has any."""
+        return Quorum()
 
     async def list(self, prefix: str) -> list[Item]:
         return (await self.snapshot(prefix)).items
