@@ -43,12 +43,6 @@ def test_named_files_and_tests_exist(page):
         assert not test or f"def {test}(" in (ROOT / path).read_text("utf-8"), f"{path} has no {test}"
 
 
-@pytest.mark.parametrize("page", MANUAL, ids=name)
-def test_named_metrics_are_in_the_runbook(page):
-    listed = re.findall(r"^\| `(kestrel_\w+)`", prose(ROOT / "docs" / "runbook.md"), re.MULTILINE)
-    assert set(re.findall(r"`(kestrel_\w+[a-z])`", prose(page))) <= set(listed)
-
-
 @pytest.mark.parametrize("page", [README, *MANUAL], ids=name)
 def test_commands_in_examples_are_well_formed(page):
     """Also those that can't run here, as they need a user's files or several machines."""

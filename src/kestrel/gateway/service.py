@@ -100,6 +100,8 @@ class Front:
         yield reading("node_disk_size_bytes", "The size of that disk.", disk.total)
         yield reading("partitions", "The partitions that the cluster has.", node.view.settings.partitions)
         yield reading("metadata_usable", "1 while the metadata store works and is current.", not node.view.meta.problem)
+        silent = len(node.view.meta.quorum.failures)
+        yield reading("metadata_silent_members", "etcd members that don't answer. Only the coordinator asks.", silent)
         yield reading("http_connections", "Open connections.", len(server.connections) + serving.connections)
         yield reading("http_streams", "Open streams of counts.", server.streams + serving.streams)
         running = len(server.tasks) + serving.requests
