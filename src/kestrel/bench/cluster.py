@@ -6,7 +6,7 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -49,10 +49,13 @@ class LocalCluster:
 
 
 @asynccontextmanager
-async def local_cluster(directory: Path, flags: list[str], with_faults: bool = False) -> AsyncIterator[LocalCluster]:
+async def local_cluster(
+    directory: Path, flags: list[str], with_faults: bool = False, kestrel: Sequence[str] = ()
+) -> AsyncIterator[LocalCluster]:
+    """`kestrel` is the command of another installation, to start in place of this one."""
     directory.mkdir(parents=True, exist_ok=True)
     log, began = directory / "bench-cluster.log", time.time()
-    command = python_module("kestrel", "up", "--dir", str(directory), *flags)
+    command = [*(kestrel or python_module("kestrel")), "up", "--dir", str(directory), *flags]
     env = {**os.environ, **(faults.environment(directory) if with_faults else {})}
     with log.open("wb") as output:
         process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.STDOUT, env=env)

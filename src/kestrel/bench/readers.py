@@ -21,7 +21,7 @@ from kestrel.bench.processes import say
 from kestrel.bench.wire import Connection, Gateway, Moving
 from kestrel.client.watchdog import STREAM_DOUBT_S, Watchdog
 from kestrel.errors import Unavailable
-from kestrel.hints import AVOID_COMMENT, REFER_COMMENT
+from kestrel.hints import AVOID_COMMENT
 from kestrel.limits import STALE_AFTER_MS
 from kestrel.settings import DAY_MINUTES
 from kestrel.times import format_minute
@@ -57,7 +57,6 @@ class ServerEvents(Connection):
         super().__init__(gateway)
         self.ended = asyncio.Event()
         self.watchdog: Watchdog | None = None
-        self.referred: Callable[[Connection], None] = lambda _: None
         self._take = take
         self._rest = b""
 
@@ -66,8 +65,6 @@ class ServerEvents(Connection):
             self.watchdog.heard()
             if data.startswith(AVOID_COMMENT):
                 self.watchdog.doubt()
-            elif data.startswith(REFER_COMMENT):
-                self.referred(self)
         *messages, self._rest = (self._rest + data).split(b"\n\n")
         for message in messages:
             fields, found, content = message.partition(b"data:")
@@ -103,14 +100,14 @@ class Stream:
         moving = Moving(gateways, self._number)
         while True:
             connection, watchdog = await moving.connect(partial(ServerEvents, self.take))
-            connection.watchdog, connection.referred = watchdog, moving.referred
+            connection.watchdog = watchdog
             watchdog.expect(STREAM_DOUBT_S)
             try:
                 await self._follow(connection)
             finally:
                 watchdog.close()
                 connection.transport.abort()
-            self._measures.add("streams_broken")
+            self._measures.add("streams_moved" if moving.left else "streams_broken")
             self._retry_s = _FIRST_RETRY_S / 2 if moving.left else min(2 * self._retry_s, _STALE_S)
             await asyncio.sleep(self._retry_s * random.uniform(0.5, 1))
 

@@ -18,6 +18,7 @@ _TALLIES = (
     "unconfirmed",
     "connections_broken",
     "stream_messages",
+    "streams_moved",
     "streams_broken",
     "streams_silent",
     "stale_answers",

@@ -1,5 +1,6 @@
 """CPU time and memory of process trees, by kind of process, including processes that have exited."""
 
+import asyncio
 import time
 from collections import defaultdict
 from contextlib import suppress
@@ -12,10 +13,16 @@ from kestrel.bench.plan import Plan, sleep_until
 
 REPLAY = "replay"
 _WORKER = "kestrel.workers.worker"
+_NAME_PREFIX = "kestrel-"
 _SAMPLE_S = 0.5
+_MEMORY_SAMPLE_S = 5.0
+"""Reading a process's share of its pages walks its page tables, which delays the process's own mappings."""
 
 
-def kind_of(command: list[str]) -> str:
+def kind_of(name: str, command: list[str]) -> str:
+    """A forked worker has its parent's command line, so it gives its lane in its process name."""
+    if name.startswith(_NAME_PREFIX):
+        return name.removeprefix(_NAME_PREFIX)
     if _WORKER in command[:-1]:
         return command[command.index(_WORKER) + 1]
     if "kestrel.gateway.serving_process" in command:
@@ -34,7 +41,6 @@ class _Reading:
     own: float
     reaped: float
     """CPU time of the descendants that it has waited for."""
-    memory: int
 
 
 class CpuMeter:
@@ -63,11 +69,10 @@ class CpuMeter:
                 times, known = process.cpu_times(), self._readings.get(process)
                 exiting = known is not None and process.status() == psutil.STATUS_ZOMBIE
                 readings[process] = _Reading(
-                    known.kind if known and exiting else kind_of(process.cmdline()),
+                    known.kind if known and exiting else kind_of(process.name(), process.cmdline()),
                     process.ppid(),
                     times.user + times.system,
                     times.children_user + times.children_system,
-                    process.memory_info().rss,
                 )
         return readings
 
@@ -82,20 +87,38 @@ class CpuMeter:
         self.seconds["exited"] = sum(max(0.0, seconds) for seconds in self._unexplained.values())
 
     @property
+    def kinds(self) -> dict[psutil.Process, str]:
+        """The processes of the last sample."""
+        return {process: reading.kind for process, reading in self._readings.items()}
+
     def memory(self) -> int:
-        return sum(reading.memory for reading in self._readings.values())
+        """Resident bytes. A page that several processes share is divided among them (PSS), so it counts once."""
+        total = 0
+        for process in self.kinds:
+            with suppress(psutil.Error):
+                total += process.memory_full_info().pss
+        return total
 
 
 async def watch_usage(plan: Plan, roots: list[int], measures: Measures) -> None:
     await sleep_until(plan.start)
     meter = CpuMeter(roots)
-    memory: dict[str, int] = {}
+    await asyncio.gather(_watch_cpu(plan, meter, measures), _watch_memory(plan, meter, measures))
+
+
+async def _watch_cpu(plan: Plan, meter: CpuMeter, measures: Measures) -> None:
     while (now := time.time()) < plan.end:
-        name = plan.series("memory", now)
-        memory[name] = max(memory.get(name, 0), meter.memory)
         await sleep_until(min(plan.end, now + _SAMPLE_S))
         meter.sample()
-    for name, size in memory.items():
-        measures.add(name, size)
     for kind, seconds in meter.seconds.items():
         measures.add(f"cpu:{kind}", seconds)
+
+
+async def _watch_memory(plan: Plan, meter: CpuMeter, measures: Measures) -> None:
+    peaks: dict[str, int] = {}
+    while (now := time.time()) < plan.end:
+        name = plan.series("memory", now)
+        peaks[name] = max(peaks.get(name, 0), await asyncio.to_thread(meter.memory))
+        await sleep_until(min(plan.end, now + _MEMORY_SAMPLE_S))
+    for name, size in peaks.items():
+        measures.add(name, size)

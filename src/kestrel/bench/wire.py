@@ -12,7 +12,6 @@ from urllib.parse import urlsplit
 
 import httptools
 
-from kestrel.client.gateways import Moves
 from kestrel.client.watchdog import READY_S, Watchdog
 
 _CONNECT_S = 2.0
@@ -127,7 +126,6 @@ class Moving:
 
     def __init__(self, gateways: list[Gateway], home: int) -> None:
         self._gateways, self._urls, self._home = gateways, [gateway.url for gateway in gateways], home
-        self._moves = Moves(len(gateways))
         self.left = False
         """It ended its last connection itself, for a gateway that is ready."""
 
@@ -141,11 +139,6 @@ class Moving:
             connection.transport.abort()
 
         return connection, Watchdog(connection.gateway.url, self._urls, self._is_ready, leave)
-
-    def referred(self, connection: Connection) -> None:
-        if self._moves.allow(time.monotonic()):
-            self.left = True
-            connection.transport.abort()
 
     async def _is_ready(self, url: str) -> bool:
         return await self._gateways[self._urls.index(url)].is_ready()
