@@ -5,6 +5,6 @@ from kestrel.http.tokens import Kind
 _COUNTS = ("GET /v1/counts", "GET /v1/advertisers", "GET /v1/epoch-notes", "POST /v1/audit")
 _FRAUD = ("GET /v1/log", "GET /v1/breakdown", "GET /v1/epochs", "POST /v1/epochs")
 GRANTS = {
-    Kind.ANALYST: (*_COUNTS, *_FRAUD, "GET /v1/status"),
+    Kind.ANALYST: (*_COUNTS, *_FRAUD, "GET /v1/changes", "GET /v1/status"),
     Kind.FINANCE: (*_COUNTS, "PUT /v1/advertisers/{advertiser}/rates", "GET /v1/invoices", "POST /v1/invoices"),
 }

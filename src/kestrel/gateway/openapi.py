@@ -98,6 +98,16 @@ OPERATIONS = {
         },
         media_type=EVENT_STREAM,
     ),
+    "GET /v1/changes": Operation(
+        "Follow every change to exact counts",
+        said(TEXT, 'Lines that each hold a window and its `advertiser`, and last `{"cursor": …, "more": …}`.'),
+        optional={
+            "after": said(TEXT, "The cursor on the last line of an earlier answer. Give either this or `from`."),
+            "from": _MINUTE,
+            "step": choice("minute", "hour", "day"),
+        },
+        media_type=NDJSON,
+    ),
     "GET /v1/log": Operation(
         "Read raw records",
         said(TEXT, 'Lines of `{"position": …, "event": {…}, "verdict": …}` in log order, with `rule` if invalid.'),

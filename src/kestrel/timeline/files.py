@@ -10,7 +10,7 @@ from kestrel.counting.schedule import layer_ranges
 
 RUN_SUFFIX = ".run"
 
-FileKind = Literal["archive", "index", "block", "books", "list", "incoming"]
+FileKind = Literal["archive", "index", "block", "books", "list", "emptied", "incoming"]
 
 
 class FileRef(Struct, frozen=True, array_like=True, gc=False):
@@ -18,7 +18,7 @@ class FileRef(Struct, frozen=True, array_like=True, gc=False):
     """Unique for ever, and a relative path: `<partition>/<anything>`."""
     kind: FileKind
     """Raw records as Parquet; a look-up aid for the archive with the same stem; counts; invoices; a block list;
-    not yet restored."""
+    the windows that a replay left without counts; not yet restored."""
     size: int
     checksum: bytes
     rows: int

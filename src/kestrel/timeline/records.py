@@ -134,6 +134,10 @@ class Rewrite(_Record, frozen=True):
     added: tuple[FileRef, ...]
 
 
+class Emptied(Rewrite, frozen=True):
+    """Adds files that list the windows which a replay is about to leave without counts, and removes none."""
+
+
 class Missing(_Record, frozen=True):
     """No copy of these files can be had, so the partition goes on without them."""
 
@@ -228,7 +232,7 @@ class Restore(_Record, frozen=True):
 
 
 _EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Exempt | Staged | Activate | Switch | Cancel
-_FileRecord = Rewrite | Placed | Uploading | Uploaded | Deleted
+_FileRecord = Rewrite | Emptied | Placed | Uploading | Uploaded | Deleted
 _LossRecord = Missing | AcceptLoss | Backfill
 _RetentionRecord = Configure | Expire
 Record = (

@@ -99,6 +99,9 @@ class Timeline(Prefix):
                 return self._backfill(record)
             case records.Filed():
                 return self._file(record)
+            case records.Emptied():
+                self._add(record.added)
+                return True
             case records.Rewrite():
                 return self._rewrite(record)
             case records.Placed():
