@@ -171,7 +171,7 @@ class Uploading(_Record, frozen=True):
 
 
 class Uploaded(_Record, frozen=True):
-    """The objects have been read back, so the bucket takes the place of the files' holders."""
+    """The objects have been read back, so the bucket takes the place of the files' holders, or of their last bucket."""
 
     bucket: str
     names: tuple[str, ...]

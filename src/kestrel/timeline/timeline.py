@@ -110,11 +110,11 @@ class Timeline(Prefix):
                         self.files[name] = replace(self.files[name], holders=record.holders[name])
                 return True
             case records.Uploading():
-                for file in self._on_disks(record.names):
+                for file in self._outside(record.bucket, record.names):
                     self.unheld[file.name] = replace(file, holders=(), bucket=record.bucket)
                 return True
             case records.Uploaded():
-                for file in self._on_disks(record.names):
+                for file in self._outside(record.bucket, record.names):
                     self.unheld.pop(file.name, None)
                     self.files[file.name] = replace(file, holders=(), bucket=record.bucket)
                 return True
@@ -465,8 +465,9 @@ class Timeline(Prefix):
             merging &= all(span.through < self.deferred.file.first for span in self.spans[: 1 - RECENT_SPANS])
         self.spans = overwrite(self.spans, Span(start, end, self.position, through, cause), merging)
 
-    def _on_disks(self, names: Iterable[str]) -> list[FileRef]:
-        return [file for name in names if (file := self.files.get(name)) and not file.bucket]
+    def _outside(self, bucket: str, names: Iterable[str]) -> list[FileRef]:
+        """Those of the files that are on the disks, or in another bucket."""
+        return [file for name in names if (file := self.files.get(name)) and file.bucket != bucket]
 
     def _add(self, files: tuple[FileRef, ...]) -> None:
         for file in files:
