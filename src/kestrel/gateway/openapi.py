@@ -135,7 +135,7 @@ OPERATIONS = {
     ),
     "POST /v1/audit": Operation("Recount a range and compare", ref("Audit"), body=ref("NewAudit")),
     "GET /v1/files": Operation("List the archive's files", ref("Files")),
-    "POST /v1/epochs": Operation("Change the rules", record(epoch=COUNT), 202, ref("NewEpoch")),
+    "POST /v1/epochs": Operation("Change the rules", ref("Ordered"), 202, ref("NewEpoch")),
     "GET /v1/epochs": Operation("List epochs", record(epochs=array(ref("Epoch")))),
     "GET /v1/epochs/{epoch}": Operation(
         "Show an epoch's progress", ref("Epoch"), optional={"lists": said(FLAG, "False leaves long lists out.")}
@@ -150,7 +150,9 @@ OPERATIONS = {
     "POST /v1/epochs/{epoch}/pause": Operation("Pause a replay", ref("Epoch")),
     "POST /v1/epochs/{epoch}/resume": Operation("Resume a replay", ref("Epoch")),
     "POST /v1/epochs/{epoch}/cancel": Operation("Cancel an epoch before its activation", ref("Epoch")),
-    "GET /v1/epoch-notes": Operation("Read why counts changed", ref("Notes"), optional={"advertiser": TEXT}),
+    "GET /v1/epoch-notes": Operation(
+        "Read why counts changed", ref("Notes"), optional={"advertiser": TEXT, "campaign": NAME}
+    ),
     "GET /v1/advertisers/{advertiser}/rates": Operation("Read rates", ref("Rates")),
     "PUT /v1/advertisers/{advertiser}/rates": Operation("Set rates", ref("NewRates"), body=ref("NewRates")),
     "GET /v1/advertisers/{advertiser}/rates/history": Operation("Read the history of rates", ref("RateHistory")),

@@ -59,6 +59,7 @@ _GIVEN_NAME = said({"anyOf": [NAME, INTEGER]}, f"1 to {limits.NAME_BYTES} bytes.
 _MONEY: Schema = {"type": "string", "pattern": r"^-?\d+(\.\d+)?$"}
 _RANGE = {"from": TIME, "to": TIME}
 _EVENTS = record(impressions=COUNT, clicks=COUNT)
+_RESTATED = {"before": _EVENTS, "after": _EVENTS}
 _LINE = {"campaign": TEXT, "impressions": INTEGER, "clicks": INTEGER, "amount": _MONEY}
 _PRICED_LINE = record(_LINE, {"cpm": _MONEY, "cpc": _MONEY})
 _DRY_RUN = {"dry_run": said(FLAG, "The invoice is only shown, and not issued.")}
@@ -128,6 +129,11 @@ SCHEMAS: dict[str, Schema] = {
         other=said(ref("Tally"), "The sum of the rows that are not listed."),
     ),
     "Epoch": record(
+        optional={
+            "based_on": said(nullable(COUNT), "The epoch that was in force when it was ordered."),
+            "edits_history": said(FLAG, "Each replayed minute keeps its own rules, but for the order's change."),
+            **dict.fromkeys(("by", "activated_by"), said(nullable(record(id=TEXT, name=TEXT)), "For admins only.")),
+        },
         epoch=COUNT,
         state=choice("replaying", "paused", "staged", "active", "cancelled", "failed"),
         note=TEXT,
@@ -157,7 +163,19 @@ SCHEMAS: dict[str, Schema] = {
             )
         ),
     ),
-    "Notes": record({"notes": mapping(TEXT)}, {"replays": mapping(record(_RANGE, before=_EVENTS, after=_EVENTS))}),
+    "Ordered": record(
+        {"epoch": COUNT},
+        {
+            "not_removed": said(
+                record(total=COUNT, values=array(record(rule=TEXT, value=TEXT, reason=choice("unlisted", "covered")))),
+                "Values of `remove` that were not listed, or that another listed value still blocks.",
+            )
+        },
+    ),
+    "Notes": record(
+        {"notes": mapping(TEXT)},
+        {"replays": mapping(record(_RANGE | _RESTATED, {"campaign": record({"changed": nullable(FLAG)}, _RESTATED)}))},
+    ),
     "RateHistory": record(
         advertiser=TEXT,
         next_minute=said(TIME, "Where rates without a date would begin."),

@@ -112,6 +112,10 @@ class Restatement(Struct, frozen=True, array_like=True):
     end: int
     counts: dict[str, tuple[int, ...]]
     """For each advertiser whose counts it changed: its valid impressions and clicks before, and then after."""
+    campaigns: dict[str, dict[str, tuple[int, ...]]] = {}
+    """The same by campaign, where they differ. Replays before release 0.3.0 have none."""
+    abridged: tuple[str, ...] = ()
+    """The advertisers with more changed campaigns than `campaigns` has room for."""
 
 
 class Switch(_Record, frozen=True):
