@@ -16,8 +16,8 @@ from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.spans import Span
 from kestrel.timeline.table import FileTable
 
-FORMAT = 2
-"""Format 2 only adds fields, so format 1 reads as it is."""
+FORMAT = 3
+"""Each format only adds fields and kinds of file, so the earlier ones read as they are."""
 
 
 class Closing(Struct, frozen=True, array_like=True):
