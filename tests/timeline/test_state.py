@@ -1,6 +1,10 @@
 """When the slow path steps, and how far."""
 
 import json
+from random import Random
+
+import numpy as np
+import pytest
 
 from kestrel.counting.decode import Router
 from kestrel.counting.fold import Fold
@@ -9,6 +13,7 @@ from kestrel.log.entry import Entry
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
 from kestrel.timeline.records import Cutover, encode_record
 from kestrel.timeline.timeline import Replay
+from tests.counting import traffic
 
 SETTINGS = Settings(1, lateness_ms=0)
 NOW = 30_000_000 * MINUTE_MS + 1
@@ -73,3 +78,41 @@ def test_a_replay_keeps_only_the_edges_of_what_it_has_covered():
     for start in 5, 1, 3, 4, 0:
         replay.cover(start, start + 1)
     assert (replay.done, replay.gaps()) == ([(0, 2), (3, 6)], [(2, 3), (6, END_OF_TIME)])
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_folding_entries_in_groups_equals_folding_each(seed):
+    random, settings = Random(seed), Settings(1, lateness_ms=MINUTE_MS, dedup_window_ms=2 * MINUTE_MS)
+    single, grouped = State(settings, None), State(settings, None)
+    schedule = [(0, traffic.epoch(**traffic.random_rules(random)))]
+    for state in single, grouped:
+        state.timeline.schedule, state.fold = schedule, Fold(settings)
+    time, step, largest = NOW, None, 0
+    for _ in range(12):
+        entries, pending = [], []
+        for _ in range(random.randrange(1, 12)):
+            time += random.choice([0, 1, 15_000])
+            events = [traffic.random_event(random, time, 40) for _ in range(random.randrange(1, 9))]
+            fields = len(events), time, True, traffic.rows_of(events)
+            if step and random.random() < 0.3:
+                fields, step = (1, time, False, encode_record(Cutover(*step, 0))), None
+            entries.append(Entry(single.position + 1, *fields))
+            pending += pending_positions(single.apply(entries[-1]), entries[-1])
+            step = step or single.next_step()
+        for group in grouped.groups(entries):
+            largest = max(largest, len(group))
+            for position in pending_positions(grouped.apply(*group), group[0]):
+                pending.remove(position)
+        assert not pending
+        assert summary(grouped) == summary(single)
+    assert largest > 2 and single.timeline.archived
+
+
+def pending_positions(outcome, first):
+    return (first.position + outcome.nonzero()[0]).tolist() if isinstance(outcome, np.ndarray) else []
+
+
+def summary(state):
+    verdicts = {position: flags.tolist() for position, flags in state.verdicts().items()}
+    counts = state.fold.digest(0, END_OF_TIME), state.pending_events, state.unarchived_bytes
+    return state.timeline.snapshot(), verdicts, counts, state.next_step()

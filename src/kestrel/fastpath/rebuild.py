@@ -61,17 +61,16 @@ class Rebuild:
         state, position = self._state, self._position
         while position < state.position:
             events, hurried = 0, is_awaited()
-            for entry in log.read(position + 1, SLICE_BYTES * (HURRIED_SLICES if hurried else 1)):
-                if entry.last > state.position:
-                    break
-                if (lookup := state.awaits_disk(fold, entry)) and hurried:
+            entries = log.read(position + 1, SLICE_BYTES * (HURRIED_SLICES if hurried else 1))
+            for group in state.groups([entry for entry in entries if entry.last <= state.position]):
+                if (lookup := state.awaits_disk(fold, *group)) and hurried:
                     read_runs_now(lookup)
                 elif lookup:
                     await read_runs(lookup)
-                if entry.events:
-                    state.count(fold, entry)
-                    events += entry.count
-                position = entry.last
+                if group[0].events:
+                    state.count(fold, *group)
+                    events += sum(entry.count for entry in group)
+                position = group[-1].last
             if position < state.position:
                 await rest(events)
         fold.ids.settings = state.timeline.settings

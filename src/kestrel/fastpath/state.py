@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -38,6 +39,8 @@ TRICKLE_ENTRIES = 8
 TRICKLE_GAP_MS = 2000
 """Late events in that many entries, each this near the last, are a trickle. A step for each would never end."""
 TRICKLE_ENDS_AFTER_GAPS = 5
+GROUP_BYTES = 1 << 20
+"""The most that is folded in one call, as plain rows. Larger groups no longer fit a core's cache."""
 
 
 class Mark(NamedTuple):
@@ -59,7 +62,7 @@ class Bounds(NamedTuple):
 
 
 class _Prepared(NamedTuple):
-    position: int
+    positions: tuple[int, int]
     columns: Columns
     lookup: Lookup
 
@@ -82,6 +85,15 @@ class Recount:
 
 
 _NO_RULES = Epoch(0)
+
+
+def _positions(entries: Sequence[Entry]) -> tuple[int, int]:
+    return entries[0].position, entries[-1].position
+
+
+def _columns(entries: Sequence[Entry]) -> Columns:
+    rows = entries[0].payload if len(entries) == 1 else b"".join([entry.payload for entry in entries])
+    return Columns.from_rows(rows, entries[0].position)
 
 
 class State:
@@ -165,13 +177,46 @@ class State:
         """The last unarchived entry's end at or before `position`, or else the archive's."""
         return self._marks[max(0, bisect_right(self._marks, position, key=lambda mark: mark.position) - 1)].position
 
-    def apply(self, entry: Entry) -> Record | NDArray[np.bool_] | None:
-        """Returns the control record that took effect, or which events are pending, if any are."""
-        timeline, last = self.timeline, self._marks[-1]
-        size, events = (unpacked_size(entry.payload), entry.count) if entry.events else (0, 0)
-        self._marks.append(Mark(entry.last, entry.time, last.bytes + size, last.events + events))
-        if entry.last <= timeline.position:
-            return None
+    def groups(self, entries: Iterable[Entry]) -> Iterator[list[Entry]]:
+        """Splits the next entries into groups for `apply` or `count`. Use each group before asking for the next.
+
+        Folding has a fixed cost for each call, so neighbouring entries of events go together unless a window closes
+        between them. Any other entry is a group by itself.
+        """
+        group: list[Entry] = []
+        size, closed_at = 0, self.timeline.closed_at
+        for entry in entries:
+            own = unpacked_size(entry.payload) if entry.events else 0
+            if group and not (entry.events and size + own <= GROUP_BYTES and closed_at(entry) == closed_at(group[0])):
+                yield group
+                group, size = [], 0
+            if entry.events:
+                group.append(entry)
+                size += own
+            else:
+                yield [entry]
+        if group:
+            yield group
+
+    def apply(self, *entries: Entry) -> Record | NDArray[np.bool_] | None:
+        """Takes one entry, or one of `groups`.
+
+        Returns the control record that took effect, or which of the events are pending, if any are.
+        """
+        timeline, marks, unseen = self.timeline, self._marks, []
+        for entry in entries:
+            size, events = (unpacked_size(entry.payload), entry.count) if entry.events else (0, 0)
+            marks.append(Mark(entry.last, entry.time, marks[-1].bytes + size, marks[-1].events + events))
+            if entry.last <= timeline.position:
+                continue
+            if not entry.events:
+                return self._apply_record(entry)
+            timeline.apply(entry)
+            unseen.append(entry)
+        return self.count(self._fold, *unseen) if self._fold and unseen else None
+
+    def _apply_record(self, entry: Entry) -> Record | None:
+        timeline = self.timeline
         exact_until = timeline.exact_until
         record = timeline.apply(entry)
         if record:
@@ -202,18 +247,17 @@ class State:
                 self.fold = None
             if self.recount and self.recount.epoch != self.recount_due():
                 self.recount = None
-        elif entry.events and self._fold:
-            return self.count(self._fold, entry)
         return record
 
-    def awaits_disk(self, fold: Fold, entry: Entry) -> Lookup | None:
-        """What another thread should `read` first, so that counting the entry does not wait for the disk."""
+    def awaits_disk(self, fold: Fold, *entries: Entry) -> Lookup | None:
+        """What another thread should `read` first, so that counting the entries does not wait for the disk."""
         prepared, self._prepared = self._prepared, None
-        if not (entry.events and fold.ids.runs):
+        if not (entries[0].events and fold.ids.runs):
             return None
-        if prepared is None or prepared.position != entry.position or not fold.ids.is_current(prepared.lookup):
-            columns = Columns.from_rows(entry.payload, entry.position)
-            prepared = _Prepared(entry.position, columns, fold.look_up(columns, self.timeline.closed_at(entry)))
+        if prepared is None or prepared.positions != _positions(entries) or not fold.ids.is_current(prepared.lookup):
+            columns = _columns(entries)
+            lookup = fold.look_up(columns, self.timeline.closed_at(entries[0]))
+            prepared = _Prepared(_positions(entries), columns, lookup)
         self._prepared = prepared
         return prepared.lookup if prepared.lookup.needs_disk else None
 
@@ -267,37 +311,43 @@ class State:
             self._own_ids = recount.own_ids
             self.recount = self._outdated_from = None
 
-    def count(self, fold: Fold, entry: Entry) -> NDArray[np.bool_] | None:
-        """Fold one entry of events. A fold that is catching up gets the entries that it missed through here too."""
+    def count(self, fold: Fold, *entries: Entry) -> NDArray[np.bool_] | None:
+        """Folds a group of entries of events. A fold that is catching up gets the entries that it missed here too."""
         timeline, prepared, self._prepared = self.timeline, self._prepared, None
-        if prepared and prepared.position == entry.position:
+        if prepared and prepared.positions == _positions(entries):
             columns, lookup = prepared.columns, prepared.lookup
         else:
-            columns, lookup = Columns.from_rows(entry.payload, entry.position), None
-        closed_until, schedule, fold.ids.settings = timeline.closed_at(entry), timeline.schedule, timeline.settings
+            columns, lookup = _columns(entries), None
+        closed_until, schedule = timeline.closed_at(entries[0]), timeline.schedule
+        fold.ids.settings = timeline.settings
         if (outdated := self._outdated_from) is not None:
             # The new rules may not be compiled yet, and these counts will be replaced anyway.
             schedule = [*between(schedule, min(timeline.exact_until, outdated - 1), outdated), (outdated, _NO_RULES)]
         verdicts = fold.judge(columns, closed_until, lookup)
-        self._verdicts.append((entry.position, verdicts))
+        first = entries[0].position
+        parts = [slice(entry.position - first, entry.position - first + entry.count) for entry in entries]
+        self._verdicts += [(first + part.start, verdicts[part]) for part in parts]
         if self.recount and self.recount.backlog is not None:
-            self.recount.backlog.append((entry, verdicts))
+            self.recount.backlog += [(entry, verdicts[part]) for entry, part in zip(entries, parts, strict=True)]
         elif self.recount:
             self.recount.add(columns, verdicts, closed_until, self.recount_schedule())
         if self._own_ids:
             verdicts = self._own_ids.flags(columns, verdicts, closed_until)
         fold.counter.add(columns, schedule, np.logical_not(verdicts))
         pending = verdicts & (LATE | ECHOES_LATE)
-        if not pending.any():
+        if not np.count_nonzero(pending):
             return None
-        late = int(np.count_nonzero(pending & LATE))
-        if late and entry.last > (self._late[-1][0] if self._late else timeline.archived):
+        for entry, part in zip(entries, parts, strict=True):
+            self._note_late(entry, int(np.count_nonzero(pending[part] & LATE)))
+        uncounted = self._late or any(each.held and not each.frozen for each in timeline.absent.values())
+        return pending.astype(np.bool_) if uncounted else None
+
+    def _note_late(self, entry: Entry, late: int) -> None:
+        if late and entry.last > (self._late[-1][0] if self._late else self.timeline.archived):
             self._late.append((entry.last, late))
             if self._trickle and entry.time - self._trickle[-1] > TRICKLE_GAP_MS:
                 self._trickle.clear()
             self._trickle.append(entry.time)
-        uncounted = self._late or any(each.held and not each.frozen for each in timeline.absent.values())
-        return pending.astype(np.bool_) if uncounted else None
 
     def next_step(self) -> Bounds | None:
         """What the slow path should do now, if anything. A step never crosses a closing."""
