@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import os
 import socket
 import subprocess
 import time
@@ -16,6 +15,7 @@ from typing import Any, Literal, TypeVar, cast, get_args
 from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.partition.screen import may_screen
 from kestrel.python import end_child, python_module, start_child
+from kestrel.resources import memory_file
 from kestrel.storage.store import with_files
 from kestrel.workers import wire
 from kestrel.workers.fair import FairQueue
@@ -161,7 +161,7 @@ class _Worker:
             if process := self.running:
                 return process
             ours, theirs = socket.socketpair()
-            with theirs, open(os.memfd_create("meter"), "rb", 0) as memory:
+            with theirs, open(memory_file("meter"), "rb", 0) as memory:
                 line = await asyncio.open_connection(sock=ours, limit=1 << 22)
                 root, shared = str(self.node.files.store.root), memory.fileno()
                 meter, command = Meter(shared), python_module("kestrel.workers.worker", self.lane, root, str(shared))
