@@ -120,11 +120,15 @@ async def test_a_power_cut_keeps_what_was_synced_and_is_not_damage(tmp_path, see
         for path in [*subject.files(), subject.directory / "synced"]:
             with contextlib.suppress(FileNotFoundError):
                 before[path] = path.read_bytes()
+        pending = subject.wal._tail.batch
+        synced_bytes = {pending.segment.name: pending.offset}
         for _ in range(subject.random.randrange(15)):
             subject.change()
         subject.wal.close()
         last = subject.files()[-1]
-        before[last] = tear(last.read_bytes(), len(before.get(last, b"")), subject.random)
+        old = before.get(last, b"")
+        torn = tear(last.read_bytes(), synced_bytes.get(last.name, len(old)), subject.random)
+        before[last] = torn + old[len(torn) :]  # A file may have had its space in advance.
         shutil.rmtree(subject.directory)
         subject.directory.mkdir()
         for path, data in before.items():

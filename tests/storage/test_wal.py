@@ -1,7 +1,9 @@
 import asyncio
+import contextlib
 import errno
 import os
 import pickle
+import shutil
 import subprocess
 import sys
 import threading
@@ -153,6 +155,43 @@ async def test_a_stuck_partition_pins_only_its_own_file(open_wal):
     assert len(files(wal)) <= 3
     wal = open_wal()
     assert [(wal.log(p).last, wal.log(p).damaged) for p in range(3)] == [(1, False), (9, False), (300, False)]
+
+
+async def test_old_files_are_written_again_and_their_frames_never_return(open_wal, monkeypatch, tmp_path_factory):
+    monkeypatch.setattr(space, "READER_GRACE_S", 0)
+    wal = open_wal(file_bytes=2000)
+    log = wal.log(0)
+    fill(log, 100)
+    await settle(wal)
+    first = files(wal)[0].stat().st_ino
+    log.checkpoint(Snapshot(100, 0, b""))
+    await settle(wal)
+    await until(lambda: any(wal.directory.glob("*.spare")))
+    for entries in 20, 1:
+        fill(log, entries)
+        await settle(wal)
+    assert files(wal)[-1].stat().st_ino == first and b"0/100 " in files(wal)[-1].read_bytes()
+
+    shutil.copytree(wal.directory, crashed := tmp_path_factory.mktemp("crashed") / "log")
+    with contextlib.closing(Wal(crashed, lambda: None)) as recovered:
+        assert not recovered.found_damage and recovered.log(0).read(101, 1 << 20) == log.read(101, 1 << 20)
+    for entries in 20, 1:
+        fill(log, entries)
+        await settle(wal)
+    wal = open_wal()
+    assert (wal.found_damage, wal.log(0).last) == (False, 142)
+
+
+async def test_spare_files_go_when_the_disk_runs_low(open_wal, monkeypatch):
+    monkeypatch.setattr(space, "READER_GRACE_S", 0)
+    wal = open_wal(file_bytes=1000)
+    fill(wal.log(0), 20)
+    await settle(wal)
+    wal.log(0).checkpoint(Snapshot(20, 0, b""))
+    await settle(wal)
+    await until(lambda: any(wal.directory.glob("*.spare")))
+    monkeypatch.setattr(disk, "free_bytes", lambda path: limits.FREE_DISK_BYTES - 1)
+    await until(lambda: not any(wal.directory.glob("*.spare")), 30)
 
 
 async def test_a_dropped_partition_stays_dropped(open_wal):

@@ -1,4 +1,4 @@
-"""Watches free disk space, holds some in reserve, and deletes obsolete log files, on a thread of its own."""
+"""Watches free disk space, holds some in reserve, and recycles or deletes obsolete log files, on its own thread."""
 
 import contextlib
 import logging
@@ -14,9 +14,14 @@ from kestrel.storage import disk
 log = logging.getLogger(__name__)
 
 BALLAST_BYTES = 32 * limits.MIB
-CHECK_S = 0.25
+SHORTEST_PAUSE_S, LONGEST_PAUSE_S = 0.25, 2.0
+FASTEST_FILL_PER_S = 4 << 30
+"""Between those pauses, free space is checked again when it could have run low at this rate."""
 READER_GRACE_S = 5.0
 """An obsolete file stays this long for readers that located entries in it, unless the disk is full."""
+SPARE_S = 60.0
+"""It then waits this long to be written again. Overwriting cached blocks costs half as much as appending."""
+SPARE_SUFFIX = ".spare"
 
 
 class Space:
@@ -25,6 +30,9 @@ class Space:
         self._directory = directory
         self._ballast = directory / "ballast"
         self._obsolete: deque[tuple[float, Path]] = deque()
+        self._spares = deque((0.0, path) for path in directory.glob(f"*{SPARE_SUFFIX}"))
+        """Both hold each file with the time at which its wait ends."""
+        self._spares_lock = threading.Lock()
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._run, name="wal-space", daemon=True)
         self._thread.start()
@@ -33,32 +41,67 @@ class Space:
     def low(self) -> bool:
         return self.free_bytes < limits.FREE_DISK_BYTES
 
-    def delete(self, path: Path) -> None:
+    def retire(self, path: Path) -> None:
+        """For a file that a durable manifest has left out."""
         self._obsolete.append((time.monotonic() + READER_GRACE_S, path))
 
-    def release_ballast(self) -> None:
-        self._ballast.unlink(missing_ok=True)
+    def recycle_as(self, path: Path) -> None:
+        """Gives the newest spare this name, if there is one. Its old frames are invalid under the new name's salt."""
+        with self._spares_lock, contextlib.suppress(OSError):
+            if self._spares:
+                self._spares[-1][1].replace(path)
+                self._spares.pop()
+
+    def release_reserve(self) -> None:
+        with contextlib.suppress(OSError):
+            self._ballast.unlink(missing_ok=True)
+            self._delete_spares(everything=True)
 
     def close(self) -> None:
         self._closing.set()
         self._thread.join()
 
     def _run(self) -> None:
-        closing = False
+        closing, pause_s = False, SHORTEST_PAUSE_S
         while not closing:
-            closing = self._closing.wait(CHECK_S)
+            closing = self._closing.wait(pause_s)
             with contextlib.suppress(OSError):
-                while self._obsolete and (closing or self.low or self._obsolete[0][0] < time.monotonic()):
-                    self._obsolete.popleft()[1].unlink(missing_ok=True)
                 self._check()
+            with contextlib.suppress(OSError):
+                self._make_spares(everything=closing or self.low)
+            with contextlib.suppress(OSError):
+                self._delete_spares(everything=closing or self.low)
+            room_s = (self.free_bytes - limits.FREE_DISK_BYTES) / FASTEST_FILL_PER_S
+            pause_s = max(SHORTEST_PAUSE_S, min(LONGEST_PAUSE_S, room_s))
+
+    def _make_spares(self, everything: bool) -> None:
+        while self._obsolete and (everything or self._obsolete[0][0] < time.monotonic()):
+            path = self._obsolete[0][1]
+            if everything:  # A full disk may have no room for a new name.
+                path.unlink(missing_ok=True)
+            else:
+                with contextlib.suppress(FileNotFoundError):
+                    self._spares.append((time.monotonic() + SPARE_S, path.replace(path.with_suffix(SPARE_SUFFIX))))
+            self._obsolete.popleft()
+
+    def _delete_spares(self, everything: bool) -> None:
+        while True:
+            with self._spares_lock:
+                if not (self._spares and (everything or self._spares[0][0] < time.monotonic())):
+                    return
+                spare = self._spares.popleft()
+            try:
+                spare[1].unlink(missing_ok=True)
+            except OSError:
+                self._spares.appendleft(spare)
+                raise
 
     def _check(self) -> None:
         was_low, self.free_bytes = self.low, disk.free_bytes(self._directory)
         if self.low != was_low:
             log.warning("the disk of %s %s", self._directory, "is nearly full" if self.low else "has room again")
         if self.free_bytes < BALLAST_BYTES:
-            self.release_ballast()
+            self.release_reserve()
         elif self.free_bytes > limits.FREE_DISK_BYTES + 2 * BALLAST_BYTES and not self._ballast.exists():
             with self._ballast.open("wb") as file:
-                if hasattr(os, "posix_fallocate"):
-                    os.posix_fallocate(file.fileno(), 0, BALLAST_BYTES)
+                os.posix_fallocate(file.fileno(), 0, BALLAST_BYTES)

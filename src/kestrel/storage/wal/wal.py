@@ -19,8 +19,6 @@ from kestrel.storage.wal.writer import Writer
 
 FILE_BYTES = 64 * MIB
 
-_Ends = list[tuple[PartitionLog, int, int]]
-
 
 class Wal:
     """The constructor blocks while it recovers. Everything else belongs to one event loop, which runs `on_synced`."""
@@ -32,6 +30,9 @@ class Wal:
         self._file_bytes = file_bytes
         self._sync_s = 0.0
         self._syncing_since: float | None = None
+        self._syncing_ends: list[tuple[PartitionLog, int, int]] = []
+        """The run and last position of each log that the commit under way advances."""
+        self._loop: asyncio.AbstractEventLoop | None = None
         self._flush_again = False
         self._closed = False
         disk.make_directory(self.directory)
@@ -48,12 +49,12 @@ class Wal:
             for partition, (head, slots, beyond) in recovered.logs.items()
         }
         self._space = Space(self.directory)
-        self._writer = Writer(self.directory, self._space)
+        self._writer = Writer(self.directory, self._space, file_bytes, self._wake_loop)
 
     @property
     def full(self) -> bool:
         """Whether to refuse events. It turns true while there is still room to archive and trim."""
-        return self._space.low or self._writer.out_of_space
+        return self._space.low or bool((error := self._writer.obstacle) and disk.is_full(error))
 
     @property
     def free_bytes(self) -> int:
@@ -95,16 +96,11 @@ class Wal:
         if self._syncing_since is not None:
             self._flush_again = True
         elif self._tail.batch.size and not self._closed:
-            loop = asyncio.get_running_loop()
+            self._loop = self._loop or asyncio.get_running_loop()
             batch = self._take_batch()
-            ends = [(log, log.run, log.last) for log in self._logs.values()]
-
-            def done(seconds: float) -> None:
-                with contextlib.suppress(RuntimeError):  # the loop has closed
-                    loop.call_soon_threadsafe(self._synced, batch, ends, seconds)
-
+            self._syncing_ends = [(log, log.run, log.last) for log in self._logs.values() if log.synced != log.last]
             self._syncing_since = time.monotonic()
-            self._writer.submit(batch, done)
+            self._writer.submit(batch)
 
     def close(self) -> None:
         """Blocks until all changes are durable, unless the disk is full."""
@@ -112,19 +108,24 @@ class Wal:
             return
         self._closed = True
         if self._tail.batch.size:
-            self._writer.submit(self._take_batch(), lambda seconds: None)
+            self._writer.submit(self._take_batch())
         self._writer.close()
         self._space.close()
         os.close(self._lock)
 
-    def _synced(self, batch: GroupCommit, ends: _Ends, seconds: float) -> None:
+    def _wake_loop(self, batch: GroupCommit, seconds: float) -> None:
+        if self._loop:
+            with contextlib.suppress(RuntimeError):  # The loop has closed.
+                self._loop.call_soon_threadsafe(self._synced, batch, seconds)
+
+    def _synced(self, batch: GroupCommit, seconds: float) -> None:
         if self._closed:
             return
         self._syncing_since = None
         self._sync_s += (seconds - self._sync_s) / 8
         self.syncs += 1
         self._tail.synced(batch)
-        for log, run, last in ends:
+        for log, run, last in self._syncing_ends:
             log.mark_synced(run, last)
         if self._flush_again:
             self._flush_again = False

@@ -1,6 +1,7 @@
-"""The thread that writes and syncs batches, one at a time."""
+"""The thread that writes and syncs batches, one at a time. `journal/log-writer.md` has what each step costs."""
 
 import contextlib
+import logging
 import os
 import queue
 import threading
@@ -13,83 +14,129 @@ from kestrel.storage.wal.format import MARK_NAME, Segment, pack_mark
 from kestrel.storage.wal.space import Space
 from kestrel.storage.wal.tail import GroupCommit
 
+log = logging.getLogger(__name__)
+
 RETRY_S = 0.1
+LINK_CHECK_S = 0.1
+"""How often, at most, the writer checks that its file has not been deleted."""
 _BUFFERS_IN_WRITE = 1024
 
 
+class _Closed(Exception):
+    """The log was closed while a step was waiting to be retried."""
+
+
 class Writer:
-    def __init__(self, directory: Path, space: Space) -> None:
-        self.out_of_space = False
+    def __init__(
+        self, directory: Path, space: Space, file_bytes: int, on_synced: Callable[[GroupCommit, float], None]
+    ) -> None:
+        """`on_synced` is called on the thread once a batch is durable, with the seconds that took."""
+        self.obstacle: OSError | None = None
+        """Why the current batch is waiting."""
         self.lost: Segment | None = None
         """A file that someone deleted while it was being written."""
         self._directory = directory
         self._space = space
+        self._file_bytes = file_bytes
+        self._on_synced = on_synced
         self._segment: Segment | None = None
-        self._file = -1
-        self._mark = -1
+        self._file = self._mark = self._folder = -1
+        self._end = 0
+        self._link_checked = 0.0
         self._closing = False
         # The caller waits for one batch before it submits the next, apart from the last at closing.
-        self._queue: queue.SimpleQueue[tuple[GroupCommit, Callable[[float], object]] | None] = queue.SimpleQueue()
+        self._queue: queue.SimpleQueue[GroupCommit | None] = queue.SimpleQueue()
+        self.submit = self._queue.put
         self._thread = threading.Thread(target=self._run, name="wal-writer", daemon=True)
         self._thread.start()
-
-    def submit(self, batch: GroupCommit, done: Callable[[float], object]) -> None:
-        """`done` is called on the thread once the batch is durable, with the seconds that took."""
-        self._queue.put((batch, done))
 
     def close(self) -> None:
         self._closing = True
         self._queue.put(None)
         self._thread.join()
-        for descriptor in (self._file, self._mark):
+        for descriptor in (self._file, self._mark, self._folder):
             if descriptor >= 0:
                 os.close(descriptor)
 
     def _run(self) -> None:
         try:
-            while item := self._queue.get():
-                batch, done = item
-                started = time.monotonic()
-                if not self._write_when_there_is_room(batch):
-                    return
-                self._sync(batch)
-                # Once the loop has been woken, each further call would have to win Python's lock back from it.
-                self._write_mark(batch)
-                if not os.fstat(self._file).st_nlink:
-                    self.lost = batch.segment
-                done(time.monotonic() - started)
-                if batch.offset == 0:
-                    with contextlib.suppress(OSError):
-                        os.fsync(self._mark)
-                for segment in batch.obsolete:
-                    self._space.delete(self._directory / segment.name)
+            while batch := self._queue.get():
+                self._commit(batch)
+            self._finish_file()
+        except _Closed:
+            pass
         except Exception as error:
             disk.stop_node(f"writing or syncing the log in {self._directory} failed: {error}")
 
-    def _write_when_there_is_room(self, batch: GroupCommit) -> bool:
+    def _commit(self, batch: GroupCommit) -> None:
+        started = time.monotonic()
+        if is_new := batch.segment is not self._segment:
+            self._finish_file()
+            self._retry(lambda: self._open(batch.segment), lambda error: True)
+        self._retry(lambda: self._write(batch), disk.is_shortage)
+        os.fdatasync(self._file)
+        if is_new:
+            os.fsync(self._folder)
+        self._end = batch.offset + batch.size
+        # The mark tells recovery that the batch was whole. An old one is still true, so it is seldom synced.
+        with contextlib.suppress(OSError):
+            os.pwrite(self._mark, pack_mark(batch.segment.number, self._end), 0)
+            if started - self._link_checked > LINK_CHECK_S:
+                self._link_checked = started
+                if not os.fstat(self._file).st_nlink:
+                    self.lost = batch.segment
+        # This comes last: once the loop is awake, each further call would have to win Python's lock back from it.
+        self._on_synced(batch, time.monotonic() - started)
+        if is_new:
+            with contextlib.suppress(OSError):
+                os.fsync(self._mark)
+        for segment in batch.obsolete:
+            self._space.retire(self._directory / segment.name)
+
+    def _retry(self, step: Callable[[], None], may_pass: Callable[[OSError], bool]) -> None:
+        """Never for a sync: after one has failed, the kernel may have dropped the data, and the next would succeed."""
         while True:
             try:
-                self._write(batch)
+                step()
             except OSError as error:
-                if not disk.is_full(error):
+                if not may_pass(error):
                     raise
                 if self._closing:
-                    return False
-                self.out_of_space = True
-                self._space.release_ballast()
+                    raise _Closed from error
+                if not self.obstacle:
+                    log.warning("the log in %s waits until it can be written: %s", self._directory, error)
+                self.obstacle = error
+                if disk.is_full(error):
+                    self._space.release_reserve()
                 time.sleep(RETRY_S)
             else:
-                self.out_of_space = False
-                return True
+                self.obstacle = None
+                return
 
-    def _write(self, batch: GroupCommit) -> None:
+    def _open(self, segment: Segment) -> None:
+        if self._folder < 0:
+            self._folder = os.open(self._directory, os.O_RDONLY)
         if self._mark < 0:
             self._mark = os.open(self._directory / MARK_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
-        if batch.segment is not self._segment:
-            file = os.open(self._directory / batch.segment.name, os.O_WRONLY | os.O_CREAT, 0o600)
-            if self._file >= 0:
-                os.close(self._file)
-            self._file, self._segment = file, batch.segment
+        path = self._directory / segment.name
+        # A log that has filled a file gets its blocks in advance, so that a sync need not record any.
+        if is_busy := self._end >= self._file_bytes and not self._space.low:
+            self._space.recycle_as(path)
+        self._file = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+        self._segment, self._end = segment, 0
+        if is_busy:
+            with contextlib.suppress(OSError):
+                os.posix_fallocate(self._file, 0, self._file_bytes)
+
+    def _finish_file(self) -> None:
+        """Cuts off the unused space, which recovery would take for damage in any file but the last."""
+        if self._file >= 0:
+            self._retry(lambda: os.ftruncate(self._file, self._end), disk.is_shortage)
+            os.fdatasync(self._file)
+            file, self._file = self._file, -1
+            os.close(file)
+
+    def _write(self, batch: GroupCommit) -> None:
         offset = batch.offset
         for start in range(0, len(batch.buffers), _BUFFERS_IN_WRITE):
             buffers = batch.buffers[start : start + _BUFFERS_IN_WRITE]
@@ -97,13 +144,3 @@ class Writer:
             offset += os.pwritev(self._file, buffers, offset)
             while offset < end:
                 offset += os.pwrite(self._file, b"".join(buffers)[offset - end :], offset)
-
-    def _sync(self, batch: GroupCommit) -> None:
-        getattr(os, "fdatasync", os.fsync)(self._file)
-        if batch.offset == 0:
-            disk.sync_path(self._directory)
-
-    def _write_mark(self, batch: GroupCommit) -> None:
-        """Evidence for recovery that the batch was whole. An old mark is still true, so it is seldom synced."""
-        with contextlib.suppress(OSError):
-            os.pwrite(self._mark, pack_mark(batch.segment.number, batch.offset + batch.size), 0)
