@@ -26,7 +26,6 @@ from kestrel.bench.readers import ServerEvents
 from kestrel.bench.usage import CpuMeter
 from kestrel.bench.wire import Exchanges
 from kestrel.errors import KestrelError
-from kestrel.limits import BODY_BYTES
 
 QUICK_S = 0.5
 """A light sender is back to normal once all its events are saved within this."""
@@ -145,7 +144,7 @@ async def overload(args: argparse.Namespace) -> None:
     async def offer(rate: int) -> int:
         async with rig(args, nodes=3, cores=1) as running:
             account, start, seconds = Account(running.cluster.access()), soon(), 20
-            flags = f"--rate {rate} --senders 3000 --streams 500 --queries 25 --no-replay --give-up 2s"
+            flags = f"--rate {rate} --batch 33 --senders 3000 --streams 500 --queries 25 --no-replay --give-up 2s"
             figures, tries = await asyncio.gather(
                 running.bench(f"{flags} --duration {seconds}s", start),
                 send_lightly(account, start, start + seconds + 15),
@@ -154,7 +153,7 @@ async def overload(args: argparse.Namespace) -> None:
         print(f"{describe(figures)}; {light_report(tries, start + seconds)}")
         return figures["saved_per_s"]
 
-    capacity, rate = args.capacity, 100_000
+    capacity, rate = args.capacity, 70_000
     while not args.capacity:
         capacity = max(capacity, saved := await offer(rate))
         if saved < 0.95 * rate:
@@ -288,14 +287,14 @@ async def readers(args: argparse.Namespace) -> None:
 
 
 async def stalled(args: argparse.Namespace) -> None:
-    """400 uploads of 16 MiB stall after their head. Beside them, ten batches of 1,000 events a second, for 20 s."""
+    """400 uploads of 512 KiB stall after their head. Beside them, ten batches of 1,000 events a second, for 20 s."""
     async with rig(args, nodes=3) as running:
         access = running.cluster.access()
         account = Account(Access(access.gateways[:1], access.token), advertisers=10)
         gateway = account.gateways[0]
         uploads = [await gateway.connect(partial(Exchanges, lambda *_: None, gateway)) for _ in range(400)]
         for upload in filter(None, uploads):
-            upload.send(post_head(gateway, BODY_BYTES))
+            upload.send(post_head(gateway, 512 * 1024))
         start = time.time() + 1
         tries = await send_lightly(account, start, start + 20, size=1000)
         for upload in filter(None, uploads):
