@@ -1,10 +1,11 @@
-"""What the tokens of analysts and of finance may call. Each entry is how the operations that it allows begin."""
+"""What the tokens of analysts, finance and pacing may call. Each entry is how the operations that it allows begin."""
 
 from kestrel.http.tokens import Kind
 
 _COUNTS = ("GET /v1/counts", "GET /v1/advertisers", "GET /v1/epoch-notes", "POST /v1/audit")
 _FRAUD = ("GET /v1/log", "GET /v1/breakdown", "GET /v1/epochs", "POST /v1/epochs")
 GRANTS = {
-    Kind.ANALYST: (*_COUNTS, *_FRAUD, "GET /v1/changes", "GET /v1/status"),
+    Kind.ANALYST: (*_COUNTS, *_FRAUD, "GET /v1/changes", "GET /v1/spend", "GET /v1/status"),
     Kind.FINANCE: (*_COUNTS, "PUT /v1/advertisers/{advertiser}/rates", "GET /v1/invoices", "POST /v1/invoices"),
+    Kind.PACING: ("GET /v1/spend",),
 }

@@ -29,6 +29,7 @@ class Kind(StrEnum):
     ADVERTISER = "advertiser"
     ANALYST = "analyst"
     FINANCE = "finance"
+    PACING = "pacing"
 
 
 class Token(NamedTuple):

@@ -48,7 +48,11 @@ class Prefix(Struct):
     kept: int = 0
     """Blocks and the schedule reach back to here: below the floor, while billed periods there lack a final count."""
     settled: int = 0
-    """The books hold the final counts of the billed periods that end by this minute."""
+    """The books hold the final counts of the periods that end by this minute: billed ones, and uninvoiced days."""
+    carried_from: int | None = None
+    """Uninvoiced counts have moved into the books from this minute on. None until the first filing that does so."""
+    billed_expired: int = 0
+    """The position of the last invoice of expired minutes. It voids a filing that took them for uninvoiced."""
     exact_until: int = 0
     closings: list[Closing] = []
     """Windows that have closed and are not yet exact."""

@@ -207,17 +207,24 @@ class Book(_Record, frozen=True):
     key: str
     value: bytes
     start: int | None = None
-    """The first minute that an invoice bills. It must not have expired."""
+    """The first minute that it bills or prices. Unless `settled` is given, that must not have expired."""
     more: dict[str, bytes] = {}
     """Further entries to set."""
+    files: tuple[FileRef, ...] = ()
+    """They hold the entries that are too large for the log. If `key` is one of those, `value` is empty."""
+    settled: int | None = None
+    """For an invoice of expired minutes: `Timeline.settled` when it was drafted."""
 
 
 class Filed(Rewrite, frozen=True):
-    """Entries of the books moved into files, with the final counts of the billed periods that end by `settled`."""
+    """Entries of the books moved into files, with the final counts of the billed periods that end by `settled`,
+    and the uninvoiced counts of the minutes before it."""
 
     keys: dict[str, list[str]]
     settled: int
     kept: int
+    seen: int | None = None
+    """The position that it was computed at. None in the logs of earlier releases, which kept no uninvoiced counts."""
 
 
 class Receive(_Record, frozen=True):

@@ -410,15 +410,22 @@ class Timeline(Prefix):
 
     def _book(self, record: records.Book) -> bool:
         books = self.books.get(record.advertiser, Books())
-        if books.version != record.seen or (record.start is not None and record.start < self.floor):
+        if books.version != record.seen or record.settled not in (None, self.settled):
+            return False
+        if record.settled is not None:
+            self.billed_expired = self.position
+        elif record.start is not None and record.start < self.floor:
             return False
         books.version = self.position
-        books.entries.update({record.key: record.value, **record.more})
+        books.entries.update({record.key: record.value} if record.value else {}, **record.more)
+        self._add(record.files)
         self.books[record.advertiser] = books
         return True
 
     def _file(self, record: records.Filed) -> bool:
-        """An invoice that was booked meanwhile begins at `record.settled` or later, so `kept` doesn't pass it."""
+        """Any other invoice that was booked meanwhile begins at `record.settled` or later, so nothing here meets it."""
+        if record.seen is not None and record.seen < self.billed_expired:
+            return False
         if not self.kept <= record.kept <= record.settled or not self.settled <= record.settled <= self.floor:
             return False
         if not self.files.keys() >= set(record.removed):
@@ -428,6 +435,8 @@ class Timeline(Prefix):
         for advertiser, keys in record.keys.items():
             books, filed = self.books[advertiser], set(keys)
             books.entries = {key: value for key, value in books.entries.items() if key not in filed}
+        if record.seen is not None and self.carried_from is None:
+            self.carried_from = max(self.settled, self.kept)
         self.settled, self.kept = record.settled, record.kept
         return True
 
