@@ -1,0 +1,39 @@
+"""Writes past the page cache. For a file that nobody reads soon, that takes a quarter of the CPU, or less."""
+
+import errno
+import fcntl
+import mmap
+import os
+import threading
+
+from kestrel.limits import MIB
+
+ALIGNMENT = 4096
+"""Of a direct write's offset, size and address."""
+_BUFFER_BYTES = MIB
+
+
+class _Aligned(threading.local):
+    def __init__(self) -> None:
+        self.buffer = memoryview(mmap.mmap(-1, _BUFFER_BYTES, mmap.MAP_PRIVATE))
+
+
+_aligned = _Aligned()
+
+
+def write_direct(descriptor: int, data: memoryview) -> int:
+    """Writes all the data, and returns how much of it had to go through the page cache. The file still needs a sync."""
+    buffer = _aligned.buffer
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        while size := min(len(data) // ALIGNMENT * ALIGNMENT, len(buffer)):
+            buffer[:size] = data[:size]
+            data = data[os.write(descriptor, buffer[:size]) :]
+    except OSError as error:
+        if error.errno != errno.EINVAL:  # The file system has no direct writes, or none at this offset.
+            raise
+    cached = len(data)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    while data:
+        data = data[os.write(descriptor, data) :]
+    return cached
