@@ -21,6 +21,6 @@ def test_every_byte_arrives_at_any_alignment_on_any_file_system(tmp_path, monkey
         monkeypatch.setattr(fcntl, "fcntl", refuse)
     pieces = list(map(os.urandom, sizes))
     with (tmp_path / "file").open("wb", buffering=0) as file:
-        cached = [write_direct(file.fileno(), memoryview(piece)) for piece in pieces]
+        for piece in pieces:
+            write_direct(file.fileno(), memoryview(piece))
     assert (tmp_path / "file").read_bytes() == b"".join(pieces)
-    assert supported or cached == sizes

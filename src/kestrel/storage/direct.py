@@ -11,6 +11,7 @@ from kestrel.limits import MIB
 ALIGNMENT = 4096
 """Of a direct write's offset, size and address."""
 _BUFFER_BYTES = MIB
+"""The log's next sync may have to wait for this much."""
 
 
 class _Aligned(threading.local):
@@ -21,8 +22,8 @@ class _Aligned(threading.local):
 _aligned = _Aligned()
 
 
-def write_direct(descriptor: int, data: memoryview) -> int:
-    """Writes all the data, and returns how much of it had to go through the page cache. The file still needs a sync."""
+def write_direct(descriptor: int, data: memoryview) -> None:
+    """What can't be written directly goes through the page cache. The file still needs a sync."""
     buffer = _aligned.buffer
     try:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
@@ -32,8 +33,6 @@ def write_direct(descriptor: int, data: memoryview) -> int:
     except OSError as error:
         if error.errno != errno.EINVAL:  # The file system has no direct writes, or none at this offset.
             raise
-    cached = len(data)
     fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
     while data:
         data = data[os.write(descriptor, data) :]
-    return cached
