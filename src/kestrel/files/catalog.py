@@ -73,7 +73,7 @@ class Catalog:
         match record:
             case records.Cutover():
                 self._update(files, (*record.removed, *(ref.name for ref in record.files)))
-            case records.Staged() | records.Lists() | records.Receive():
+            case records.Staged() | records.Lists() | records.Receive() | records.Book():
                 self._update(files, (ref.name for ref in record.files))
             case records.Rewrite():
                 self._update(files, (*record.removed, *(ref.name for ref in record.added)))

@@ -26,7 +26,20 @@ from kestrel.workers.worker import IDLE_LANES, STOP_SIGNAL, load_readers, stoppa
 
 T = TypeVar("T")
 Lane = Literal[
-    "read", "stream", "scan", "log", "rules", "step", "recount", "lists", "compact", "audit", "replay", "breakdown"
+    "read",
+    "stream",
+    "scan",
+    "log",
+    "rules",
+    "step",
+    "recount",
+    "lists",
+    "compact",
+    "audit",
+    "replay",
+    "breakdown",
+    "books",
+    "spend",
 ]
 """Streams read in bursts, at each cutover. They have a lane of their own, so that queries don't wait behind them."""
 

@@ -33,6 +33,8 @@ NICENESS = {
     "stream": 0,
     "rules": 0,
     "step": 5,
+    "spend": 5,
+    "books": 8,
     "scan": 8,
     "recount": 8,
     "lists": 10,
