@@ -3,67 +3,143 @@
 The file appears only once it is complete. In CSV, a name that a spreadsheet would run as a formula gets a leading '.
 
 examples:
-  kestrel export acme --from 2026-12-01 --to 2027-01-01 --step day -o december.csv --dir data
+  kestrel export acme --from 2026-12-01 --to 2027-01-01 --step day --bom -o december.csv --dir data
   kestrel export --all --from 1d --skip-empty -o yesterday.parquet
+  kestrel export --changes --state feed.json --step hour -o changes.parquet
 """
 
 import argparse
 import asyncio
+import codecs
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+
+import msgspec
 
 from kestrel.cli import options
 from kestrel.cli.output import note, plural, whole_file
 from kestrel.cli.pages import Pages
 from kestrel.cli.progress import Progress
-from kestrel.cli.writers import WRITERS, rows_of
+from kestrel.cli.writers import COLUMNS, WINDOW_COLUMNS, WRITERS, Columns, Write, rows_of
 from kestrel.client import AsyncClient
-from kestrel.errors import Invalid
+from kestrel.errors import Expired, Invalid
+from kestrel.settings import MINUTE_MS
+from kestrel.storage import disk
+
+
+class _State(msgspec.Struct):
+    cursor: str
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("advertisers", nargs="*", metavar="ADVERTISER")
     parser.add_argument("--all", action="store_true", help="every advertiser")
-    options.add_range(parser, default_start=None)
+    parser.add_argument("--from", dest="start", metavar="TIME", help=options.TIME_HELP)
+    parser.add_argument("--to", dest="end", metavar="TIME", help="the end, not included (default: this minute's end)")
     options.add_rollup(parser)
+    parser.set_defaults(step=None)  # With --changes, the state has its own.
     options.add_output(parser)
     parser.add_argument("--format", choices=WRITERS, help="default: from the file's name, or csv")
     parser.add_argument("--json", dest="format", action="store_const", const="json", help="the same as --format json")
+    parser.add_argument("--bom", action="store_true", help="begin CSV with a byte-order mark, which Excel needs")
     parser.add_argument("--skip-empty", action="store_true", help="leave out windows without events")
+    add = parser.add_argument_group("following changes").add_argument
+    add("--changes", action="store_true", help="all advertisers' exact windows that have changed since the last run")
+    add("--state", type=Path, metavar="FILE", help="where the last run ended; without it, from --from or the oldest")
     options.add_cluster(parser, json=False)
 
 
 def run(args: argparse.Namespace) -> int:
-    if args.all == bool(args.advertisers):
-        raise Invalid("name the advertisers to export, or pass --all")
     suffix = Path(args.output or "").suffix.lower()[1:]
-    kind = args.format or suffix or "csv"
-    if kind not in WRITERS:
+    args.format = args.format or suffix or "csv"
+    if args.format not in WRITERS:
         raise Invalid(f"can't write .{suffix} files; end the name in one of {', '.join(WRITERS)}, or pass --format")
-    if kind == "parquet" and not args.output and sys.stdout.isatty():
+    if args.format == "parquet" and not args.output and sys.stdout.isatty():
         raise Invalid("Parquet is not text; name a file with -o")
-    asyncio.run(_export(args, kind))
+    if args.bom and args.format != "csv":
+        raise Invalid("only CSV can have a byte-order mark; leave out --bom")
+    if args.changes != bool(args.state):
+        raise Invalid("--changes and --state FILE go together")
+    asyncio.run(_export_changes(args) if args.changes else _export_range(args))
     return 0
 
 
-async def _export(args: argparse.Namespace, kind: str) -> None:
+@contextmanager
+def _writing(args: argparse.Namespace, columns: Columns) -> Iterator[Write]:
+    with whole_file(args.output) as file:
+        file.write(codecs.BOM_UTF8 if args.bom else b"")
+        with WRITERS[args.format](file, columns) as write:
+            yield write
+        file.flush()
+
+
+async def _export_range(args: argparse.Namespace) -> None:
+    if args.all == bool(args.advertisers):
+        raise Invalid("name the advertisers to export, or pass --all")
+    if args.start is None:
+        raise Invalid("--from is required")
     start, end = options.range_of(args, args.tz)
     written = done = provisional = stale = 0
     async with AsyncClient(options.access(args)) as client:
-        pages = Pages(client, start, end, args.campaign, args.step, args.tz, args.skip_empty)
+        pages = Pages(client, start, end, args.campaign, args.step or "minute", args.tz, args.skip_empty)
         advertisers = args.advertisers or [
             each["advertiser"] for each in (await client.call("GET", "/v1/advertisers"))["advertisers"]
         ]
-        with whole_file(args.output) as file, WRITERS[kind](file) as write, Progress("exporting") as progress:
+        with _writing(args, COLUMNS) as write, Progress("exporting") as progress:
             async for answer in pages.of(advertisers):
                 if answer is not None:
-                    rows = rows_of(answer, args.skip_empty)
-                    write(rows)
-                    written, stale = written + len(rows), stale + answer["stale"]
-                    provisional += sum(row.kind != "exact" for row in rows)
+                    stale += answer["stale"]
+                    for window in answer["windows"]:
+                        if window["campaigns"] or not args.skip_empty:
+                            write(rows := rows_of(answer["advertiser"], window, answer["as_of"], answer["stale"]))
+                            written += len(rows)
+                            provisional += len(rows) * (window["kind"] != "exact")
                 done += 1
                 progress.show(done, len(advertisers) * pages.for_each_advertiser, plural(written, "row"))
     if args.output:
         note(f"Wrote {plural(written, 'row')} to {args.output}; {provisional:,} of them provisional.")
     if stale:
         note("Some counts were STALE; see the as_of and stale columns.")
+
+
+async def _export_changes(args: argparse.Namespace) -> None:
+    """The state moves on only once the file is durable, so a crash repeats changes and never skips one."""
+    if args.advertisers or args.end or args.campaign or args.skip_empty or args.tz != "UTC":
+        raise Invalid("--changes has every window, in UTC; leave out advertisers, --to, --campaign, --skip-empty, --tz")
+    cursor, written = _read_state(args.state), 0
+    start = options.minute_of(args.start or "0", "--from") * MINUTE_MS
+    if args.output and (Path(args.output).is_file() or Path(args.output).resolve() == args.state.resolve()):
+        raise Invalid(f"{args.output} exists, and its changes won't come again; load and remove it, or name another")
+    async with AsyncClient(options.access(args)) as client:
+        with whole_file(str(args.state)) as state:
+            with _writing(args, WINDOW_COLUMNS) as write, Progress("exporting") as progress:
+                while True:
+                    try:
+                        changes = await client.changes(cursor, start, args.step)
+                    except Expired as error:
+                        raise Expired(f"{error}. To do that here, remove {args.state}") from None
+                    for window in changes["windows"]:
+                        write(rows := rows_of(window["advertiser"], window))
+                        written += len(rows)
+                    progress.show(written, None, plural(written, "row"))
+                    cursor = changes["cursor"]
+                    if not changes["more"]:
+                        break
+            if args.output:
+                disk.sync_path(Path(args.output).absolute().parent)
+            state.write(msgspec.json.encode(_State(cursor)) + b"\n")
+    if args.output:
+        note(f"Wrote {plural(written, 'row')} to {args.output}.")
+    for each in changes["unavailable"]:
+        note(f"Partition {each['partition']} is unavailable, so a later run will have its changes: {each['reason']}")
+
+
+def _read_state(path: Path) -> str | None:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=_State).cursor
+    except FileNotFoundError:
+        return None
+    except msgspec.DecodeError as error:
+        raise Invalid(f"{path} is not a state that `kestrel export --changes` wrote: {error}") from None

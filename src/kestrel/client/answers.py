@@ -41,6 +41,22 @@ class Counts(TypedDict):
     windows: list[Window]
 
 
+class ChangedWindow(Window):
+    advertiser: str
+
+
+class Outage(TypedDict):
+    partition: int
+    reason: str
+
+
+class Changes(TypedDict):
+    windows: list[ChangedWindow]
+    cursor: str
+    more: bool
+    unavailable: list[Outage]
+
+
 class CountsOptions(TypedDict, total=False):
     campaign: str | None
     step: str

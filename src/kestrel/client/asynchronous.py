@@ -8,7 +8,7 @@ from typing import Any, Self, Unpack
 import msgspec
 
 from kestrel.client.access import Access
-from kestrel.client.answers import BreakdownOptions, Counts, CountsOptions, Period, Rates, Time, time_text
+from kestrel.client.answers import BreakdownOptions, Changes, Counts, CountsOptions, Period, Rates, Time, time_text
 from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Delivery, Event, Parcel, encode_event
 from kestrel.client.errors import Undelivered, error_for
@@ -89,6 +89,15 @@ class AsyncClient:
 
     def reader(self, advertiser: str, cursor: int | None = None) -> AsyncReader:
         return AsyncReader(self.transport, self.timeout, advertiser, cursor)
+
+    async def changes(self, after: str | None = None, start: Time = 0, step: str | None = None) -> Changes:
+        """One answer of the feed of exact windows: what follows the cursor `after`, or else begins at `start`."""
+        query = {"after": after, "from": None if after else time_text(start), "step": step}
+        reply = await self.transport.call(Request("GET", "/v1/changes", query, silence=LOG_SILENCE_S), self.timeout)
+        *windows, last = reply.json_lines()
+        return Changes(
+            windows=windows, cursor=last["cursor"], more=last["more"], unavailable=last.get("unavailable", [])
+        )
 
     async def log(self, advertiser: str, start: Time, end: Time) -> AsyncGenerator[dict[str, Any]]:
         """The raw records, in log order. If the connection breaks, it raises rather than ending early."""

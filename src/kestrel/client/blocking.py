@@ -13,7 +13,7 @@ from typing import Any, Self, TypeVar, Unpack
 from weakref import WeakSet
 
 from kestrel.client.access import Access
-from kestrel.client.answers import BreakdownOptions, Counts, CountsOptions, Period, Rates, Time
+from kestrel.client.answers import BreakdownOptions, Changes, Counts, CountsOptions, Period, Rates, Time
 from kestrel.client.asynchronous import TIMEOUT_S, AsyncClient
 from kestrel.client.delivery import Delivery, Event
 from kestrel.client.reader import AsyncReader
@@ -206,6 +206,9 @@ class Client:
 
     def reader(self, advertiser: str, cursor: int | None = None) -> Reader:
         return Reader(self._inner.reader(advertiser, cursor), self._thread)
+
+    def changes(self, after: str | None = None, start: Time = 0, step: str | None = None) -> Changes:
+        return self._thread.run(self._inner.changes(after, start, step))
 
     def log(self, advertiser: str, start: Time, end: Time) -> Generator[dict[str, Any]]:
         return self._thread.iterate(self._inner.log(advertiser, start, end))

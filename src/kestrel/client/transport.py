@@ -58,8 +58,14 @@ class Reply:
         return error_for(self.status, self.body, self.gateway)
 
     def json(self) -> Any:
+        return self._decoded(msgspec.json.decode) if self.body else None
+
+    def json_lines(self) -> Any:
+        return self._decoded(msgspec.json.Decoder().decode_lines)
+
+    def _decoded(self, decode: Callable[[bytes], Any]) -> Any:
         try:
-            return msgspec.json.decode(self.body) if self.body else None
+            return decode(self.body)
         except msgspec.DecodeError as error:
             raise KestrelError(f"{self.gateway} did not answer with JSON; is it a Kestrel gateway?") from error
 

@@ -1,0 +1,175 @@
+"""A worker's part: reads the changed windows of one slice from blocks, and writes a page of them as NDJSON."""
+
+import heapq
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import groupby
+from operator import itemgetter
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from kestrel.archive.block import read_batches, read_pages
+from kestrel.archive.query import Bucket
+from kestrel.archive.series import ALL_KEYS, SEPARATOR, Series, key_range
+from kestrel.changes.cursor import Slice
+from kestrel.serving.render import Tally
+from kestrel.serving.windows import label_minute, label_rollup
+from kestrel.storage.store import FileStore
+from kestrel.timeline.files import FileRef, visible
+from kestrel.timeline.timeline import Timeline
+
+PAGE_ROWS = 60_000
+"""A row is a campaign's counts in a window, or about 90 bytes. A window is never split."""
+_LABEL_ROWS = 2
+_NO_MARK = 0, 0
+
+Piece = tuple[bytes, str, Series]
+"""An advertiser's key prefix, which kind of rows these are, and the rows, each with its window's number."""
+
+
+class Reading(NamedTuple):
+    timeline: Timeline
+    """An outline that covers the slice."""
+    files: list[FileRef]
+    slice: Slice
+    step: int
+    since: int
+    """Amendments through this position have been sent."""
+
+
+def write_page(store: FileStore, reading: Reading) -> tuple[bytes, Slice | None]:
+    """The lines, and what is left of the slice."""
+    part, step = reading.slice, reading.step
+    source, labels = _Source(store, reading), _Labels(reading)
+    lines: list[bytes] = []
+    room = PAGE_ROWS
+    for prefix, pieces in source.everything() if part.whole else source.amended():
+        advertiser = prefix[:-1].decode()
+        if room <= 0:
+            return b"".join(lines), replace(part, advertiser=advertiser, minute=0)
+        first = max(0, part.minute - part.start) // step if advertiser == part.advertiser else 0
+        windows = _Windows(prefix, first, source.windows)
+        for _, kind, rows in pieces:
+            windows.add(kind, rows)
+        opening, encode = b'{"advertiser":%b,' % msgspec.json.encode(advertiser), msgspec.json.encode
+        lines += [
+            b"%b%b%b}\n" % (opening, labels[window, windows.marks.get(window, _NO_MARK)], encode(campaigns))
+            for window, campaigns in sorted(windows.campaigns.items())
+        ]
+        if windows.end < source.windows:
+            return b"".join(lines), replace(part, advertiser=advertiser, minute=part.start + windows.end * step)
+        room -= windows.rows
+    return b"".join(lines), None
+
+
+class _Source:
+    """A slice's rows, by advertiser, from the slice's next advertiser on."""
+
+    def __init__(self, store: FileStore, reading: Reading) -> None:
+        self._reading, part = reading, reading.slice
+        self._paths = dict(zip(reading.files, store.need(reading.files), strict=True))
+        blocks = [file for file in reading.files if file.kind == "block"]
+        self._shown = visible(blocks, reading.timeline.schedule, part.start, part.end)
+        self._edges = np.arange(part.start, part.end + 1, reading.step)
+        self._keys = (key_range(part.advertiser)[0], ALL_KEYS[1]) if part.advertiser else ALL_KEYS
+        self.windows = len(self._edges) - 1
+
+    def everything(self) -> Iterator[tuple[bytes, Iterable[Piece]]]:
+        minutes = self._reading.slice.start, self._reading.slice.end
+        sources = [_pieces("emptied", self._marks(file, *minutes)) for file in self._paths if file.kind == "emptied"]
+        for block, minutes in self._shown:
+            sources.append(_pieces("marks", self._marks(block, *minutes)))
+            sources.append(_pieces("counts", self._counts(block, *minutes, self._keys)))
+        return _by_advertiser(sources)
+
+    def amended(self) -> Iterator[tuple[bytes, Iterable[Piece]]]:
+        since = self._reading.since
+        pages = [self._marks(block, *minutes) for block, minutes in self._shown if block.version > since]
+        newer = [(rows.take(np.flatnonzero(rows.values[0] > since)) for rows in each) for each in pages]
+        for prefix, marks in _by_advertiser([_pieces("marks", each) for each in newer]):
+            yield prefix, self._with_counts(prefix, list(marks))
+
+    def _with_counts(self, prefix: bytes, marks: list[Piece]) -> Iterator[Piece]:
+        yield from marks
+        is_marked = np.zeros(self.windows, np.bool_)
+        is_marked[marked := np.concatenate([rows.minute for _, _, rows in marks])] = True
+        start, end = self._edges[[marked.min(), marked.max() + 1]].tolist()
+        for block, (low, high) in self._shown:
+            if max(low, start, block.start) < min(high, end, block.end):
+                for rows in self._counts(block, max(low, start), min(high, end), (prefix, prefix + SEPARATOR)):
+                    yield prefix, "counts", rows.take(np.flatnonzero(is_marked[rows.minute]))
+
+    def _counts(self, block: FileRef, start: int, end: int, keys: tuple[bytes, bytes]) -> Iterator[Series]:
+        return read_batches(self._paths[block], block, self._edges.clip(start, end), keys)
+
+    def _marks(self, file: FileRef, start: int, end: int) -> Iterator[Series]:
+        for page in read_pages(self._paths[file], file, "marks", 1, *self._keys):
+            rows = page.during(start, end)
+            yield rows.at((rows.minute - self._edges[0]) // self._reading.step).collapse(np.maximum)
+
+
+def _pieces(kind: str, batches: Iterable[Series]) -> Iterator[Piece]:
+    for rows in batches:
+        high = 0
+        while (low := high) < len(rows.keys):
+            prefix = rows.keys[low][: rows.keys[low].index(SEPARATOR) + 1]
+            high = bisect_left(rows.keys, prefix + SEPARATOR, low)
+            yield prefix, kind, rows.cut(low, high)
+
+
+def _by_advertiser(sources: list[Iterator[Piece]]) -> Iterator[tuple[bytes, Iterable[Piece]]]:
+    return groupby(heapq.merge(*sources, key=itemgetter(0)), itemgetter(0))
+
+
+class _Windows:
+    """One advertiser's windows from `first` up to `end`. It lowers `end` for as long as they would overfill a page."""
+
+    def __init__(self, prefix: bytes, first: int, end: int) -> None:
+        self._prefix, self._first, self.end = prefix, first, end
+        self.campaigns: dict[int, dict[str, Tally]] = defaultdict(dict)
+        self.marks: dict[int, tuple[int, int]] = {}
+        self._counts = 0
+
+    @property
+    def rows(self) -> int:
+        return self._counts + _LABEL_ROWS * len(self.campaigns)
+
+    def add(self, kind: str, rows: Series) -> None:
+        rows = rows.during(self._first, self.end)
+        windows, values = rows.minute.tolist(), rows.values.tolist()
+        if kind == "marks":
+            for window, mark in zip(windows, zip(*values, strict=True), strict=True):
+                self.marks[window] = max(mark, self.marks.get(window, _NO_MARK))
+        elif kind == "emptied":
+            for window in windows:
+                self.campaigns.setdefault(window, {})
+        else:
+            names = [key[len(self._prefix) :].decode() for key in rows.keys]
+            for window, key, tally in zip(windows, rows.key.tolist(), map(Tally, *values), strict=True):
+                campaigns, name = self.campaigns[window], names[key]
+                self._counts += name not in campaigns
+                campaigns[name] = campaigns[name] + tally if name in campaigns else tally
+        if self.rows > PAGE_ROWS:
+            for window in sorted(self.campaigns, reverse=True)[:-1]:
+                self._counts -= len(self.campaigns.pop(window))
+                self.end = window
+                if self.rows <= PAGE_ROWS:
+                    break
+
+
+class _Labels(dict[tuple[int, tuple[int, int]], bytes]):
+    """By a window's number and mark, its JSON from after the advertiser up to the value of `campaigns`."""
+
+    def __init__(self, reading: Reading) -> None:
+        self._reading = reading
+
+    def __missing__(self, key: tuple[int, tuple[int, int]]) -> bytes:
+        timeline, step = self._reading.timeline, self._reading.step
+        start, mark = self._reading.slice.start + key[0] * step, Bucket({}, *key[1])
+        label = label_minute(timeline, start, mark) if step == 1 else label_rollup(timeline, start, start + step, mark)
+        self[key] = text = label.opening()[1:]
+        return text

@@ -1,0 +1,62 @@
+"""Finds the minutes in which something has changed since a follower's place. Pure.
+
+| Change | Shown by |
+|---|---|
+| Windows closed | `exact_until` has moved |
+| A replay or backfill recounted them | A span of another cause than `close`, with a newer version |
+| Late events amended one | A newer mark, which can only lie in a newer block |
+"""
+
+from msgspec.structs import replace
+
+from kestrel.changes.cursor import CursorLost, Mark, Place, Scope, Slice
+from kestrel.settings import DAY_MINUTES, MINUTE_MS
+from kestrel.timeline.absences import Range, joined, outside
+from kestrel.timeline.files import FileRef, visible
+from kestrel.timeline.timeline import Timeline
+
+
+def resume(timeline: Timeline, scope: Scope, place: Place) -> Place:
+    """Goes on with the pass, or begins one. If there is nothing to send, that pass has already ended."""
+    if place.seen > timeline.position or timeline.has_lost(place.seen):
+        raise CursorLost("the cluster was restored from a backup, or has lost records that this cursor covers")
+    if place.seen and place.seen_minute < timeline.floor:
+        raise CursorLost("this cursor is older than retention")
+    place = replace(place, seen=timeline.position, seen_minute=timeline.time // MINUTE_MS)
+    if place.slice is None:
+        return next_slice(timeline, scope, replace(place, target=Mark(timeline.position, timeline.exact_until)), 0)
+    start = max(scope.round_down(place.slice.start), scope.round_up(timeline.floor))
+    end = scope.round_down(min(place.slice.end, timeline.exact_until))
+    if start >= end:
+        return next_slice(timeline, scope, place, start)
+    return replace(place, slice=replace(place.slice, start=start, end=end))
+
+
+def next_slice(timeline: Timeline, scope: Scope, place: Place, start: int) -> Place:
+    """Moves to the first slice from this minute on that may hold a change, or ends the pass."""
+    start = max(start, scope.round_down(scope.start), scope.round_up(timeline.floor))
+    end, since = scope.round_down(min(place.target.exact_until, timeline.exact_until)), place.done.position
+    changed = [(span.start, span.end) for span in timeline.spans if span.cause != "close" and span.version > since]
+    changed.append((place.done.exact_until, end))
+    whole = joined((max(start, scope.round_down(low)), min(end, scope.round_up(high))) for low, high in changed)
+    ranges = [(*each, True) for each in whole] + [(*each, False) for each in outside(whole, start, end)]
+    for low, high, is_whole in sorted(ranges):
+        if extents := _extents(timeline, low, high, None if is_whole else since):
+            # Blocks are sorted by advertiser, so each slice that cuts one reads all of it. A busy day has its own.
+            first, last = min(first for first, _ in extents), min(last for _, last in extents)
+            return replace(place, slice=Slice(scope.round_down(first), min(high, last + -last % DAY_MINUTES), is_whole))
+    return replace(place, done=place.target, target=Mark(), slice=None)
+
+
+def _extents(timeline: Timeline, start: int, end: int, since: int | None) -> list[Range]:
+    """The minutes of each file that can show a change: of the blocks that are newer than `since`, or else of all."""
+    blocks = [block for block in timeline.select("block", start, end) if block.version > (since or 0)]
+    shown = visible(blocks, timeline.schedule, start, end)
+    shown += [(file, (start, end)) for file in timeline.select("emptied", start, end) if since is None]
+    return [(max(file.start, low), min(file.end, high)) for file, (low, high) in shown]
+
+
+def files_of(timeline: Timeline, part: Slice) -> list[FileRef]:
+    shown = visible(timeline.select("block", part.start, part.end), timeline.schedule, part.start, part.end)
+    emptied = timeline.select("emptied", part.start, part.end) if part.whole else []
+    return [*dict.fromkeys(block for block, _ in shown), *emptied]
