@@ -25,6 +25,7 @@ class FakeGateway:
         self.seen: Counter[str] = Counter()
         self.written: list[str] = []
         self.request_times: list[float] = []
+        self.requests: list[list[str]] = []
         self.problems: list[int] = []
         self.retry_after = "0"
         self.most_events = 10**9
@@ -51,6 +52,7 @@ class FakeGateway:
     async def _events(self, request: web.Request) -> web.Response:
         self.request_times.append(time.monotonic())
         events = [json.loads(line) for line in (await request.read()).splitlines()]
+        self.requests.append([each["id"] for each in events])
         headers = {"Retry-After": self.retry_after}
         if self.problems or len(events) > self.most_events:
             status = self.problems.pop(0) if self.problems else 413

@@ -4,13 +4,14 @@ import socket
 import ssl
 import subprocess
 import sys
+import time
 from contextlib import aclosing
 
 import pytest
 
 from kestrel.client import Access, AsyncClient, Denied, Undelivered
-from kestrel.client.backoff import LONGEST_S, Backoff
-from kestrel.client.gateways import FREE_MOVES, Moves
+from kestrel.client.backoff import FIRST_S, LONGEST_S, Backoff
+from kestrel.client.gateways import FIRST_REST_S, Gateways
 from kestrel.errors import Conflict, Invalid, Unavailable
 from tests.client.fake_gateway import FakeGateway, event
 
@@ -169,16 +170,23 @@ async def test_a_stream_leaves_a_gateway_that_stays_stale(monkeypatch):
     assert len(one.stream_cursors) == len(other.stream_cursors) == 1
 
 
-async def test_a_stream_that_is_referred_goes_on_through_the_next_gateway_without_a_stale_message():
-    async with FakeGateway() as one, FakeGateway() as other, AsyncClient([one.url, other.url], "t") as client:
-        stale, fresh = (b'data: {"cursor": 1, "stale": %b, "windows": []}\n\n' % flag for flag in (b"true", b"false"))
-        one.streams = other.streams = [[b": refer\n", stale], [fresh]]
-        async with asyncio.timeout(60), aclosing(client.reader("a1").stream()) as stream:
-            assert not (await anext(stream))["stale"]
-    assert len(one.stream_cursors) == len(other.stream_cursors) == 1
+def test_one_incident_doubles_a_gateways_rest_once(monkeypatch):
+    now = 100.0
+    monkeypatch.setattr(time, "monotonic", lambda: now)
+    gateways = Gateways(["slow"])
+    for rest in FIRST_REST_S, 2 * FIRST_REST_S:
+        sent_at, now = now, now + 0.1
+        for _ in range(10):
+            gateways.answered("slow", sent_at, avoid=True)
+            gateways.failed("slow", sent_at)
+        gateways.answered("slow", sent_at)
+        now += rest - 0.01
+        assert not gateways.any_ready
+        now += 0.02
+        assert gateways.any_ready
 
 
-def test_a_stream_that_is_referred_everywhere_soon_moves_only_seldom():
-    moves = Moves(gateways=3)
-    assert sum(moves.allow(1000 + second) for second in range(300)) <= FREE_MOVES + 5
-    assert not Moves(gateways=1).allow(1000)
+def test_requests_that_fail_together_double_the_backoff_once():
+    backoff, sent_at = Backoff(), time.monotonic() - 1
+    assert max(backoff.next_delay(0, sent_at) for _ in range(10)) <= FIRST_S
+    assert FIRST_S <= backoff.next_delay(0, time.monotonic()) <= 2 * FIRST_S

@@ -175,3 +175,34 @@ async def test_pending_events_stay_in_the_disk_queue_until_they_are_saved(tmp_pa
         async with client.sender(queue_dir=tmp_path) as sender:
             await sender.flush(saved=True)
     assert gateway.written == ["e0", "e0"] and not list(tmp_path.rglob("*.events"))
+
+
+async def test_new_events_go_first_and_what_piled_up_gets_every_fourth_request_and_larger_ones(options):
+    def show_an_ad(*_):
+        if len(gateway.requests) <= 20 and len(shown) < len(gateway.requests):
+            shown.append(sender.offer(event(5000 + len(shown))))
+        return "saved"
+
+    async with FakeGateway(show_an_ad) as gateway, AsyncClient(gateway.url, "token") as client:
+        sender, shown = client.sender(**options | {"batch_bytes": 1000, "concurrency": 1}), []
+        for number in range(1000, 2000):
+            sender.offer(event(number))
+        await sender.flush()
+    first, *following = gateway.requests[:21]
+    assert first[-1] == "e1999" and sorted(gateway.written) == [
+        f"e{n}" for n in (*range(1000, 2000), *range(5000, 5020))
+    ]
+    assert [ids[0] >= "e5000" for ids in following] == [True, True, False, True] * 5
+    assert following[2][0] == "e1000" and len(following[2]) > 30  # A batch holds 12.
+
+
+async def test_the_small_batches_of_an_outage_are_retried_together(options):
+    async with FakeGateway(lambda *_: "refused") as gateway, AsyncClient(gateway.url, "token") as client:
+        sender = client.sender(**options | {"batch_bytes": 100_000, "linger": 0.001})
+        for number in range(5):
+            sender.offer(event(number))
+            while gateway.seen[f"e{number}"] < 2:
+                await asyncio.sleep(0.01)
+        gateway.verdict = lambda *_: "saved"
+        await sender.flush()
+    assert len(gateway.requests[-1]) == 5

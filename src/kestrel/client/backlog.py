@@ -6,6 +6,9 @@ from dataclasses import dataclass, field
 
 from kestrel.client.delivery import Rejection
 
+BATCHES_IN_REQUEST = 4
+"""Batches that have piled up leave together, up to the size of this many full ones."""
+
 
 @dataclass(eq=False)
 class Batch:
@@ -24,6 +27,8 @@ class Backlog:
         self._taken: set[Batch] = set()
         self._filling: Batch | None = None
         self._next_number = 0
+        self._first_new = 0
+        """Batches from this number on were begun after the last `take_newest`."""
         self.count = 0
         self.size = 0
 
@@ -35,15 +40,34 @@ class Backlog:
         if self._filling.size >= self._batch_bytes:
             self._seal()
 
-    def take(self, unfilled: bool) -> Batch | None:
-        """The oldest waiting batch; if `unfilled`, even the one that is still filling."""
-        if unfilled and not self._waiting:
+    @property
+    def has_old(self) -> bool:
+        """Whether `take_newest` has left batches behind."""
+        return bool(self._waiting) and self._waiting[0].number < self._first_new
+
+    def take_oldest(self, unfilled: bool) -> list[Batch]:
+        """The batches for one request; if `unfilled`, even the one that is still filling."""
+        return self._take(unfilled, 0, 0)
+
+    def take_newest(self, unfilled: bool) -> list[Batch]:
+        """The same from the other end, and only of what has come since the last call."""
+        batches = self._take(unfilled, -1, self._first_new)[::-1]
+        if batches:
+            self._first_new = batches[-1].number + 1
+        return batches
+
+    def _take(self, unfilled: bool, end: int, least_number: int) -> list[Batch]:
+        if unfilled:
             self._seal()
-        if not self._waiting:
-            return None
-        batch = self._waiting.popleft()
-        self._taken.add(batch)
-        return batch
+        batches: list[Batch] = []
+        room = BATCHES_IN_REQUEST * self._batch_bytes
+        while self._waiting and (batch := self._waiting[end]).number >= least_number:
+            if (room := room - batch.size) < 0 and batches:
+                break
+            del self._waiting[end]
+            batches.append(batch)
+        self._taken.update(batches)
+        return batches
 
     def hold(self, events: Iterable[bytes]) -> Batch:
         """Adds the events as one batch that is already taken. Not for a backlog that `add` fills."""

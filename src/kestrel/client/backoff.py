@@ -12,17 +12,20 @@ class Backoff:
 
     def __init__(self, timeout: float = float("inf")) -> None:
         self._deadline = time.monotonic() + timeout
-        self._step = FIRST_S
+        self._step = 0.0
+        self._raised_at = float("-inf")
 
     @property
     def time_left(self) -> float:
         return self._deadline - time.monotonic()
 
-    def next_delay(self, retry_after: float = 0.0) -> float:
-        """Never less than the server's `Retry-After`."""
+    def next_delay(self, retry_after: float = 0.0, sent_at: float = float("inf")) -> float:
+        """Never less than the server's `Retry-After`. Requests that were in flight together double it only once."""
+        if sent_at >= self._raised_at:
+            self._step, self._raised_at = min(2 * self._step, LONGEST_S), time.monotonic()
+        self._step = max(self._step, FIRST_S)
         step = max(self._step, retry_after)
-        self._step = min(self._step * 2, LONGEST_S)
         return max(retry_after, step / 2) + random.uniform(0, step / 2)
 
     def reset(self) -> None:
-        self._step = FIRST_S
+        self._step = 0.0

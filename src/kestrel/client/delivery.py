@@ -94,7 +94,7 @@ class Parcel:
 
     async def attempt(self, transport: Transport) -> None:
         """One try. If anything is left over, `obstacle` says why. Raises what no retry can mend, like a bad token."""
-        self.obstacle, self.retry_after = None, 0.0
+        self.retry_after = 0.0
         try:
             await self._post(transport)
         except TooLarge as error:
@@ -123,11 +123,11 @@ class Parcel:
         ]
         self.body = b"\n".join([events[index] for index in again])
         self.indexes = [self.indexes[index] for index in again]
-        if again:
-            self.obstacle = Overloaded("the cluster is overloaded or a partition has no leader; see `kestrel status`")
+        refusal = Overloaded("the cluster is overloaded or a partition has no leader; see `kestrel status`")
+        self.obstacle = refusal if again else None
 
     async def _post_halves(self, transport: Transport, reason: str) -> None:
-        events = self.unsent()
+        events, self.obstacle = self.unsent(), None
         if len(events) == 1:
             self.delivery.rejected.append(Rejection(events[0], reason, self.indexes[0]))
             self.body, self.indexes = b"", []

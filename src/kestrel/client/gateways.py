@@ -8,7 +8,7 @@ from dataclasses import dataclass
 FIRST_REST_S = 1.0
 LONGEST_REST_S = 30.0
 LONGEST_ADVISED_REST_S = 600.0
-"""The busy leaders of a large cluster go on advising their senders to leave."""
+"""A slow machine goes on advising its senders to leave, and each probe of it is a slow request."""
 FREE_MOVES = 20
 BETWEEN_MOVES_S = 60.0
 
@@ -31,10 +31,14 @@ class Moves:
 class _Health:
     rest: float = 0.0
     resting_until: float = 0.0
+    failed_at: float = float("-inf")
 
 
 class Gateways:
-    """Takes the healthy gateways in turn. One that failed rests, for longer each time, until nothing else is left."""
+    """Takes the healthy gateways in turn. One that failed rests, for longer each time, until nothing else is left.
+
+    A request that was in flight when its gateway failed met the same incident, so its outcome changes nothing.
+    """
 
     def __init__(self, urls: Sequence[str]) -> None:
         self._health = {url: _Health() for url in urls}
@@ -67,12 +71,12 @@ class Gateways:
         now = time.monotonic()
         return any(health.resting_until <= now for health in self._health.values())
 
-    def answered(self, url: str, avoid: bool = False) -> None:
+    def answered(self, url: str, sent_at: float, avoid: bool = False) -> None:
         """With `avoid`, the gateway said that others are better."""
         self.ever_answered = True
         if avoid:
-            self.failed(url, LONGEST_ADVISED_REST_S)
-        else:
+            self.failed(url, sent_at, LONGEST_ADVISED_REST_S)
+        elif sent_at >= self._health[url].failed_at:
             self._health[url] = _Health()
 
     def prefer(self, url: str) -> None:
@@ -80,6 +84,7 @@ class Gateways:
         self._health[url] = _Health()
         self._preferred = url
 
-    def failed(self, url: str, longest_s: float = LONGEST_REST_S) -> None:
-        rest = min(max(2 * self._health[url].rest, FIRST_REST_S), longest_s)
-        self._health[url] = _Health(rest, time.monotonic() + rest)
+    def failed(self, url: str, sent_at: float, longest_s: float = LONGEST_REST_S) -> None:
+        if sent_at >= (health := self._health[url]).failed_at:
+            rest, now = min(max(2 * health.rest, FIRST_REST_S), longest_s), time.monotonic()
+            self._health[url] = _Health(rest, now + rest, now)

@@ -10,20 +10,14 @@ import msgspec
 from kestrel.client.answers import Counts, CountsOptions, Time, time_text
 from kestrel.client.backoff import Backoff
 from kestrel.client.errors import error_for
-from kestrel.client.gateways import Moves
 from kestrel.client.transport import ANSWER_S, Request, Transport
 from kestrel.errors import Overloaded, Unavailable, Unconfirmed
-from kestrel.hints import REFER_COMMENT
 from kestrel.limits import STALE_AFTER_MS
 
 SILENCE_S = STALE_AFTER_MS / 1000
 """A stream carries a message each second, so one that is silent for this long is dead."""
 STALE_GATEWAY_S = 5.0
 """A gateway that has only stale answers for this long may be cut off, and another may do better."""
-
-
-class _Referred(Exception):
-    """The stream goes on through the next gateway."""
 
 
 class AsyncReader:
@@ -59,13 +53,13 @@ class AsyncReader:
             "from": None if start is None else time_text(start),
         }
         last: Counts | None = None
-        backoff, silence, moves = Backoff(self._timeout), SILENCE_S, Moves(len(self._transport.gateways))
+        backoff, silence = Backoff(self._timeout), SILENCE_S
         while True:
             request = Request("GET", "/v1/counts/stream", {**query, "after": self.cursor}, silence=silence)
             # A long range may take a while to start, so an attempt that brings nothing earns the next more time.
             silence, fresh_at = min(2 * silence, ANSWER_S), time.monotonic()
             try:
-                async with aclosing(self._messages(request, moves)) as messages:
+                async with aclosing(self._messages(request)) as messages:
                     async for message in messages:
                         last, backoff, silence = message, Backoff(), SILENCE_S
                         yield self._seen(message)
@@ -74,21 +68,17 @@ class AsyncReader:
                         elif time.monotonic() - fresh_at > STALE_GATEWAY_S and len(self._transport.gateways) > 1:
                             break
                 raise Unconfirmed("the gateway's stream ended, or stayed stale")
-            except _Referred:
-                pass
             except (Unavailable, Overloaded) as error:
                 if last is not None:
                     yield {**last, "stale": True, "windows": []}
                 if not await self._transport.pause(error, backoff):
                     raise
 
-    async def _messages(self, request: Request, moves: Moves) -> AsyncGenerator[Any]:
+    async def _messages(self, request: Request) -> AsyncGenerator[Any]:
         is_error = False
         async with aclosing(self._transport.lines(request)) as lines:
             async for line in lines:
                 name, _, value = line.partition(b":")
-                if line == REFER_COMMENT and moves.allow(time.monotonic()):
-                    raise _Referred
                 if name == b"event":
                     is_error = value.strip() == b"error"
                 elif name == b"data":

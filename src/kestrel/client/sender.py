@@ -1,8 +1,11 @@
 """Takes events one at a time, and delivers them in batches in the background.
 
-There are two backlogs. New events get one try in the first. What is left over moves to the second, which backs off and
-tries for as long as it takes. So a partition that is down delays only its own advertisers' events.
-Pending events are held in a third until their receipt says saved, and are sent again from there if it is lost.
+Events wait in one of three backlogs, each with requests of its own:
+
+- Fresh ones get one try. The newest go first, so that live counts don't wait for what piled up during an outage.
+- What is left over moves to the retries, which back off and try for as long as it takes. So a partition that is down
+  delays only its own advertisers' events.
+- Pending ones are held until their receipt says saved, and are sent again if it is lost.
 """
 
 import asyncio
@@ -32,6 +35,8 @@ log = logging.getLogger("kestrel.client")
 SYNC_S = 0.1
 CHECK_S = 0.005
 LAST_LOOK_S = 1.0
+NEW_IN_A_ROW = 3
+"""Then the oldest fresh events get a request, so they have at least a quarter of them."""
 IDLE_S = 0.05
 """Backlogs look for work this often rather than being woken, so that `offer` never has to cross threads."""
 
@@ -188,24 +193,40 @@ class AsyncSender:
             log.error("the sender stopped, and keeps its events until it is closed: %s", self._failure)
 
     async def _pump(self, backlog: Backlog, tasks: asyncio.TaskGroup) -> None:
-        slots = asyncio.Semaphore(self._concurrency)
-        backoff = Backoff()
-        due = 0.0
+        slots, backoff = asyncio.Semaphore(self._concurrency), Backoff()
+        due, new_in_a_row = 0.0, 0
+        batches: list[Batch]
         while True:
             await slots.acquire()
             while True:
                 now = time.monotonic()
+                unfilled = now >= due or self._flushing > 0
                 with self._lock:
-                    held = self._receipts.full or (backlog is not self._fresh and now < self._retry_at)
-                    batch = None if held else backlog.take(unfilled=now >= due or self._flushing > 0)
-                if batch is not None:
+                    if self._receipts.full:
+                        batches, are_new = [], False
+                    elif backlog is self._fresh:
+                        batches, are_new = self._take_fresh(unfilled, new_in_a_row, is_last_slot=slots.locked())
+                    else:
+                        batches, are_new = backlog.take_oldest(unfilled) if now >= self._retry_at else [], True
+                if batches:
                     break
                 await asyncio.sleep(min(due - now if now < due else self._linger, IDLE_S))
-            due = now + self._linger
-            tasks.create_task(self._try(backlog, batch, backoff)).add_done_callback(lambda _: slots.release())
+            due, new_in_a_row = (now + self._linger, new_in_a_row + 1) if are_new else (due, 0)
+            tasks.create_task(self._try(backlog, batches, backoff)).add_done_callback(lambda _: slots.release())
 
-    async def _try(self, backlog: Backlog, batch: Batch, backoff: Backoff) -> None:
-        events, damaged = backlog.read(batch)
+    def _take_fresh(self, unfilled: bool, new_in_a_row: int, is_last_slot: bool) -> tuple[list[Batch], bool]:
+        """Also whether they are the newest. Out of their turn, old events leave the last free slot to new ones."""
+        fresh = self._fresh
+        if not fresh.has_old or new_in_a_row < NEW_IN_A_ROW:
+            if batches := fresh.take_newest(unfilled):
+                return batches, True
+            if not fresh.has_old or (is_last_slot and self._concurrency > 1):
+                return [], False
+        return fresh.take_oldest(False), False
+
+    async def _try(self, backlog: Backlog, batches: list[Batch], backoff: Backoff) -> None:
+        contents, sent_at = [backlog.read(batch) for batch in batches], time.monotonic()
+        events = [event for sound, _ in contents for event in sound]
         parcel = Parcel.of(events)
         if events:
             await parcel.attempt(self._transport)
@@ -214,21 +235,22 @@ class AsyncSender:
         progressed = len(left) < len(events) or not events
         if progressed:
             backoff.reset()
-        delay = backoff.next_delay(parcel.retry_after) if left else 0.0
+        delay = backoff.next_delay(parcel.retry_after, sent_at) if left else 0.0
         if left and (backlog is not self._fresh or not self._retries.count):
             self._retry_at = time.monotonic() + delay
         if backlog is not self._fresh and not progressed:
             with self._lock:
-                backlog.put_back(batch)
+                for batch in batches:
+                    backlog.put_back(batch)
         else:
-            await self._settle(backlog, batch, events, parcel, damaged)
+            await self._settle(backlog, batches, events, parcel, [each for _, damaged in contents for each in damaged])
         if backlog is self._fresh and not progressed:
             await asyncio.sleep(delay)
 
     async def _settle(
-        self, backlog: Backlog, batch: Batch, events: list[bytes], parcel: Parcel, damaged: list[Rejection]
+        self, backlog: Backlog, batches: list[Batch], events: list[bytes], parcel: Parcel, damaged: list[Rejection]
     ) -> None:
-        """Reports and requeues before the batch goes, so that a crash in between repeats rather than loses."""
+        """Reports and requeues before the batches go, so that a crash in between repeats rather than loses."""
         rejected = damaged + [Rejection(each.event, each.reason) for each in parcel.delivery.rejected]
         for rejection in rejected:
             try:
@@ -246,7 +268,8 @@ class AsyncSender:
                 self._pending.add(held)
                 self._pending_count += held.count
                 self._receipts.add([receipt], partial(self._receipt_ended, held))
-            backlog.drop(batch)
+            for batch in batches:
+                backlog.drop(batch)
             self._saved += parcel.delivery.saved
             self._rejected += len(rejected)
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import io
+import math
 import ssl
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Mapping
@@ -147,7 +148,7 @@ class Transport:
         if isinstance(error, Unreachable):
             if self.gateways.any_ready:
                 return backoff.time_left > 0
-            if not self.gateways.ever_answered:
+            if not self.gateways.ever_answered and math.isfinite(backoff.time_left):
                 return False  # More likely a wrong address than an outage, so say it at once.
         delay = backoff.next_delay(retry_after)
         if delay >= backoff.time_left:
@@ -201,21 +202,21 @@ class Transport:
                     )
             async with response:
                 self._patience.note(time.monotonic() - began, response.status)
-                self.gateways.answered(gateway, avoid=AVOID_HEADER in response.headers)
+                self.gateways.answered(gateway, began, avoid=AVOID_HEADER in response.headers)
                 yield gateway, response
         except aiohttp.ClientConnectorCertificateError as error:
-            self.gateways.failed(gateway)
+            self.gateways.failed(gateway, began)
             raise Unreachable(
                 f"{gateway} has a certificate that is not trusted ({error.certificate_error}); "
                 "name its authority's certificate with KESTREL_CA_FILE, or ca_file in Python"
             ) from error
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
-            self.gateways.failed(gateway)
+            self.gateways.failed(gateway, began)
             raise Unreachable(
                 f"can't connect to {gateway}; check that the cluster is running and that the address is right"
             ) from error
         except (aiohttp.ClientError, TimeoutError) as error:
-            self.gateways.failed(gateway)
+            self.gateways.failed(gateway, began)
             kind = _Left if limit.when() == 0 else Unconfirmed
             raise kind(f"{gateway} stopped answering ({str(error) or 'timed out'})") from error
 
