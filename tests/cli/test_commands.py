@@ -166,6 +166,7 @@ def test_names_stay_text_in_terminals_urls_and_spreadsheets(cluster, tmp_path):
     assert sum(row["impressions"] for row in days if row["advertiser"] == advertiser) == 192
 
     assert succeed(cluster, "export", advertiser, *span, "--step", "day", "-o", "-").startswith("advertiser,")
+    assert succeed(cluster, "export", advertiser, *span, "--step", "day", "--bom").startswith("\ufeffadvertiser,")
     fail(cluster.cli("export", advertiser, "--from", "200d", "-o", "expired.csv"))
     assert [path.name for path in tmp_path.iterdir()] == ["minutes.parquet"]
 

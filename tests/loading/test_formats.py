@@ -31,6 +31,7 @@ EVENTS = [
     },
     {"id": "007", "type": "click", "advertiser": "acme", "campaign": "spring", "time": NOON + 1250},
 ]
+ONE = json.dumps(EVENTS[1])
 
 
 def zipped(data):
@@ -107,9 +108,9 @@ def test_mapped_json_keeps_large_numbers_and_unknown_fields(read):
     ("content", "name", "complaint"),
     [
         ('[\n{"id": 1},\n{"id" 2}]', "e.json", "line 3 is not JSON"),
-        ('[\n{"id": 1},\n', "e.json", "cut short"),
-        ('[{"id": 1}]\n[{"id": 2}]', "e.json", "one array in each file"),
-        ('{"data": [{}], "id": 1}\n{"data": [{}], "id": 2}', "e.txt", "--format ndjson"),
+        (f"[\n{ONE},\n", "e.json", "cut short"),
+        (f"[{ONE}]\n[{ONE}]", "e.json", "one array in each file"),
+        (f'{{"data": [{ONE}], "id": 1}}\n' * 2, "e.txt", "--format ndjson"),
         (gzip.compress(CLEAN.encode())[:-12], "e.csv.gz", "cut short"),
         (b"PAR1 and no more", "e.parquet", "damaged"),
         (CLEAN.encode("cp1252"), "e.csv", "line 2 is not utf-8 text; name the file's encoding"),
@@ -236,3 +237,18 @@ def test_columns_can_be_joined(read):
     text = "request,slot,day,clock\nr1,2,2027-01-04,13:00\n"
     flags = "--map id=request+slot,time=day+clock --set advertiser=a --set campaign=c --set type=click --tz +01:00"
     assert [(each["id"], each["time"]) for each in read(text, *flags.split()).events] == [("r1:2", NOON)]
+
+
+def test_a_parquet_page_that_fails_its_checksum_stops_the_import(read):
+    file = io.BytesIO()
+    pq.write_table(pa.Table.from_pylist(EVENTS), file, compression="none", write_page_checksum=True)
+    assert len(read(file.getvalue(), name="e.parquet").events) == 2
+    result = read(file.getvalue().replace(b"acme", b"acmd", 1), name="e.parquet")
+    assert result.status == 1 and not result.events and "checksum" in result.message
+
+
+@pytest.mark.parametrize("flags", [(), ("--verbatim",), ("--tz", "UTC")])
+def test_a_dry_run_rejects_what_the_cluster_would(read, flags):
+    too_long = json.dumps(EVENTS[1] | {"id": "x" * 200})
+    result = read("\n".join([ONE, '{"id":"a","type":"click"}', '{"id":"b",}', too_long]), *flags, name="e.ndjson")
+    assert result.status == 1 and len(result.events) == 1 and result.rejects.keys() == {2, 3, 4}

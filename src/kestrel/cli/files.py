@@ -18,7 +18,7 @@ from kestrel.loading.duplicates import REMEMBERED_IDS, Duplicates
 from kestrel.loading.loader import BODY_BYTES, Loader, usable_parts
 from kestrel.loading.mapping import FIELDS, Mapping
 from kestrel.loading.rejects import Rejects
-from kestrel.loading.rows import column_key, shown
+from kestrel.loading.rows import Events, column_key, shown
 from kestrel.loading.source import FORMATS, Layout, Source
 from kestrel.loading.timeformat import TimeFormat
 from kestrel.times import format_duration, parse_duration
@@ -155,10 +155,13 @@ def _print_events(sources: Sequence[Source], from_line: int, rejects: Rejects, d
     for source in sources:
         for part in usable_parts(source, from_line):
             events = part.convert().since(from_line)
-            rejects.add(source.name, events.rejects)
+            rejected = list(events.rejects)
             for batch in events.batches(BODY_BYTES):
-                duplicates.add(source.name, batch.lines, batch.decoded())
-                sys.stdout.buffer.write(batch.ndjson)
+                duplicates.add(source.name, batch.lines, decoded := batch.decoded())
+                valid = Events(batch.lines, batch.json).without(decoded.reasons)
+                rejected += valid.rejects
+                sys.stdout.buffer.write(valid.ndjson)
+            rejects.add(source.name, sorted(rejected, key=lambda reject: reject.line))
             sys.stdout.buffer.flush()
         from_line = 1
 

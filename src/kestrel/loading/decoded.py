@@ -1,6 +1,5 @@
 """Events as the cluster will read them, from its own decoder."""
 
-from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -13,14 +12,18 @@ from kestrel.errors import Invalid
 
 class Decoded(NamedTuple):
     columns: Columns
-    """Of the valid events. The others are left for the cluster to reject."""
+    """Of the valid events."""
     indexes: NDArray[np.int64]
     """Their places among all the events."""
+    reasons: dict[int, str]
+    """By place, why the cluster will reject the others."""
 
 
-def decode(ndjson: memoryview) -> Decoded:
+def decode(ndjson: memoryview, count: int) -> Decoded:
     router = Router(1)
-    with suppress(Invalid):  # The body then adds nothing.
-        router.add(ndjson, array=False)
+    try:
+        reasons = dict(router.add(ndjson, array=False)[1])
+    except Invalid as error:
+        reasons = dict.fromkeys(range(count), str(error))
     columns, ordinals = router.drain_columns()
-    return Decoded(columns, ordinals.astype(np.int64))
+    return Decoded(columns, ordinals.astype(np.int64), reasons)

@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from kestrel.errors import Invalid
 from kestrel.loading.jsonrows import has_key
-from kestrel.loading.rows import Events, mask_of
+from kestrel.loading.rows import Events, lines_of, mask_of
 from kestrel.loading.text import PIECE_CHARACTERS, Text
 
 _WRAPPING_KEYS = ("events", "data", "rows", "records", "items", "results")
@@ -25,19 +25,17 @@ _scan = json.JSONDecoder(parse_int=str, parse_float=str).raw_decode
 
 def read_ndjson(text: Text) -> Iterator[Events]:
     while piece := text.read_lines():
-        data = (
-            piece.replace("\n\ufeff", "\n").removeprefix("\ufeff").encode()
-        )  # Files that were joined keep their marks.
-        ends = np.flatnonzero(np.frombuffer(data, np.uint8) == ord("\n")) + 1
-        offsets = np.concatenate([[0], ends]).astype(np.int32)
-        lines = pa.StringArray.from_buffers(len(ends), pa.py_buffer(offsets), pa.py_buffer(data))
+        # Files that were joined keep their byte-order marks.
+        lines = lines_of(piece.replace("\n\ufeff", "\n").removeprefix("\ufeff").encode())
         filled = ~mask_of(pc.ascii_is_space(lines))
-        events = Events(text.line - len(ends) + np.flatnonzero(filled), lines if filled.all() else lines.filter(filled))
-        yield _taken_apart(events) if re.search(_RUN_TOGETHER, piece) else events
+        numbers = text.line - len(lines) + np.flatnonzero(filled)
+        yield taken_apart(Events(numbers, lines if filled.all() else lines.filter(filled)))
 
 
-def _taken_apart(events: Events) -> Events:
+def taken_apart(events: Events) -> Events:
     """Each object on a line of its own. They run together where files without a last line end were joined."""
+    if not re.search(_RUN_TOGETHER.encode(), events.ndjson):
+        return events
     groups = [_values(line) if re.search(_RUN_TOGETHER, line) else [line] for line in events.json.to_pylist()]
     lines = pa.array([value for group in groups for value in group], pa.string())
     return Events(np.repeat(events.lines, [len(group) for group in groups]), lines)

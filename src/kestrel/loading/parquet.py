@@ -20,7 +20,7 @@ ROWS_IN_BATCH = 16_384
 
 class Parquet:
     def __init__(self, file: BinaryIO) -> None:
-        self._file = pq.ParquetFile(file, buffer_size=MIB, pre_buffer=False)
+        self._file = pq.ParquetFile(file, buffer_size=MIB, pre_buffer=False, page_checksum_verification=True)
         self._rows_read = 0
         self.bad_line: int | None = None
         """The first row with text that is not UTF-8. Such bytes read as U+FFFD."""

@@ -9,12 +9,6 @@ import pyarrow.compute as pc
 from kestrel.loading.rows import column_key, mask_of
 
 
-class Repeats(dict[str, Any]):
-    """A JSON object in which some names appeared twice."""
-
-    names: set[str]
-
-
 class Ambiguous(ValueError):
     pass
 
@@ -22,7 +16,7 @@ class Ambiguous(ValueError):
 def name_for(key: str, record: dict[str, Any]) -> str | None:
     """The object's spelling of a key. The exact one wins over loose ones."""
     names = [key] if key in record else [name for name in record if column_key(name) == column_key(key)]
-    if len(names) > 1 or (names and isinstance(record, Repeats) and names[0] in record.names):
+    if len(names) > 1:
         raise Ambiguous(f"{key} appears twice; send it once")
     return names[0] if names else None
 

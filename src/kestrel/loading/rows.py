@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import ArrayLike, NDArray
 
+from kestrel.limits import EVENTS_IN_BODY
 from kestrel.loading.decoded import Decoded, decode
 
 Mask = NDArray[np.bool_]
@@ -52,7 +53,7 @@ class Events:
     _decoded: Decoded | None = field(default=None, init=False)
 
     def decoded(self) -> Decoded:
-        self._decoded = self._decoded or decode(self.ndjson)
+        self._decoded = self._decoded or decode(self.ndjson, len(self.lines))
         return self._decoded
 
     def without(self, reasons: dict[int, str]) -> "Events":
@@ -80,6 +81,7 @@ class Events:
         start = 0
         while start < len(self.lines):
             end = max(start + 1, int(np.searchsorted(offsets, offsets[start] + size, side="right")) - 1)
+            end = min(end, start + EVENTS_IN_BODY)
             yield self if end - start == len(self.lines) else Events(self.lines[start:end], self.json[start:end])
             start = end
 
@@ -107,6 +109,12 @@ def layout_of(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.uint8]]:
         return np.zeros(1, np.int32), np.zeros(0, np.uint8)
     _, offsets, data = text.buffers()
     return np.frombuffer(offsets, np.int32, len(text) + 1, text.offset * 4), np.frombuffer(data or b"", np.uint8)
+
+
+def lines_of(text: bytes) -> pa.Array:
+    """The lines of UTF-8 text, each with its line end, without copying."""
+    offsets = np.append(0, np.flatnonzero(np.frombuffer(text, np.uint8) == ord("\n")) + 1).astype(np.int32)
+    return pa.StringArray.from_buffers(len(offsets) - 1, pa.py_buffer(offsets), pa.py_buffer(text))
 
 
 def mask_of(flags: pa.Array) -> Mask:
