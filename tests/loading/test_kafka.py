@@ -1,19 +1,26 @@
 """`kestrel consume`, between librdkafka's mock brokers and a real cluster."""
 
+import asyncio
 import contextlib
 import itertools
 import json
+import random
 import socket
 import subprocess
 import sys
 import time
+from types import SimpleNamespace
 
 import pytest
 from confluent_kafka import Consumer, Producer, TopicPartition
 
+from kestrel.client import AsyncClient
 from kestrel.errors import Invalid
-from kestrel.loading import messages
+from kestrel.loading import messages, relay
+from kestrel.loading.kafka import Partition, Stretch, Topic
 from kestrel.loading.mapping import Mapping
+from kestrel.loading.rejects import Rejects
+from tests.client.fake_gateway import FakeGateway
 from tests.cluster import event, wait_until
 
 PARTITIONS = 4
@@ -27,10 +34,10 @@ class Brokers:
         self.address = f"{broker.host}:{broker.port}"
         self.produced = 0
 
-    def produce(self, values):
+    def produce(self, values, topic="events", **options):
         for value in values:
             data = value if isinstance(value, bytes) else json.dumps(value).encode()
-            self.producer.produce("events", data, partition=self.produced % PARTITIONS)
+            self.producer.produce(topic, data, **{"partition": self.produced % PARTITIONS, **options})
             self.produced += 1
         assert self.producer.flush(30) == 0
 
@@ -63,8 +70,8 @@ def brokers():
 def consume(brokers, tmp_path):
     members = []
 
-    def start(cluster, *flags):
-        members.append(Member(brokers, cluster, tmp_path, f"member{len(members)}", flags))
+    def start(cluster, *flags, source=brokers):
+        members.append(Member(source, cluster, tmp_path, f"member{len(members)}", flags))
         return members[-1]
 
     yield start
@@ -132,20 +139,165 @@ def test_messages_are_mapped_and_bad_ones_kept_with_their_reasons(shared_cluster
     assert places["events/0", 1]["content"] == "not json" and "JSON" in places["events/0", 1]["reason"]
 
 
+def test_it_waits_for_a_cluster_that_is_down_at_its_start(start_cluster, brokers, consume):
+    (cluster := start_cluster()).stop()
+    brokers.produce([event("e1")])
+    with_listing = consume(cluster)
+    wait_until(lambda: "can't connect" in (with_listing.last["waiting"] or ""), timeout=120)
+    with_listing.process.terminate()
+    assert with_listing.process.wait(60) == 0 and brokers.committed() == 0
+    (cluster.dir / "cluster.json").unlink()
+    member = consume(cluster)
+    cluster.start()
+    wait_until(lambda: member.last["saved"] == 1, timeout=120)
+
+
+def test_messages_that_kafka_deleted_unread_are_reported(shared_cluster, brokers, consume, tmp_path):
+    brokers.produce([event("first", "deleted")], partition=0)
+    member = consume(shared_cluster)
+    wait_until(lambda: brokers.committed() == 1, timeout=120)
+    member.process.terminate()
+    member.process.wait(60)
+    for start in range(0, 200, 10):  # The mock keeps 5 MB of a partition.
+        brokers.produce((event(f"e{n}", "deleted", pad="x" * 50_000) for n in range(start, start + 10)), partition=0)
+    member = consume(shared_cluster)
+    wait_until(lambda: brokers.committed() == 201 and member.last["lag"] == 0, timeout=120)
+    assert member.last["skipped"] > 0 and member.last["saved"] + member.last["skipped"] == 200
+    (record,) = map(json.loads, (tmp_path / "events.rejects.ndjson").read_text().splitlines())
+    assert record["line"] == 1 and f"offsets 1 to {member.last['skipped']} before" in record["reason"]
+
+
+def test_made_ids_differ_between_clusters_and_topics_and_a_pattern_finds_new_topics(shared_cluster, brokers, consume):
+    value, other, same = {**event("", "regions"), "id": None}, Brokers(), {"partition": 0, "timestamp": 1}
+    for source in brokers, other:
+        source.produce([value], **same)
+    members = [consume(shared_cluster, "--make-ids", "--topic", "^event.*", source=each) for each in (brokers, other)]
+    wait_until(lambda: all(member.last["saved"] for member in members), timeout=120)
+    brokers.produce([value], "events-2", **same)
+    wait_until(lambda: members[0].last["saved"] == 2, timeout=120)
+    assert counted(shared_cluster, "regions") == {"c1": (3, 0)}
+
+
+def message(offset, value=b"{}", time=1, error=None):
+    return SimpleNamespace(offset=lambda: offset, value=lambda: value, timestamp=lambda: (1, time), error=lambda: error)
+
+
+def test_made_ids_never_change_and_tell_a_recreated_topics_messages_apart():
+    stretch = Stretch([message(7), message(7, time=2), message(7, b"[]")])
+    assert relay.message_names("cluster", [(Partition("events", 3), stretch)]) == [
+        "0d8964e758903edf-3-7",
+        "02b77db3b01cef2e-3-7",
+        "86b30c6c4f64643f-3-7",
+    ]
+
+
+async def member_of(brokers, stack):
+    topic = Topic("events", {"bootstrap.servers": brokers.address, "group.id": "g", "session.timeout.ms": "6000"})
+    stack.push_async_callback(topic.close)
+    return topic
+
+
+async def test_a_partition_that_a_rebalance_took_while_it_was_paused_is_read_again(brokers):
+    async def poll(members, until):
+        seen = [set() for _ in members]
+        async with asyncio.timeout(120):
+            while not until(*seen):
+                for (topic, paused), partitions in zip(members, seen, strict=True):
+                    partitions.update(key for key, each in (await topic.poll(paused)).items() if each.messages)
+
+    brokers.produce([b"{}"] * PARTITIONS)
+    async with contextlib.AsyncExitStack() as stack:
+        first = await member_of(brokers, stack)
+        await poll([(first, False)], lambda seen: len(seen) == PARTITIONS)
+        async with contextlib.AsyncExitStack() as visit:
+            second = await member_of(brokers, visit)
+            await poll([(first, True), (second, False)], lambda _, seen: seen)
+            await poll([(first, False), (second, False)], lambda seen, _: seen)
+        await poll([(first, False)], lambda seen: len(seen) == PARTITIONS)
+
+
+async def test_the_markers_after_a_transaction_are_committed_and_so_are_no_lag(brokers):
+    async with contextlib.AsyncExitStack() as stack:
+        topic, end = await member_of(brokers, stack), message(27, error="the end of the partition")
+        stretch = topic._stretch(Partition("events", 0), [message(3), message(4), end], [])
+    assert (len(stretch.messages), stretch.following) == (2, 27)
+
+
+async def test_what_piles_up_goes_in_one_request_and_in_the_order_of_its_offsets(brokers, tmp_path):
+    async with contextlib.AsyncExitStack() as stack:
+        gateway = await stack.enter_async_context(FakeGateway(lambda *_: "refused"))
+        client = await stack.enter_async_context(AsyncClient(gateway.url, "token"))
+        brokers.produce([event("0")], partition=0)
+        topic, stop = await member_of(brokers, stack), asyncio.Event()
+        relaying = relay.Relay(topic, client.transport, Mapping(), Rejects(tmp_path / "rejects"), 8, print)
+        running = asyncio.create_task(relaying.run(stop))
+        async with asyncio.timeout(120):
+            while not gateway.requests:
+                await asyncio.sleep(0.01)
+            for number in range(1, 12):
+                brokers.produce([event(str(number))], partition=0)
+                while sum(len(piece.sources) for pile in relaying._piles.values() for piece in pile) < number:
+                    await asyncio.sleep(0.01)
+            gateway.verdict = lambda *_: "saved"
+            while relaying.totals.saved < 12:
+                await asyncio.sleep(0.01)
+        stop.set()
+        await running
+    assert gateway.requests[-1] == gateway.written[1:] == [str(number) for number in range(1, 12)]
+    assert brokers.committed() == 12
+
+
 def test_a_mistyped_key_stops_it_before_anything_is_sent(monkeypatch):
     monkeypatch.setattr(messages, "SEARCHED_MESSAGES", 3)
-    search, value = messages.KeySearch(Mapping(click_column="clikc")), json.dumps(event("e", click=1)).encode()
-    search.add([value, value])
-    assert search.missing == {"clikc"}
+    gate, value = messages.Gate(Mapping(click_column="clikc")), json.dumps(event("e", click=1)).encode()
+    gate.add([value, value])
+    assert "clikc" in gate.reason
     with pytest.raises(Invalid, match="none of 3 messages has clikc"):
-        search.add([value])
+        gate.add([value])
+
+
+def test_a_registrys_framing_is_read_around_json_and_stops_it_around_anything_else(monkeypatch):
+    monkeypatch.setattr(messages, "SEARCHED_MESSAGES", 3)
+    framed = [b"\0\0\0\0" + schema + json.dumps(event("e")).encode() for schema in (b"\1", b"\n", b"{")]
+    avro, gate = b"\0\0\0\0\7\4e1\2", messages.Gate(Mapping())
+    events = messages.to_events([*framed, avro], Mapping())
+    assert events.decoded().indexes.tolist() == [0, 1, 2] and [each.line for each in events.rejects] == [3]
+    gate.add([avro, b"", avro])
+    assert "schema registry" in gate.reason
+    gate.add(framed)
+    assert not gate.reason  # A stray message must not stop a topic for good.
+    with pytest.raises(Invalid, match="schema registry"):
+        gate.add([avro] * 3)
+
+
+@pytest.mark.parametrize("mapping", [Mapping(), Mapping(columns={"ip": ("a.b",)}), Mapping(make_ids=True)])
+def test_no_value_stops_it_or_costs_its_neighbours(mapping):
+    good, rng = json.dumps(event("e", a={"b": "1.2.3.4"})).encode(), random.Random(1)
+    parts = [b"{", b"}", b"[", b"]", b"\n", b"\r", b"\x0c", b",", b"\0", b"\xff", b'"\\ud800"', b"\xef\xbb\xbf", good]
+    odd = [b"".join(rng.choices(parts, k=rng.randrange(6))) for _ in range(600)]
+    for text in b"1e99999999999999999999", b"9" * 5000, b"[]", b"{}", b'[[1], "\\ud800"]':
+        odd += [good.replace(b'"1.2.3.4"', text), good.replace(b'"c1"', text)]
+    for depth in (*range(900, 1000, 3), 100_000):
+        deep = b'{"b":' * depth + b"1" + b"}" * depth
+        odd += [
+            deep,
+            b"[\n%b]" % deep,
+            good.replace(b'"1.2.3.4"', deep),
+            b'{"id":1,%b' % good[1:].replace(b'"c1"', deep),
+        ]
+    for value in odd:
+        messages.Gate(mapping).add([value])
+        events = messages.to_events([value, b"", good], mapping, ["a", "b", "c"])
+        decoded = events.decoded()
+        assert events.lines[decoded.indexes[-1]] == 2, value
+        assert len(decoded.indexes) + len(decoded.reasons) == len(events.lines), value
 
 
 def test_a_bad_byte_costs_only_an_event_whose_name_it_is_in():
     values = [
         json.dumps(event("e", **{name: "?"})).encode().replace(b"?", b"\xff") for name in ("campaign", "user_agent")
     ]
-    events = messages.to_events(values, Mapping(), str)
+    events = messages.to_events(values, Mapping())
     assert events.lines.tolist() == [1]
     assert [(each.line, each.reason) for each in events.rejects] == [
         (0, "campaign is not valid text; send it as UTF-8")

@@ -12,8 +12,10 @@ import asyncio
 import contextlib
 import dataclasses
 import importlib.util
+import math
 import signal
 import sys
+import time
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -21,24 +23,25 @@ import msgspec
 
 from kestrel.cli import files, options
 from kestrel.cli.output import note, say
-from kestrel.client import AsyncClient
+from kestrel.client import Access, AsyncClient
 from kestrel.client.tasks import task_group
-from kestrel.errors import Invalid
+from kestrel.errors import Invalid, Unreachable
 from kestrel.loading.rejects import Rejects
 from kestrel.times import parse_duration
 
 if TYPE_CHECKING:
-    from kestrel.loading.kafka import Relay, Topic
+    from kestrel.loading.kafka import Topic
+    from kestrel.loading.relay import Relay
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("Kafka").add_argument
     add("--brokers", required=True, metavar="HOSTS", help="HOST:PORT, with commas between several")
-    add("--topic", required=True)
+    add("--topic", required=True, help="a name, or a pattern that begins with ^")
     add("--group", required=True, help="the consumer group; a new one starts at the earliest offset")
     add("--kafka-config", type=Path, metavar="FILE", help="more settings for librdkafka, as KEY=VALUE lines")
     options.add_cluster(parser)
-    files.add_mapping(parser, "for messages without ids: make them from the topic, partition and offset")
+    files.add_mapping(parser, "for messages without ids: make them from each message and its place in Kafka")
     add = parser.add_argument_group("the run").add_argument
     add("--rejects", metavar="FILE", help="where rejected messages are added (default: TOPIC.rejects.ndjson)")
     add("--concurrency", type=options.positive, default=8, metavar="N", help="requests in flight (default: 8)")
@@ -68,16 +71,19 @@ def _read_settings(path: Path | None) -> dict[str, str]:
 
 
 async def _consume(args: argparse.Namespace, settings: dict[str, str], rejects: Rejects) -> None:
-    from kestrel.loading.kafka import Relay, Topic
+    from kestrel.loading.kafka import Topic
+    from kestrel.loading.relay import Relay
 
     mapping, every_s = files.mapping_of(args), parse_duration(args.report_every, "--report-every") / 1000
     stop = asyncio.Event()
     for number in signal.SIGINT, signal.SIGTERM:
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    async with AsyncClient(options.access(args)) as client, contextlib.AsyncExitStack() as cleanup:
+    if (access := await _await_access(args, stop, every_s)) is None:
+        return
+    async with AsyncClient(access) as client, contextlib.AsyncExitStack() as cleanup:
         topic = Topic(args.topic, settings)
         cleanup.push_async_callback(topic.close)
-        relay = Relay(topic, client.transport, mapping, rejects, args.concurrency)
+        relay = Relay(topic, client.transport, mapping, rejects, args.concurrency, note)
         async with task_group() as tasks:
             relaying = tasks.create_task(relay.run(stop))
             while not relaying.done():
@@ -87,18 +93,33 @@ async def _consume(args: argparse.Namespace, settings: dict[str, str], rejects: 
         note(f"{rejects.path} has each rejected message, with its partition, offset and reason.")
 
 
+async def _await_access(args: argparse.Namespace, stop: asyncio.Event, every_s: float) -> Access | None:
+    """A folder has no cluster.json while its cluster starts. None if the command is stopped first."""
+    noted_at = -math.inf
+    while not stop.is_set():
+        try:
+            return options.access(args)
+        except Unreachable as error:
+            if not await asyncio.to_thread(Path(args.dir).is_dir):
+                raise
+            if time.monotonic() >= noted_at + every_s:
+                noted_at = time.monotonic()
+                note(f"Waiting: {error}")
+            await asyncio.sleep(0.2)
+    return None
+
+
 async def _report(topic: "Topic", relay: "Relay", as_json: bool) -> None:
-    totals, lag, waiting = relay.totals, await topic.lag(), ""
-    if relay.paused:
-        waiting = "paused, since the cluster is refusing events or can't be reached; see `kestrel status`"
-    elif topic.trouble:
-        waiting = f"Kafka: {topic.trouble}"
-    elif relay.search.missing:
-        waiting = f"sending nothing until a message has {' and '.join(sorted(relay.search.missing))}"
+    totals, lag = relay.totals, await topic.lag()
+    if obstacle := relay.obstacle:
+        waiting = f"paused, since {obstacle}"
+    else:
+        waiting = f"Kafka: {topic.trouble}" if topic.trouble else relay.gate.reason
     if as_json:
         print(msgspec.json.encode({**dataclasses.asdict(totals), "lag": lag, "waiting": waiting or None}).decode())
     else:
         behind = "lag unknown" if lag is None else f"lag {lag:,}"
         counts = f"{totals.saved:,} saved, {totals.pending:,} pending, {totals.rejected:,} rejected"
-        say("; ".join(filter(None, (counts, behind, waiting))))
+        lost = f"{totals.skipped:,} SKIPPED, as Kafka had deleted them" if totals.skipped else ""
+        say("; ".join(filter(None, (counts, lost, behind, waiting))))
     sys.stdout.flush()

@@ -1,88 +1,120 @@
-"""Sends a Kafka topic's events to a cluster, and commits an offset only once all before it is durable.
-
-Messages after the committed offset are read again after a crash or a rebalance. Their events then count as duplicates.
-"""
+"""A member of a Kafka consumer group. The only module that knows confluent-kafka, whose calls block."""
 
 import asyncio
-import hashlib
-import math
-from collections import deque
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass
-from typing import Any, TypeVar
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, TypeVar
 
-from confluent_kafka import Consumer, KafkaError, KafkaException, Message, TopicPartition
+from confluent_kafka import OFFSET_BEGINNING, OFFSET_END, Consumer, KafkaError, KafkaException, Message, TopicPartition
 
-from kestrel.client.delivery import Parcel
-from kestrel.client.transport import Transport
 from kestrel.errors import Invalid, Unavailable
-from kestrel.loading.loader import BODY_BYTES
-from kestrel.loading.mapping import Mapping
-from kestrel.loading.messages import KeySearch, to_events
-from kestrel.loading.rejects import Rejects
-from kestrel.loading.rows import Reject
 
 T = TypeVar("T")
 
 BATCH_MESSAGES = 8000
 POLL_S = 0.1
-PAUSE_AFTER_S = 1.0
-"""Pausing drops what was fetched ahead, so a short wait for the cluster is sat out instead."""
-COMMIT_EVERY_S = 1.0
-LAST_SENDS_S = 10.0
 _BROKER_S = 5.0
 _DEFAULTS = {
     "auto.offset.reset": "earliest",
     "fetch.queue.backoff.ms": "20",
     "session.timeout.ms": "10000",
+    "topic.metadata.refresh.interval.ms": "3000",  # This is how new partitions and topics are found.
+    "metadata.max.age.ms": "900000",  # It would follow the interval down.
     "log_level": "2",  # It would log 20 failed connections a second. Each report names the last error instead.
 }
-_FIXED = {"enable.auto.commit": "false", "enable.auto.offset.store": "false", "enable.partition.eof": "false"}
+_FIXED = {
+    "enable.auto.commit": "false",
+    "enable.auto.offset.store": "false",
+    "enable.partition.eof": "true",  # The end of a partition can lie past its last message, after transaction markers.
+}
 _HOPELESS = (KafkaError.TOPIC_AUTHORIZATION_FAILED, KafkaError.GROUP_AUTHORIZATION_FAILED)
 
 
+class Partition(NamedTuple):
+    topic: str
+    number: int
+
+    def __str__(self) -> str:
+        return f"{self.topic}/{self.number}"
+
+
 @dataclass
-class Totals:
-    messages: int = 0
-    saved: int = 0
-    pending: int = 0
-    rejected: int = 0
+class Stretch:
+    """What one poll brought of one partition."""
+
+    messages: list[Message] = field(default_factory=list)
+    following: int = 0
+    """The offset to commit once they are durable."""
+
+
+class Gap(NamedTuple):
+    """Offsets that brought no message: transaction markers, aborted or compacted messages, or deleted ones."""
+
+    partition: Partition
+    start: int | None
+    """None for the committed offset, at which reading was to begin."""
+    end: int
 
 
 class Topic:
-    """A member of a consumer group. One thread makes all its calls, which block."""
+    """`name` is a topic, or a pattern that begins with `^`."""
 
     def __init__(self, name: str, settings: dict[str, str]) -> None:
-        self.name = name
         self.trouble = ""
-        """The last thing that went wrong with the brokers, until a message arrives."""
-        self._thread = ThreadPoolExecutor(1, "kestrel-kafka")
+        """The last thing that went wrong with the brokers, until they answer again."""
+        self.cluster: str | None = None
+        """Kafka's id for itself, once `learn_cluster` has succeeded."""
+        self._reading, self._asking = ThreadPoolExecutor(1, "kestrel-kafka"), ThreadPoolExecutor(1, "kestrel-offsets")
+        settings = {**_DEFAULTS, **settings, **_FIXED}
         try:
-            self._consumer = Consumer({**_DEFAULTS, **settings, **_FIXED, "error_cb": self._note})
-            self._consumer.subscribe([name])
+            self._consumer = Consumer({**settings, "error_cb": self._note})
+            self._consumer.subscribe([name], on_assign=self._reassigned, on_revoke=self._reassigned)
+            # A broker answers a connection's requests in order, and holds an empty fetch for half a second. So
+            # questions go through a second client, which never joins the group.
+            self._observer = Consumer(settings)
         except KafkaException as error:
             raise Invalid(f"Kafka's client refuses its settings: {error.args[0].str()}") from None
-        self._paused = False
+        self._assigned: list[Partition] = []
+        self._paused: bool | None = None
+        """What the assigned partitions were last told. None after a rebalance."""
+        self._expected: dict[Partition, int] = {}
+        self._gaps: list[Gap] = []
 
-    async def poll(self, paused: bool) -> list[Message]:
+    async def poll(self, paused: bool) -> dict[Partition, Stretch]:
         """A paused member still polls, or the group would expel it."""
-        return await self._call(self._poll, paused)
+        stretches, gaps = await _call(self._reading, self._poll, paused)
+        self._gaps += gaps
+        return stretches
 
-    async def commit(self, offsets: dict[int, int]) -> bool:
-        return await self._call(self._commit, offsets)
+    async def commit(self, offsets: dict[Partition, int]) -> bool:
+        return await _call(self._reading, self._commit, offsets)
 
     async def lag(self) -> int | None:
-        """How many messages of this member's partitions lie past the committed offsets, if the brokers say."""
-        return await self._call(self._lag)
+        """How many offsets of this member's partitions lie past the committed ones, if the brokers say."""
+        with suppress(KafkaException):
+            return await _call(self._asking, self._lag, self._assigned)
+        return None
+
+    async def find_deleted(self) -> list[tuple[Partition, range]] | None:
+        """The offsets that were passed over because Kafka had deleted them. None if the brokers can't say yet."""
+        gaps = self._gaps[:]
+        with suppress(KafkaException):
+            deleted = await _call(self._asking, self._deleted, gaps) if gaps else []
+            del self._gaps[: len(gaps)]
+            return deleted
+        return None
+
+    async def learn_cluster(self, topic: str) -> None:
+        with suppress(KafkaException):
+            self.cluster = (await _call(self._asking, self._observer.list_topics, topic, _BROKER_S)).cluster_id or ""
 
     async def close(self) -> None:
-        await self._call(self._consumer.close)
-        self._thread.shutdown()
-
-    async def _call(self, function: Callable[..., T], *arguments: Any) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._thread, function, *arguments)
+        for thread, client in (self._reading, self._consumer), (self._asking, self._observer):
+            await _call(thread, client.close)
+            thread.shutdown()
 
     def _note(self, error: KafkaError) -> None:
         if error.fatal() or error.code() in _HOPELESS:
@@ -90,105 +122,82 @@ class Topic:
         if error.code() != KafkaError._ALL_BROKERS_DOWN or not self.trouble:  # That one follows, and hides, its cause.
             self.trouble = error.str()
 
-    def _poll(self, paused: bool) -> list[Message]:
-        if paused or self._paused:
-            (self._consumer.pause if paused else self._consumer.resume)(self._consumer.assignment())
-        self._paused = paused
-        messages = []
-        for message in self._consumer.consume(BATCH_MESSAGES, POLL_S):
-            if error := message.error():
-                self._note(error)
-            else:
-                messages.append(message)
-        self.trouble = "" if messages else self.trouble
-        return messages
+    def _reassigned(self, _: Consumer, partitions: list[TopicPartition]) -> None:
+        """librdkafka remembers a pause through rebalances, also of a partition that another member had meanwhile."""
+        self._paused = None
+        for each in partitions:
+            self._expected.pop(_key(each), None)
 
-    def _commit(self, offsets: dict[int, int]) -> bool:
-        own = [each.partition for each in self._consumer.assignment() if each.partition in offsets]
+    def _poll(self, paused: bool) -> tuple[dict[Partition, Stretch], list[Gap]]:
+        if paused is not self._paused:
+            self._paused, assignment = paused, self._consumer.assignment()
+            (self._consumer.pause if paused else self._consumer.resume)(assignment)
+            self._assigned = list(map(_key, assignment))
+        arrived: dict[tuple[Any, Any], list[Message]] = defaultdict(list)
+        for message in self._consumer.consume(BATCH_MESSAGES, POLL_S):
+            if (error := message.error()) is None or error.code() == KafkaError._PARTITION_EOF:
+                arrived[message.topic(), message.partition()].append(message)
+            else:
+                self._note(error)
+        self.trouble = "" if arrived else self.trouble
+        gaps: list[Gap] = []
+        return {Partition(*key): self._stretch(Partition(*key), each, gaps) for key, each in arrived.items()}, gaps
+
+    def _stretch(self, partition: Partition, arrived: list[Message], gaps: list[Gap]) -> Stretch:
+        """An end of the partition arrives like a message, with the offset that the next one will have."""
+        stretch, expected = Stretch(), self._expected.get(partition)
+        for message in arrived:
+            offset = message.offset() or 0
+            if expected is None or offset > expected:
+                gaps.append(Gap(partition, expected, offset))
+            if message.error() is None:
+                stretch.messages.append(message)
+                offset += 1
+            expected = stretch.following = offset
+        self._expected[partition] = stretch.following
+        return stretch
+
+    def _commit(self, offsets: dict[Partition, int]) -> bool:
+        own = [TopicPartition(*key, offsets[key]) for key in map(_key, self._consumer.assignment()) if key in offsets]
         try:
-            wanted = [TopicPartition(self.name, partition, offsets[partition]) for partition in own]
-            return not own or not any(each.error for each in self._consumer.commit(offsets=wanted, asynchronous=False))
+            return not own or not any(each.error for each in self._consumer.commit(offsets=own, asynchronous=False))
         except KafkaException as error:
             self.trouble = error.args[0].str()
             return False
 
-    def _lag(self) -> int | None:
-        with suppress(KafkaException):
-            lag = 0
-            for each in self._consumer.committed(self._consumer.assignment(), _BROKER_S):
-                low, high = self._consumer.get_watermark_offsets(each, _BROKER_S)
-                lag += max(0, high - max(low, each.offset))
-            return lag
-        return None
+    def _lag(self, partitions: list[Partition]) -> int:
+        committed = self._committed(partitions)
+        starts = self._edges((key for key in partitions if committed[key] < 0), OFFSET_BEGINNING)
+        return sum(
+            max(0, end - starts.get(key, committed[key])) for key, end in self._edges(partitions, OFFSET_END).items()
+        )
+
+    def _deleted(self, gaps: list[Gap]) -> list[tuple[Partition, range]]:
+        committed = self._committed({gap.partition for gap in gaps if gap.start is None})
+        ranges = [(key, range(committed[key] if start is None else start, end)) for key, start, end in gaps]
+        ranges = [(key, offsets) for key, offsets in ranges if offsets and offsets.start >= 0]
+        oldest = self._edges({key for key, _ in ranges}, OFFSET_BEGINNING)
+        return [(key, offsets) for key, offsets in ranges if offsets.start < oldest[key]]
+
+    def _committed(self, partitions: Iterable[Partition]) -> dict[Partition, int]:
+        """Negative where the group has none."""
+        return _offsets(self._observer.committed, [TopicPartition(*key) for key in partitions])
+
+    def _edges(self, partitions: Iterable[Partition], edge: int) -> dict[Partition, int]:
+        """Kafka takes the two edges in place of a time, and answers for all of a broker's partitions at once."""
+        return _offsets(self._observer.offsets_for_times, [TopicPartition(*key, edge) for key in partitions])
 
 
-class Relay:
-    def __init__(
-        self, topic: Topic, transport: Transport, mapping: Mapping, rejects: Rejects, concurrency: int
-    ) -> None:
-        self.totals = Totals()
-        self.paused = False
-        self.search = KeySearch(mapping)
-        self._topic, self._transport, self._mapping, self._rejects = topic, transport, mapping, rejects
-        self._concurrency = concurrency
-        self._sending: deque[asyncio.Task[dict[int, int]]] = deque()
-        """In the order of reading. Each gives the offsets that follow its messages."""
-        self._durable: dict[int, int] = {}
-        self._prefix = hashlib.sha256(topic.name.encode()).hexdigest()[:16]
+def _offsets(ask: Callable[..., list[TopicPartition]], partitions: list[TopicPartition]) -> dict[Partition, int]:
+    answers = ask(partitions, _BROKER_S) if partitions else []
+    if error := next((each.error for each in answers if each.error), None):
+        raise KafkaException(error)
+    return {_key(each): each.offset for each in answers}
 
-    async def run(self, stop: asyncio.Event) -> None:
-        loop, committed_at = asyncio.get_running_loop(), 0.0
-        held: list[Message] = []
-        try:
-            while not stop.is_set():
-                if len(self._sending) >= self._concurrency:
-                    await asyncio.wait([self._sending[0]], timeout=0 if self.paused else PAUSE_AFTER_S)
-                self._collect()
-                self.paused = len(self._sending) >= self._concurrency
-                messages = await self._topic.poll(self.paused)
-                self.search.add(message.value() or b"" for message in messages)
-                held += messages
-                if held and not self.search.missing:
-                    self._sending.append(asyncio.create_task(self._send(held)))
-                    held = []
-                if loop.time() >= committed_at + COMMIT_EVERY_S:
-                    committed_at = loop.time()
-                    await self._commit()
-            if self._sending:
-                await asyncio.wait(self._sending, timeout=LAST_SENDS_S)
-            self._collect()
-        finally:
-            for task in self._sending:
-                task.cancel()
-            await asyncio.gather(*self._sending, return_exceptions=True)
-            await self._commit()
 
-    def _collect(self) -> None:
-        while self._sending and self._sending[0].done():
-            self._durable |= self._sending.popleft().result()
+def _key(partition: TopicPartition) -> Partition:
+    return Partition(partition.topic, partition.partition)
 
-    async def _commit(self) -> None:
-        if self._durable:
-            await asyncio.to_thread(self._rejects.sync)
-            if await self._topic.commit(self._durable):
-                self._durable = {}
 
-    async def _send(self, messages: list[Message]) -> dict[int, int]:
-        def name_of(index: int) -> str:
-            return f"{self._prefix}-{messages[index].partition()}-{messages[index].offset()}"
-
-        values = [message.value() or b"" for message in messages]
-        events = await asyncio.to_thread(to_events, values, self._mapping, name_of)
-        reasons = [(reject.line, reject.reason) for reject in events.rejects]
-        for batch in events.batches(BODY_BYTES):
-            delivery = await Parcel(bytes(batch.ndjson), len(batch.lines)).deliver(self._transport, math.inf)
-            self.totals.saved += delivery.saved
-            self.totals.pending += delivery.pending
-            reasons += [(int(batch.lines[each.index or 0]), each.reason) for each in delivery.rejected]
-        for index, reason in sorted(reasons):
-            message, content = messages[index], values[index].decode(errors="backslashreplace")
-            place = f"{self._topic.name}/{message.partition()}"
-            self._rejects.add(place, [Reject(message.offset() or 0, reason, content)])
-        self.totals.messages += len(messages)
-        self.totals.rejected += len(reasons)
-        return {message.partition() or 0: (message.offset() or 0) + 1 for message in messages}
+async def _call(thread: ThreadPoolExecutor, function: Callable[..., T], *arguments: Any) -> T:
+    return await asyncio.get_running_loop().run_in_executor(thread, function, *arguments)

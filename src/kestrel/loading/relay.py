@@ -1,0 +1,243 @@
+"""Sends a Kafka topic's events to a cluster, and commits an offset only once all before it is durable.
+
+Each of Kafka's partitions is in one request at a time, which keeps the order of its offsets. What arrives meanwhile
+piles up for the next, so a slow cluster gets fewer and larger requests. Messages after the committed offset are read
+again after a crash or a rebalance. Their events then count as duplicates.
+"""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from itertools import accumulate, pairwise
+
+import numpy as np
+from confluent_kafka import Message
+from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
+
+from kestrel.client.delivery import Parcel
+from kestrel.client.tasks import task_group
+from kestrel.client.transport import Transport
+from kestrel.limits import EVENTS_IN_BODY, MIB
+from kestrel.loading.kafka import Partition, Stretch, Topic
+from kestrel.loading.loader import BODY_BYTES
+from kestrel.loading.mapping import Mapping
+from kestrel.loading.messages import Gate, to_events
+from kestrel.loading.rejects import Rejects
+from kestrel.loading.rows import Events, Integers, Reject
+
+PILED_BYTES = 64 * MIB
+"""Reading pauses once the messages that wait take about this much memory."""
+_OBJECT_BYTES = 200
+PAUSE_AFTER_S = 1.0
+"""Pausing drops what was fetched ahead, so a short wait for the cluster is sat out instead."""
+COMMIT_EVERY_S = 1.0
+LAST_SENDS_S = 10.0
+
+
+@dataclass
+class Totals:
+    messages: int = 0
+    saved: int = 0
+    pending: int = 0
+    rejected: int = 0
+    skipped: int = 0
+    """Offsets that Kafka deleted before they were read."""
+
+
+@dataclass
+class _Piece:
+    """Events of one partition, which fit in one request."""
+
+    partition: Partition
+    ndjson: bytes
+    stretch: Stretch
+    sources: Integers
+    """For each event, the index of its message in the stretch."""
+    ends_stretch: bool = False
+    memory: int = 0
+    """The last piece of a stretch stands for all of it."""
+
+
+def message_names(cluster: str, stretches: list[tuple[Partition, Stretch]]) -> list[str]:
+    """For made ids, so they must never change. A message's time and value tell a recreated topic's apart."""
+    names = []
+    for key, stretch in stretches:
+        seed = xxh3_64_intdigest(f"{cluster} {key.topic}".encode())
+        for message in stretch.messages:
+            digest = xxh3_64_hexdigest(b"%d %b" % (message.timestamp()[1], message.value() or b""), seed)
+            names.append(f"{digest}-{key.number}-{message.offset()}")
+    return names
+
+
+def _fits(piece: _Piece, size: int, count: int) -> bool:
+    """Into a request that has this many bytes and events."""
+    return size + len(piece.ndjson) <= BODY_BYTES and count + len(piece.sources) <= EVENTS_IN_BODY
+
+
+class Relay:
+    def __init__(
+        self,
+        topic: Topic,
+        transport: Transport,
+        mapping: Mapping,
+        rejects: Rejects,
+        concurrency: int,
+        warn: Callable[[str], None],
+    ) -> None:
+        self.totals = Totals()
+        self.paused = False
+        self.gate = Gate(mapping)
+        self._topic, self._transport, self._mapping, self._rejects = topic, transport, mapping, rejects
+        self._concurrency, self._warn = concurrency, warn
+        self._piles: dict[Partition, deque[_Piece]] = {}
+        """None is empty, and the one that has waited longest is first."""
+        self._piled_bytes = 0
+        self._sending: dict[Parcel, set[Partition]] = {}
+        self._changed = asyncio.Condition()
+        self._durable: dict[Partition, int] = {}
+
+    @property
+    def obstacle(self) -> str:
+        """Why a request has had to be sent again."""
+        return next((str(parcel.obstacle) for parcel in self._sending if parcel.obstacle), "")
+
+    async def run(self, stop: asyncio.Event) -> None:
+        try:
+            async with task_group() as tasks:
+                work = [self._keep_committing(), *(self._keep_sending() for _ in range(self._concurrency))]
+                helpers = [tasks.create_task(each) for each in work]
+                await self._read(stop)
+                await self._until(lambda: not (self._piles or self._sending), LAST_SENDS_S)
+                for task in helpers:
+                    task.cancel()
+        finally:
+            await self._commit()
+
+    async def _until(self, condition: Callable[[], object], timeout: float | None = None) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout), self._changed:
+                await self._changed.wait_for(condition)
+
+    async def _announce(self) -> None:
+        async with self._changed:
+            self._changed.notify_all()
+
+    def _has_room(self) -> bool:
+        return self._piled_bytes < PILED_BYTES
+
+    async def _read(self, stop: asyncio.Event) -> None:
+        held: list[tuple[Partition, Stretch]] = []
+        while not stop.is_set():
+            if not self.paused:
+                await self._until(self._has_room, PAUSE_AFTER_S)
+            lacks_cluster = bool(held) and self._mapping.make_ids and self._topic.cluster is None
+            self.paused = lacks_cluster or not self._has_room()
+            stretches = await self._topic.poll(self.paused)
+            self.gate.add(message.value() or b"" for each in stretches.values() for message in each.messages)
+            held += stretches.items()
+            if held and self._mapping.make_ids and self._topic.cluster is None:
+                await self._topic.learn_cluster(held[0][0].topic)
+                if self._topic.cluster is None:
+                    continue
+            if held and not self.gate.reason:
+                self._pile(*await asyncio.to_thread(self._convert, held))
+                held = []
+                await self._announce()
+
+    def _convert(
+        self, stretches: list[tuple[Partition, Stretch]]
+    ) -> tuple[list[_Piece], list[tuple[Partition, Message, str]]]:
+        """All partitions in one call, since a call costs as much as some hundred messages."""
+        messages = [message for _, stretch in stretches for message in stretch.messages]
+        values = [message.value() or b"" for message in messages]
+        names = message_names(self._topic.cluster or "", stretches) if self._mapping.make_ids else []
+        events = to_events(values, self._mapping, names)
+        edges = [0, *accumulate(len(stretch.messages) for _, stretch in stretches)]
+        pieces = []
+        starts = events.lines.searchsorted(edges)
+        for (key, stretch), (first, end), (low, high) in zip(stretches, pairwise(edges), pairwise(starts), strict=True):
+            own = Events(events.lines[low:high] - first, events.json[low:high])
+            pieces += [
+                _Piece(key, bytes(each.ndjson), stretch, each.lines) for each in [*own.batches(BODY_BYTES)] or [own]
+            ]
+            pieces[-1].ends_stretch = True
+            pieces[-1].memory = len(own.ndjson) + sum(map(len, values[first:end])) + (end - first + 5) * _OBJECT_BYTES
+        owners = np.searchsorted(edges, [reject.line for reject in events.rejects], "right") - 1
+        rejects = zip(owners.tolist(), events.rejects, strict=True)
+        return pieces, [(stretches[owner][0], messages[reject.line], reject.reason) for owner, reject in rejects]
+
+    def _pile(self, pieces: list[_Piece], rejects: list[tuple[Partition, Message, str]]) -> None:
+        for each in rejects:
+            self._reject(*each)
+        for piece in pieces:
+            self._piles.setdefault(piece.partition, deque()).append(piece)
+            self._piled_bytes += piece.memory
+
+    def _ready(self) -> list[Partition]:
+        busy = set().union(*self._sending.values())
+        return [key for key in self._piles if key not in busy]
+
+    def _take(self) -> list[_Piece]:
+        """The pieces of one request."""
+        pieces: list[_Piece] = []
+        size = count = 0
+        for key in self._ready():
+            pile, before = self._piles[key], len(pieces)
+            while pile and (not pieces or _fits(pile[0], size, count)):
+                pieces.append(piece := pile.popleft())
+                size, count = size + len(piece.ndjson), count + len(piece.sources)
+            if len(pieces) > before:
+                del self._piles[key]
+                self._piles |= {key: pile} if pile else {}
+        self._piled_bytes -= sum(piece.memory for piece in pieces)
+        return pieces
+
+    async def _keep_sending(self) -> None:
+        while True:
+            await self._until(self._ready)
+            pieces = self._take()
+            edges = [0, *accumulate(len(piece.sources) for piece in pieces)]
+            parcel = Parcel(b"".join(piece.ndjson for piece in pieces), edges[-1])
+            self._sending[parcel] = {piece.partition for piece in pieces}
+            await self._announce()
+            delivery = await parcel.deliver(self._transport, math.inf)
+            for rejection in delivery.rejected:
+                at = int(np.searchsorted(edges, index := rejection.index or 0, "right")) - 1
+                message = pieces[at].stretch.messages[pieces[at].sources[index - edges[at]]]
+                self._reject(pieces[at].partition, message, rejection.reason)
+            self.totals.saved += delivery.saved
+            self.totals.pending += delivery.pending
+            for piece in pieces:
+                if piece.ends_stretch:
+                    self.totals.messages += len(piece.stretch.messages)
+                    self._durable[piece.partition] = piece.stretch.following
+            del self._sending[parcel]
+            await self._announce()
+
+    def _reject(self, partition: Partition, message: Message, reason: str) -> None:
+        content = (message.value() or b"").decode(errors="backslashreplace")
+        self._rejects.add(str(partition), [Reject(message.offset() or 0, reason, content)])
+        self.totals.rejected += 1
+
+    async def _keep_committing(self) -> None:
+        while True:
+            await asyncio.sleep(COMMIT_EVERY_S)
+            await self._commit()
+
+    async def _commit(self) -> None:
+        """A commit erases the evidence that messages were deleted unread, so it waits until that is recorded."""
+        offsets = dict(self._durable)
+        if (deleted := await self._topic.find_deleted()) is None:
+            return
+        for partition, lost in deleted:
+            reason = f"Kafka deleted the offsets {lost.start:,} to {lost[-1]:,} before they were read"
+            self._rejects.add(str(partition), [Reject(lost.start, reason, "")])
+            self._warn(f"{partition}: {reason}, so up to {len(lost):,} messages are not counted; raise its retention")
+            self.totals.skipped += len(lost)
+        if offsets:
+            await asyncio.to_thread(self._rejects.sync)
+            if await self._topic.commit(offsets):
+                self._durable = {key: offset for key, offset in self._durable.items() if offsets.get(key) != offset}
