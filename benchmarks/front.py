@@ -153,12 +153,12 @@ async def overload(args: argparse.Namespace) -> None:
         print(f"{describe(figures)}; {light_report(tries, start + seconds)}")
         return figures["saved_per_s"]
 
-    capacity, rate = args.capacity, 70_000
+    capacity, rate = args.capacity, 100_000
     while not args.capacity:
-        capacity = max(capacity, saved := await offer(rate))
-        if saved < 0.95 * rate:
+        capacity = max(capacity, await offer(rate))
+        if rate > 1.25 * capacity:
             break
-        rate = round(rate * 1.4)
+        rate = round(rate * 1.5)
     print(f"with four times the capacity of {capacity}: {await offer(4 * capacity) / capacity:.0%} of it")
 
 

@@ -18,7 +18,9 @@ from kestrel.bench.sender import Outcome
 from kestrel.bench.wire import Exchanges, Gateway
 from kestrel.errors import KestrelError
 
-_CHECK_S = 120
+_RESEND_S = 120
+_COUNTED_S = 60
+"""Pending events are counted a little later."""
 _PADDING = (
     '"user":"u%d","ip":"203.0.113.7","publisher":"news","server":"ad-7","user_agent":"' + "Mozilla/5.0 " * 9 + '"'
 )
@@ -53,9 +55,10 @@ class Account:
 
     async def check(self) -> None:
         """Sends again what may or may not have been written, and then wants exactly the saved events counted."""
-        deadline, batches = time.time() + _CHECK_S, iter(list(self._doubtful))
-        async with asyncio.timeout(_CHECK_S):
+        batches = iter(list(self._doubtful))
+        async with asyncio.timeout(_RESEND_S):
             await asyncio.gather(*(self._resend(batches, number) for number in range(500)))
+        deadline = time.time() + _COUNTED_S
         expected: Counter[tuple[str, str]] = Counter()
         for row, events in self.saved.items():
             expected[self.names[row % len(self.names)], f"c{row % self._campaigns}"] += events
