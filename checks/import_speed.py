@@ -25,6 +25,48 @@ from kestrel.bench.events import EventSource, Shape
 
 DAY_MS = 86_400_000
 
+COLUMNS = "id", "type", "advertiser", "campaign", "time", "user", "ip", "publisher", "user_agent"
+
+
+def bid(_: int, event: dict) -> str:
+    """As an exchange logs it."""
+    slot = {"tagid": event.get("publisher"), "bidfloor": 0.25, "banner": {"w": 300, "h": 250}}
+    device = {"ip": event.get("ip"), "ua": event.get("user_agent"), "geo": {"country": "DEU", "city": "Köln"}}
+    won = {"adomain": [event["advertiser"]], "cid": event["campaign"], "price": 1.2345}
+    head = {"id": event["id"], "type": event["type"], "time": event["time"] / 1000}
+    return json.dumps(head | {"imp": [slot], "device": device, "bid": won}) + "\n"
+
+
+def with_line_breaks(row: int, event: dict) -> str:
+    note = "two\nlines" if row % 1000 == 999 else ""
+    cells = ",".join(f'"{event.get(name, "")}"' for name in COLUMNS)
+    return ",".join([*COLUMNS, "note\n"]) * (row == 0) + f'{cells},"{note}"\n'
+
+
+def ragged(row: int, event: dict) -> str:
+    cells = [str(event.get(name, "")) for name in COLUMNS]
+    return ("\t".join(COLUMNS) + "\n") * (row == 0) + "\t".join(cells) + "\t" * (row % 1000 == 999) + "\n"
+
+
+def w3c(row: int, event: dict) -> str:
+    cells = (str(event.get(name, "-")).replace(" ", "%20") for name in COLUMNS)
+    return f"#Version: 1.0\n#Fields: {' '.join(COLUMNS)}\n" * (row == 0) + "\t".join(cells) + "\n"
+
+
+REWRITTEN = {
+    "ndjson, nested": (
+        bid,
+        "--map publisher=imp.0.tagid,ip=device.ip,user_agent=device.ua,advertiser=bid.adomain,campaign=bid.cid "
+        "--time-format s",
+    ),
+    "ndjson, padded": (lambda _, event: json.dumps(event | {"campaign": event["campaign"] + " "}) + "\n", ""),
+    "json, indented": (lambda _, event: json.dumps(event, indent=2) + "\n", ""),
+    "csv, line breaks": (with_line_breaks, ""),
+    "tsv, ragged": (ragged, ""),
+    "w3c": (w3c, ""),
+}
+KINDS = ["ndjson", "parquet", "csv", "csv, local times", "json", "ndjson, mapped", *REWRITTEN]
+
 
 def make_ndjson(count: int, days: int, seed: int) -> bytes:
     source = EventSource(Shape(), seed=seed)
@@ -43,6 +85,11 @@ def write(kind: str, ndjson: bytes, path: Path) -> list[str]:
     if kind == "json":
         path.write_bytes(b"[" + ndjson.rstrip().replace(b"\n", b",\n") + b"]")
         return []
+    if kind in REWRITTEN:
+        rewrite, flags = REWRITTEN[kind]
+        with path.open("w") as file:
+            file.writelines(rewrite(row, json.loads(line)) for row, line in enumerate(ndjson.splitlines()))
+        return flags.split()
     table = pyarrow.json.read_json(io.BytesIO(ndjson))
     if kind == "parquet":
         pyarrow.parquet.write_table(table, path, compression="zstd")
@@ -61,9 +108,7 @@ def main() -> None:
     parser.add_argument("--events", type=int, default=2_000_000)
     parser.add_argument("--days", type=int, default=1)
     parser.add_argument("--dir")
-    parser.add_argument(
-        "kinds", nargs="*", default=["ndjson", "parquet", "csv", "csv, local times", "json", "ndjson, mapped"]
-    )
+    parser.add_argument("kinds", nargs="*", default=KINDS)
     args = parser.parse_args()
     target = ["--dir", args.dir, "--json"] if args.dir else ["--dry-run"]
     with tempfile.TemporaryDirectory() as folder:

@@ -13,7 +13,7 @@ from urllib.parse import quote, urlsplit
 
 import pytest
 
-from kestrel.times import now_ms
+from kestrel.times import format_time, now_ms
 from tests.cluster import Ports, event, wait_until
 from tests.docs.pages import ROOT, examples
 
@@ -87,10 +87,14 @@ def test_every_pixel_counts_once_through_bad_lines_outages_and_a_killed_shipper(
     settings = "@version: 3.35\n" + examples(PAGE, "text")[0]
     browser, shipper = site.connect(), site.run("syslog-ng", flags, settings)
 
+    served = now_ms()
+
     def show(ids):
         for each in ids:
             headers = {"User-Agent": b'odd "\\ \xff', "Cookie": "uid=u1"}
-            browser.request("GET", f"/impression/{quote(advertiser)}/spring/{each}.gif?publisher=p1", headers=headers)
+            browser.request(
+                "GET", f"/impression/{quote(advertiser)}/spring/{served}/{each}.gif?publisher=p1", headers=headers
+            )
             assert browser.getresponse().read().startswith(b"GIF")
 
     show([*range(500), "long" * 100, *range(1000)])
@@ -107,6 +111,19 @@ def test_every_pixel_counts_once_through_bad_lines_outages_and_a_killed_shipper(
     show(range(2500, 3000))
     wait_until(lambda: site.impressions(advertiser) >= 3000, "all the pixels")
     assert site.impressions(advertiser) == 3000
+
+
+def test_a_pixel_that_is_fetched_again_seven_minutes_later_counts_once(site):
+    """nginx has no clock to set, so the first fetch's line is dated back, and its ad was served then."""
+    site.nginx(examples(PAGE, "nginx")[0])
+    browser, served, log = site.connect(), now_ms() - 7 * 60_000, site.folder / "kestrel.ndjson"
+    for _ in range(2):
+        browser.request("GET", f"/impression/acme/spring/{served}/8f3a41.gif")
+        assert browser.getresponse().read().startswith(b"GIF")
+    first, second = wait_until(lambda: len(lines := log.read_text().splitlines()) == 2 and lines)
+    first, clocks = re.subn(r"\d{4}-\d\d-\d\dT[^\"]+", format_time(served), first)
+    assert clocks == 1 and site.cluster.send(map(json.loads, (first, second))).json()["saved"] == 2
+    assert site.impressions("acme") == 1
 
 
 @pytest.mark.parametrize("balancer", ["nginx", "haproxy"])
