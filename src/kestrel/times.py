@@ -7,9 +7,9 @@ from functools import lru_cache
 
 from kestrel.errors import Invalid
 
-BEAT_S = 0.075
-"""Nodes work at multiples of this on the wall clock. Waking up costs more than most of what a process wakes for."""
-_AFTER_FLUSH_S = 0.001
+TICK_S = 0.05
+"""Timers fire at multiples of this on the wall clock. Waking up costs more than most of what a process wakes for."""
+_AFTER_TURN_S = 0.001
 _TIMER_ERROR_S = 0.005
 _MINUTE_MS = 60_000
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
@@ -29,15 +29,10 @@ def until_next(every_s: float, offset_s: float = 0.0, wall_s: float | None = Non
     return (offset_s - (time.time() if wall_s is None else wall_s) - _TIMER_ERROR_S) % every_s + _TIMER_ERROR_S
 
 
-def until_beat(about_s: float = BEAT_S, wall_s: float | None = None) -> float:
-    """The pause of a loop that should run about this often, and share its wake-ups with the others.
-
-    Slower loops take the odd beats, on which the busiest gateways send no events.
-    """
-    if about_s <= BEAT_S:
-        return until_next(BEAT_S, _AFTER_FLUSH_S, wall_s)
-    pair_s = 2 * BEAT_S
-    return (round(about_s / pair_s) - 1) * pair_s + until_next(pair_s, BEAT_S + _AFTER_FLUSH_S, wall_s)
+def until_tick(about_s: float = TICK_S, wall_s: float | None = None) -> float:
+    """The pause of a loop that should run about this often, and share its wake-ups with the others."""
+    ticks = max(1, round(about_s / TICK_S))
+    return (ticks - 1) * TICK_S + until_next(TICK_S, _AFTER_TURN_S, wall_s)
 
 
 def parse_time(value: str | int, name: str = "time") -> int:

@@ -9,7 +9,7 @@ import pytest
 from kestrel.cluster.records import Member
 from kestrel.control.pulse import Pulse
 from kestrel.log.messages import Fitness
-from kestrel.times import BEAT_S
+from kestrel.times import TICK_S
 from tests.simulator.clients import Reader
 from tests.simulator.process import Process
 from tests.simulator.run import simulate
@@ -89,7 +89,7 @@ def test_a_leader_asks_for_its_successor_within_a_beat_of_being_found_slow(seed)
         delays[slow.name] = 0.15
         while not slow.pulse.slow:
             await asyncio.sleep(0.001)
-        await asyncio.sleep(BEAT_S + 0.01)
+        await asyncio.sleep(TICK_S + 0.01)
         assert all(leader.handing_over for leader in leaders)
 
     with_pulses(seed, story)

@@ -16,7 +16,7 @@ from msgspec import Struct
 from kestrel import resources
 from kestrel.http.server import Server
 from kestrel.net.rpc import Network
-from kestrel.times import until_beat
+from kestrel.times import until_tick
 
 BUSY = 0.5
 """Below this share of its time, a node holds nobody up."""
@@ -94,7 +94,7 @@ class Balance:
         shedding, referral, server = Shedding(), Referral(), self._server
         while True:
             began, before = time.monotonic(), resources.runnable_s()
-            await asyncio.sleep(until_beat(ROUND_S))
+            await asyncio.sleep(until_tick(ROUND_S))
             self._busy = (resources.runnable_s() - before) / (time.monotonic() - began)
             peers, self._heard = list(self._heard.values()), {}
             told = self._told_to_refer()

@@ -35,7 +35,7 @@ from kestrel.http.server import Server
 from kestrel.serving.connection import READ
 from kestrel.serving.known import PREFIX, KnownPolls
 from kestrel.serving.reads import BESIDE_INGEST, STREAM, Reads
-from kestrel.times import until_beat
+from kestrel.times import until_tick
 
 _REVIEW_S = 1.0
 _STREAM = f"GET {STREAM}".encode()
@@ -85,7 +85,7 @@ class Readers:
         relaying = [self._node.spawn(self._own_relay.run())] if self._relays else []
         try:
             while True:
-                await asyncio.sleep(until_beat(_REVIEW_S))
+                await asyncio.sleep(until_tick(_REVIEW_S))
                 now = time.monotonic()
                 self._serving.review(now, idle.since_last)
                 self._review_churn(now, lobby)

@@ -15,7 +15,7 @@ from kestrel.partition.screen import run_job
 from kestrel.slowpath.duties import backfill, compact_once, expire, step
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import forget_partition
-from kestrel.times import until_beat
+from kestrel.times import until_tick
 from kestrel.troubles import RETRY_S
 
 if TYPE_CHECKING:
@@ -49,7 +49,7 @@ async def _repeat(node: Node, partition: Partition, name: str, duty: Duty, idle_
         pause_s = RETRY_S
         with partition.trouble.attempt(name):
             busy = await duty(node, partition) or not idle_s
-            pause_s = 0 if busy else until_beat(idle_s, node.now().wall_ms / 1000)
+            pause_s = 0 if busy else until_tick(idle_s, node.now().wall_ms / 1000)
         await asyncio.sleep(pause_s)
 
 

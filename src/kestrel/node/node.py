@@ -49,7 +49,7 @@ from kestrel.partition.scrub import scrub_logs
 from kestrel.serving import direct, publish, source
 from kestrel.slowpath import loss_api
 from kestrel.storage.wal import Wal
-from kestrel.times import until_beat
+from kestrel.times import until_tick
 from kestrel.troubles import Troubles
 from kestrel.workers.memory import release_now_and_then
 from kestrel.workers.pacer import Pacer
@@ -209,7 +209,7 @@ class Node:
             self.full, now = self._shortage(), time.monotonic()
             if self.full or self.wal.sync_seconds > SLOW_SYNC_S:
                 self._ailing_until = now + RECOVERY_S
-            await asyncio.sleep(until_beat(0.25))
+            await asyncio.sleep(until_tick(0.25))
 
     def _shortage(self) -> str:
         if self.wal.full:

@@ -16,7 +16,7 @@ from msgspec import Struct
 from kestrel import metrics
 from kestrel.errors import Invalid
 from kestrel.python import cpu_s
-from kestrel.times import BEAT_S, until_beat
+from kestrel.times import TICK_S, until_tick
 from kestrel.workers.budget import MIB, Budget
 from kestrel.workers.host import Host
 
@@ -121,8 +121,8 @@ class Pacer:
         while True:
             began = time.monotonic()
             # With a deep debt, a worker that is still running has a guarantee, which lasts the whole beat.
-            is_tight = self._paced and began < self._exhausted_at + LATELY_S and not self.budget.owes(BEAT_S)
-            tick = BUSY_TICK_S if is_tight else until_beat()
+            is_tight = self._paced and began < self._exhausted_at + LATELY_S and not self.budget.owes(TICK_S)
+            tick = BUSY_TICK_S if is_tight else until_tick()
             await asyncio.sleep(tick)
             now = self.node.now()
             self.note_wait(now.monotonic - began - tick)
@@ -137,7 +137,7 @@ class Pacer:
             if now.monotonic >= self._warned_at + WARN_EVERY_S:
                 self._warn_helpers(now.monotonic)
             metrics.REPLAY_BUDGET.set(0 if self.budget.paused else self.budget.rate)
-            is_guaranteed = round(now.wall_ms / 1000 / BEAT_S - 0.4) % GUARANTEED_EVERY == 0
+            is_guaranteed = round(now.wall_ms / 1000 / TICK_S - 0.4) % GUARANTEED_EVERY == 0
             for paced in self._paced:
                 with contextlib.suppress(OSError):
                     self.budget.spend(paced.newly_moved())
