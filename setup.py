@@ -9,6 +9,7 @@ from setuptools.command.build_ext import build_ext
 
 COUNTING = Path("src/kestrel/counting/native")
 ARCHIVE = Path("src/kestrel/archive/native")
+HTTP = Path("src/kestrel/http/native")
 
 
 class BuildExtension(build_ext):
@@ -33,6 +34,7 @@ setup(
     cmdclass={"build_ext": BuildExtension},
     ext_modules=[
         extension("kestrel.counting._native", COUNTING.glob("*.c"), COUNTING.glob("*.h")),
+        extension("kestrel.http._sockets", HTTP.glob("*.c"), []),
         extension(
             "kestrel.archive._kernels",
             [*ARCHIVE.glob("*.c"), COUNTING / "views.c"],

@@ -15,9 +15,9 @@ from types import SimpleNamespace
 
 import uvloop
 from aiohttp import web
+from kestrel.http.beat import Beat
 
 from kestrel.http.api import Access, Api, Sender
-from kestrel.http.beat import Beat
 from kestrel.http.messages import Request, Response
 from kestrel.http.server import Server
 from kestrel.http.tokens import Kind, Tokens

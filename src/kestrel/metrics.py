@@ -3,13 +3,16 @@
 No label names an advertiser, a campaign or a token: /metrics is public, and their number has no bound.
 """
 
+import random
+from typing import NamedTuple
+
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, disable_created_metrics
 
 disable_created_metrics()  # type: ignore[no-untyped-call]
 REGISTRY = CollectorRegistry()
 ProcessCollector(registry=REGISTRY)
 
-_QUICK = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 3, 10)
+_QUICK = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 3, 10)
 
 
 def counter(name: str, meaning: str, *labels: str) -> Counter:
@@ -31,7 +34,33 @@ REFUSALS = counter("ingest_refusals", "Events refused, by cause.", "cause")
 SHED_REQUESTS = counter("ingest_shed_requests", "Requests refused whole, before their events were read.", "cause")
 FAILED_REQUESTS = counter("ingest_failed_requests", "Requests that could not be taken at all, by status.", "status")
 ACKNOWLEDGE_SECONDS = histogram("ingest_acknowledge_seconds", "From a batch's first request to its last answer.")
-LOOP_LAG_SECONDS = histogram("event_loop_lag_seconds", "How late a timer of the gateway's process fires.")
+LOOP_LAG_SECONDS = histogram("event_loop_lag_seconds", "How late a timer of the node's process fires.")
+
+
+class Stages(NamedTuple):
+    """Where events wait on their way to an acknowledgement, in order."""
+
+    kernel: Histogram
+    """In sockets and the fair queue, beyond the linger."""
+    gateway: Histogram
+    """For a leader, or for its answers to earlier batches."""
+    network: Histogram
+    """On the way to the leader and back, with the waits for both loops."""
+    leader: Histogram
+    """For the other gateways' batches, and for custom rules."""
+    commit: Histogram
+    """For a follower and the syncs."""
+    fold: Histogram
+
+
+_WAIT_SECONDS = histogram("ingest_wait_seconds", "Where a sample of batches of events waited.", "stage")
+WAITS = Stages(*map(_WAIT_SECONDS.labels, Stages._fields))
+
+
+def is_sampled() -> bool:
+    """Whether to time this batch. Timing all of them would cost a twentieth of a turn."""
+    return random.random() < 1 / 8
+
 
 PROBLEMS = counter("http_problems", "Requests answered with a problem, by status.", "status")
 PROBLEMS.labels(500)  # So that the first one shows as a rise.

@@ -5,6 +5,7 @@ burst leaves some waits short. Only a standing queue keeps all of them long (CoD
 """
 
 import math
+from collections.abc import Callable
 from enum import IntEnum
 
 TARGET_S = 0.025
@@ -13,7 +14,7 @@ RAISE_AFTER_S = 0.2
 LOWER_AFTER_S = 1.0
 """Shedding ends the queue, so the level falls more slowly than it rises."""
 REFUSE_AFTER_S = 0.6
-"""A request that won't be served gets its 429 this long after it arrived. An instant one would invite instant retries."""
+"""A request that won't be served gets its 429 after this long. An instant one would invite instant retries."""
 
 
 class Level(IntEnum):
@@ -34,13 +35,24 @@ class Overload:
         self._standing = False
         self._since = -math.inf
         """When waits last crossed the target, or the level last changed."""
+        self._queues: list[Callable[[float], float]] = []
+        self._observers: list[Callable[[], None]] = []
 
-    def observe(self, wait_s: float, now: float) -> bool:
-        """Takes the present wait of the oldest live work, about ten times a second. Returns whether the level changed."""
-        before, standing = self.level, wait_s > TARGET_S
+    def watch(self, wait_s: Callable[[float], float]) -> None:
+        """Adds a queue of live work. `wait_s` takes the time, and gives how long its oldest item has waited."""
+        self._queues.append(wait_s)
+
+    def on_change(self, observer: Callable[[], None]) -> None:
+        self._observers.append(observer)
+
+    def observe(self, lag_s: float, now: float) -> None:
+        """Call it about ten times a second, with how late the timer for this call has fired."""
+        before, standing = self.level, lag_s > TARGET_S or any(wait_s(now) > TARGET_S for wait_s in self._queues)
         if standing != self._standing:
             self._standing, self._since = standing, now
         elif now - self._since >= (RAISE_AFTER_S if standing else LOWER_AFTER_S) - TARGET_S:
             self.level = Level(min(before + 1, Level.EVENTS) if standing else max(before - 1, Level.NONE))
             self._since = now
-        return self.level != before
+        if self.level != before:
+            for observer in self._observers:
+                observer()

@@ -12,9 +12,9 @@ from dataclasses import dataclass
 from typing import Any
 
 import uvloop
+from kestrel.http.beat import Beat
 
 from kestrel.http.api import Api
-from kestrel.http.beat import Beat
 from kestrel.http.server import Server
 from kestrel.http.tokens import Kind, Tokens
 

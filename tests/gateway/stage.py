@@ -7,12 +7,13 @@ from collections.abc import Callable
 from itertools import count
 from pathlib import Path
 
+from kestrel.http.beat import Beat
+
 from kestrel.cluster.leaders import AskRoute, KnownRoute, Leaders
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import partition_of
 from kestrel.errors import NotLeader, Unconfirmed, Unreachable
 from kestrel.http.api import Access, Api
-from kestrel.http.beat import Beat
 from kestrel.ingest.dispatch import Dispatcher
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts

@@ -4,10 +4,10 @@ import socket
 import struct
 
 import pytest
+from kestrel.http.beat import BEAT_S, QUICK_S, Beat, until_next
 
 from kestrel import limits
 from kestrel.http import beat
-from kestrel.http.beat import BEAT_S, QUICK_S, Beat, until_next
 from kestrel.times import until_beat
 from tests.gateway.harness import eventually, request, running
 from tests.gateway.stage import Stage, event, ndjson

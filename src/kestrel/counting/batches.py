@@ -38,12 +38,16 @@ class Loose(NamedTuple):
 
     def pack(self, records: NDArray[np.int32]) -> Batch:
         body, plain, size, min_time, max_time = _native.pack_batch(*self, records)
-        view = memoryview(body)
-        if len(body) - plain > _SAMPLED_FROM_BYTES and not _shrinks(view[-_SAMPLE_BYTES:]):
-            plain = len(body)
-        tail = lz4.block.compress(view[plain:])
-        header = _HEADER.pack(_VERSION, len(records), size, plain, len(tail))
-        return Batch(b"".join((header, view[:plain], tail)), size, min_time, max_time)
+        return Batch(frame(body, plain, len(records), size), size, min_time, max_time)
+
+
+def frame(body: bytes, plain: int, records: int, size: int) -> bytes:
+    """A whole batch, from a packed body whose long texts begin at `plain`."""
+    view = memoryview(body)
+    if len(body) - plain > _SAMPLED_FROM_BYTES and not _shrinks(view[-_SAMPLE_BYTES:]):
+        plain = len(body)
+    tail = lz4.block.compress(view[plain:])
+    return b"".join((_HEADER.pack(_VERSION, records, size, plain, len(tail)), view[:plain], tail))
 
 
 def _shrinks(sample: memoryview) -> bool:

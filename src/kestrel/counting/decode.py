@@ -3,7 +3,6 @@
 import re
 import struct
 import sys
-from collections.abc import Iterator
 
 import numpy as np
 from msgspec import Struct
@@ -11,9 +10,9 @@ from numpy.typing import NDArray
 
 from kestrel import limits
 from kestrel.counting import _native
-from kestrel.counting.batches import TEXT_FIELDS, Loose, scan_rows
+from kestrel.counting.batches import TEXT_FIELDS, frame, scan_rows
 from kestrel.counting.columns import Columns
-from kestrel.counting.text import BOOL, INT32, INT64, UINT32
+from kestrel.counting.text import BOOL, INT64, UINT32
 from kestrel.errors import Invalid
 from kestrel.names import partition_of as partition_of
 from kestrel.settings import MINUTE_MS
@@ -75,8 +74,12 @@ class Chunk(Struct, frozen=True, gc=False):
     count: int
     min_time: int
     max_time: int
-    ordinals: NDArray[np.uint32]
-    """Each row's index among all the events added since the last drain, rejected ones included."""
+    places: bytes
+
+    @property
+    def ordinals(self) -> NDArray[np.uint32]:
+        """Each row's index among all the events added since the last drain, rejected ones included."""
+        return np.frombuffer(self.places, UINT32)
 
 
 class Router:
@@ -113,35 +116,15 @@ class Router:
 
     def drain(self, max_bytes: int = sys.maxsize) -> list[Chunk]:
         """By partition. One whose `size` would be over `max_bytes` gets several chunks, in order."""
-        loose, (ordinals, sizes, partitions), total = self._take()
-        order = partitions.astype(np.uint16).argsort(kind="stable").astype(INT32)
-        ordinals, chunks, first = ordinals.take(order), [], 0
-        for partition, count in enumerate(np.bincount(partitions).tolist()):
-            if count:
-                own = order[first : first + count]
-                for length in (count,) if total <= max_bytes else _runs(sizes.take(own), max_bytes):
-                    packed, size, earliest, latest = loose.pack(order[first : first + length])
-                    places = ordinals[first : first + length]
-                    chunks.append(Chunk(partition, packed, size, length, earliest, latest, places))
-                    first += length
-        return chunks
+        return [
+            Chunk(partition, frame(body, plain, count, size), size, count, earliest, latest, places)
+            for partition, body, plain, size, count, earliest, latest, places in self._router.pack(max_bytes)
+        ]
 
     def drain_columns(self) -> tuple[Columns, NDArray[np.uint32]]:
         """All partitions' events and their ordinals, for a caller that only looks at them."""
-        (texts, times, clicks), placements, _ = self._take()
-        time, by_name = np.frombuffer(times, INT64), dict(zip(TEXT_FIELDS, texts, strict=True))
-        return Columns(time, time // MINUTE_MS, np.frombuffer(clicks, BOOL), by_name.__getitem__), placements[0]
-
-    def _take(self) -> tuple[Loose, NDArray[np.uint32], int]:
-        """The events; their ordinals, sizes and partitions; and the sum of the sizes."""
         rows, placements = self._router.drain()
-        return scan_rows(rows)[0], np.frombuffer(placements, UINT32).reshape(-1, 3).T, len(rows)
-
-
-def _runs(sizes: NDArray[np.uint32], max_bytes: int) -> Iterator[int]:
-    """The lengths of the longest runs that fit. A run has at least one row."""
-    ends, start = sizes.cumsum(dtype=np.int64), 0
-    while start < len(sizes):
-        end = max(start + 1, int(ends.searchsorted(ends[start] - sizes[start] + max_bytes, "right")))
-        yield end - start
-        start = end
+        texts, times, clicks = scan_rows(rows)[0]
+        time, by_name = np.frombuffer(times, INT64), dict(zip(TEXT_FIELDS, texts, strict=True))
+        columns = Columns(time, time // MINUTE_MS, np.frombuffer(clicks, BOOL), by_name.__getitem__)
+        return columns, np.frombuffer(placements, UINT32)[::3]

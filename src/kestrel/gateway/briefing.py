@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from kestrel.cluster.config import TlsFiles
 from kestrel.log.route import Route
+from kestrel.overload import Level
 from kestrel.settings import Settings
 
 T = TypeVar("T")
@@ -39,11 +40,9 @@ class Briefing(Struct, frozen=True):
     revoked: set[str] | None
     """None if it has not changed."""
     avoided: bool = False
-    referring: bool = False
+    overload: Level = Level.NONE
     division: int = 0
     """It rises when polls are divided anew. Their connections then return to the node, which knows where to."""
-    stride: int = 1
-    """Streams get one update in this many."""
     with_metrics: bool = False
 
 

@@ -15,13 +15,12 @@ from collections.abc import Callable
 from typing import cast
 
 from kestrel import limits
-from kestrel.http.reading import Hold, Source
+from kestrel.http.reading import Hold
 from kestrel.http.relay import address_of
 from kestrel.http.responder import REST_S, Phase
 from kestrel.http.server import Server
 from kestrel.serving.connection import READ, ReadConnection
 from kestrel.serving.known import PREFIX, KnownPolls
-from kestrel.serving.poller import Poller
 from kestrel.serving.reads import Reads
 
 Send = Callable[[asyncio.Transport, bytes], bool]
@@ -29,7 +28,6 @@ Send = Callable[[asyncio.Transport, bytes], bool]
 POLLS_BEFORE_MOVING = 8
 """After a sender's request. A move costs the node more than several polls do, and would put events behind readers."""
 _FIRST_WAIT_S = 0.002
-_POLLER_IDLE_S = 10.0
 
 
 class _Movable(ReadConnection):
@@ -44,15 +42,9 @@ class _Movable(ReadConnection):
         first, self._first = self._first, b""
         if first:
             self.data_received(first)
-            asyncio.get_running_loop().call_soon(self._keep_paused)
-
-    def _keep_paused(self) -> None:
-        """The loop starts reading after `connection_made`, whatever that has asked for."""
-        if self._reader.source is not Source.LOOP and not self._transport.is_closing():
-            self._transport.pause_reading()
+            asyncio.get_running_loop().call_soon(self._reader.apply)  # The loop starts reading after this call.
 
     def _move(self, data: bytes) -> bool:
-        self._reader.unpark()
         if self._transport.is_closing() or self._transport.get_write_buffer_size():
             return False
         return self._send(self._transport, data)
@@ -74,6 +66,7 @@ class NodeConnection(_Movable):
     _polls_to_stay = 0
 
     def data_received(self, data: bytes) -> None:
+        self._server.enforce_expiry()
         if not data.startswith(PREFIX):
             if data.startswith((b"POST /v1/events", b"GET /v1/receipts/")):
                 self._polls_to_stay = POLLS_BEFORE_MOVING
@@ -96,7 +89,6 @@ class ServingConnection(_Movable):
     _taking = _ended = False
     _returning = False
     _timer: asyncio.TimerHandle | None = None
-    _poller: Poller | None = None
 
     @property
     def _resting(self) -> bool:
@@ -104,60 +96,24 @@ class ServingConnection(_Movable):
         return Hold.REST in self._reader.holds
 
     def data_received(self, data: bytes) -> None:
-        self._stop_poller()
+        self._server.enforce_expiry()
         if self._returning and self.idle and not self._unread and self._move(data):
             return
         if self._unread or not (self.idle and self.take_known(data)):
             self._unread += data
             self._go_on()
-        beat = self._server.beat
-        beat.requests += 1
-        if self._reader.source is Source.BEAT:
-            if not beat.kept:
-                self._reader.unpark()
-        elif beat.kept and self.polling and self.out.phase is Phase.OPEN:
-            self._reader.park()
 
     def send_back(self) -> None:
         """It goes back to the node with its next request."""
-        self._stop_poller()
         self._returning = True
 
-    def check_time(self, now: float) -> None:
-        """A poller's connection that is in use has no deadline to miss."""
-        if (poller := self._poller) is not None and poller.enabled:
-            if now < poller.active_at + _POLLER_IDLE_S:
-                return
-            self._stop_poller()
-        super().check_time(now)
-
-    def pause_writing(self) -> None:
-        self._stop_poller()
-        super().pause_writing()
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._stop_poller()
-        self._poller = None
-        super().connection_lost(exc)
-
     def eof_received(self) -> bool:
-        self._stop_poller()
         self._ended = True
         return bool(self._unread) or super().eof_received()
 
     def answered(self) -> None:
         if self._unread and not self._taking:
             self._go_on()
-        elif self._reader.source is Source.BEAT and not (self._unread or self._returning) and self.out.is_plain:
-            if self._poller is None:
-                self._poller = Poller(self._server, self._reads, self._known, self._transport, self._give_turn)
-                self._reader.shortcut = self._poller.take
-            self._poller.enabled, self._poller.active_at = True, self._server.now
-
-    def _stop_poller(self) -> None:
-        if self._poller is not None and self._poller.enabled:
-            self._poller.stop()
-            self.out.note_activity(self._poller.active_at)
 
     def _go_on(self, wait_s: float = _FIRST_WAIT_S) -> None:
         if self._timer is not None:

@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from kestrel.keyring import Keyring
     from kestrel.net.certificates import Certificates
     from kestrel.net.rpc import Network
+    from kestrel.overload import Overload
     from kestrel.partition.partition import Partition
     from kestrel.storage.wal import Wal
 
@@ -34,6 +35,7 @@ class Host(Protocol):
     certificates: Certificates | None
     network: Network
     leaders: Leaders
+    overload: Overload
     wal: Wal
     partitions: dict[int, Partition]
     control: Control

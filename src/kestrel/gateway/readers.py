@@ -11,29 +11,21 @@ import logging
 import re
 import socket
 import time
-from collections.abc import Callable
 from functools import partial
 from urllib.parse import unquote_plus
 
-from kestrel import metrics, resources
+from kestrel import resources
 from kestrel.cluster.config import Role
-from kestrel.errors import Overloaded
 from kestrel.gateway.briefing import Briefing, Report, Setup
-from kestrel.gateway.churn import Churn, Passes
 from kestrel.gateway.connections import Encrypted, NodeConnection
-from kestrel.gateway.easing import Easing
 from kestrel.gateway.host import Host
 from kestrel.gateway.idle import IdleCores
 from kestrel.gateway.pools import SESSIONS_EACH, Pool, ServingPool
 from kestrel.gateway.supervisor import Supervisor
 from kestrel.http.handover import connect
-from kestrel.http.listener import Listener
-from kestrel.http.lobby import Lobby
-from kestrel.http.messages import problem
 from kestrel.http.relay import Relay
 from kestrel.http.server import Server
-from kestrel.serving.connection import READ
-from kestrel.serving.known import PREFIX, KnownPolls
+from kestrel.serving.known import KnownPolls
 from kestrel.serving.reads import BESIDE_INGEST, STREAM, Reads
 from kestrel.times import until_tick
 
@@ -43,10 +35,8 @@ _find_advertiser = re.compile(rb"[^\r]*?[?&]advertiser=([^& ]*)").match
 
 
 class Readers:
-    def __init__(self, node: Host, server: Server, answer_s: Callable[[], float]) -> None:
-        """`answer_s` gives the time that the slowest leader now takes for events."""
-        self._node, self._server, self._answer_s = node, server, answer_s
-        self._easing, self._waited = Easing(), (time.monotonic(), resources.waited_s())
+    def __init__(self, node: Host, server: Server) -> None:
+        self._node, self._server = node, server
         self._reads, self._known = Reads(node, BESIDE_INGEST), KnownPolls()
         self._reads.install(server.api)
         server.new_connection = self._connection
@@ -54,8 +44,6 @@ class Readers:
         self._tasks: dict[Supervisor, asyncio.Task[None]] = {}
         self._names: dict[Supervisor, str] = {}
         self._strangers = itertools.count()
-        self._churn, self._passes, self._moved = Churn(), Passes(), 0
-        self._reviewed = time.monotonic(), resources.runnable_s(), dict[Supervisor, Report]()
         cores = resources.cores() - (Role.STORE in node.config.roles)
         self._serving = ServingPool(partial(self._start, "serving"), self._stop, cores)
         self._relays: Pool[Supervisor] | None = None
@@ -65,6 +53,7 @@ class Readers:
             server.tls, server.new_connection = None, partial(Encrypted, self._relay)
         node.view.on_change(self.brief)
         node.keyring.on_change(self.brief)
+        node.overload.on_change(self.brief)
 
     @property
     def report(self) -> Report:
@@ -78,23 +67,17 @@ class Readers:
             samples=[sample for report in reports for sample in report.samples],
         )
 
-    async def run(self, listener: Listener) -> None:
-        # Nothing shows before a handshake whether a client reads.
-        idle, lobby = IdleCores(), Lobby(b"" if self._relays else PREFIX, listener.open, self._refusal)
-        listener.on_accept = lobby.enter
+    async def run(self) -> None:
+        idle = IdleCores()
         relaying = [self._node.spawn(self._own_relay.run())] if self._relays else []
         try:
             while True:
                 await asyncio.sleep(until_tick(_REVIEW_S))
                 now = time.monotonic()
                 self._serving.review(now, idle.since_last)
-                self._review_churn(now, lobby)
-                self._review_easing(now)
                 if self._relays:
                     self._relays.stop_unused(now)
         finally:
-            listener.on_accept = listener.open
-            lobby.close()
             for task in *relaying, *self._tasks.values():
                 task.cancel()
 
@@ -104,26 +87,6 @@ class Readers:
 
     async def gather_metrics(self) -> None:
         await asyncio.gather(*(process.gather_metrics() for process in self._serving.processes))
-
-    def _review_churn(self, now: float, lobby: Lobby) -> None:
-        (since, worked, before), children = self._reviewed, self._tasks.keys()
-        self._reviewed = now, resources.runnable_s(), {child: child.report for child in children}
-        reports, elapsed = [(before[child], child.report) for child in children & before.keys()], now - since
-        left = sum(max(0, new.adopted - old.adopted - new.connections + old.connections) for old, new in reports)
-        child_s = max((new.runnable_s - old.runnable_s for old, new in reports), default=0.0)
-        came, self._moved, lobby.arrivals = max(self._moved, lobby.arrivals), 0, 0
-        self._churn.review(came / elapsed, left / elapsed, (self._reviewed[1] - worked) / elapsed, child_s / elapsed)
-        lobby.rate = self._churn.rate
-        self._passes.renew()
-
-    def _refusal(self) -> bytes:
-        metrics.DROPPED_CONNECTIONS.labels("crowd").inc()
-        error = Overloaded("readers are connecting faster than this gateway can take them; keep connections open")
-        return b"" if self._relays else self._server.wire.whole(problem(error), False, False, False)
-
-    def _review_easing(self, now: float) -> None:
-        (since, before), self._waited = self._waited, (now, resources.waited_s())
-        self._easing.review(self._answer_s(), (self._waited[1] - before) / (now - since))
 
     def _start(self, kind: str) -> Supervisor:
         config, taken = self._node.config, set(self._names.values())
@@ -144,7 +107,7 @@ class Readers:
         view, secrets = self._node.view, list(self._node.keyring.secrets.values())
         members = [*filter(None, map(view.directory.known, view.voting())), view.me]
         addresses = {member.name: member.address for member in members}
-        advice = self._server.avoided, self._server.referring, self._serving.division, self._easing.stride
+        advice = self._server.avoided, self._node.overload.level, self._serving.division
         return Briefing(view.settings, list(view.routes.values()), addresses, secrets, view.revoked, *advice)
 
     def _blank_briefing(self) -> Briefing:
@@ -176,10 +139,6 @@ class Readers:
             named = _find_advertiser(data)
             advertiser = unquote_plus(named[1].decode("latin-1")) if named else str(next(self._strangers))
             process = self._serving.for_poll(advertiser, self._node.view.settings.partitions)
-            # A pipeline that began here would never be idle, and so never move.
-            if READ.fullmatch(data) and self._passes.grant(advertiser, process.on_their_way):
-                return False
         if sent := process.send(transport.get_extra_info("socket"), data):
-            self._moved += 1
             transport.abort()
         return sent

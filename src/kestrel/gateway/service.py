@@ -23,10 +23,11 @@ from kestrel.gateway.readers import Readers
 from kestrel.gateway.readings import readings
 from kestrel.gateway.serving_metrics import with_totals
 from kestrel.http.api import Access, Api
+from kestrel.http.batching import SocketBatch
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.http.server import Server
 from kestrel.http.tokens import Tokens
-from kestrel.ingest.dispatch import Dispatcher
+from kestrel.ingest.answers import Context
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts
 
@@ -41,7 +42,6 @@ class Front:
         self._node = node
         api = node.api or Api()
         self.server = Server(api, node.certificates.server_context() if node.certificates else None)
-        self._dispatcher = Dispatcher(node.leaders, node.network, node.view.settings.partitions)
         self._ingest: Ingest | None = None
         self._readers: Readers | None = None
         self._reach = Reach(node.network)
@@ -58,9 +58,10 @@ class Front:
         node.keyring.on_change(self.server.review_tokens)
         issuing.install(api, api.tokens, view)
         retiring.install(api, node.keyring, view, lambda: node.control.status(all_nodes=True))
-        self._readers = Readers(node, self.server, lambda: self._dispatcher.slowest_s)
+        self._readers = Readers(node, self.server)
         receipts = Receipts(node.keyring, node.leaders, view.cluster.id, node.restore_lock.source)
-        self._ingest = Ingest(view.settings, self._dispatcher, receipts, node.rejections, self.server.beat)
+        context, server = Context(view.settings, receipts.issue, node.rejections), self.server
+        self._ingest = Ingest(node, context, SocketBatch(server), lambda: len(server.connections) - server.streams)
         api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
         api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)
         api.route("GET", "/v1/dedup-window", self._dedup_window, Access.INGEST)
@@ -79,11 +80,9 @@ class Front:
             if self._ingest is not None:
                 tasks.create_task(self._ingest.run())
                 tasks.create_task(self._node.rejections.run())
-                network, control = self._node.network, self._node.control
-                balance = Balance(network, self._peers, self.server, lambda: control.referring)
-                tasks.create_task(balance.run())
-            if self._readers is not None and self.server.listener is not None:
-                tasks.create_task(self._readers.run(self.server.listener))
+                tasks.create_task(Balance(self._node.network, self._peers, self.server).run())
+            if self._readers is not None:
+                tasks.create_task(self._readers.run())
 
     def _peers(self) -> list[str]:
         """The gateways that hold replicas too. Only those differ much in their work."""
@@ -108,11 +107,16 @@ class Front:
         yield reading("http_running_requests", "Requests being worked on, ingest apart.", running)
         yield reading("read_cache_bytes", "Windows held in memory for readers.", serving.cached_bytes)
         yield reading("http_incoming_bytes", "Request bodies being received.", server.incoming_bytes)
-        yield reading("ingest_queued_bytes", "Events that wait for a leader.", self._dispatcher.queued_bytes)
+        queued_bytes = self._ingest.dispatcher.queued_bytes if self._ingest else 0
+        yield reading("ingest_queued_bytes", "Events that wait for a leader.", queued_bytes)
+        yield reading(
+            "overload_level", "What is shed: 1 background work, 2 reads too, 3 events too.", node.overload.level
+        )
 
     def _advise_clients(self) -> None:
         pulse = self._node.pulse
-        self._dispatcher.note_cut_off(pulse.cut_off)
+        if self._ingest is not None:
+            self._ingest.dispatcher.cut_off = pulse.cut_off
         self.server.avoid(bool(pulse.slow) or pulse.cut_off)
         if self._readers is not None:
             self._readers.brief()

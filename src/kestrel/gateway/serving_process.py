@@ -24,8 +24,8 @@ from kestrel.keyring import Keyring
 from kestrel.log.route import Route
 from kestrel.net.certificates import Certificates
 from kestrel.net.rpc import Network
+from kestrel.overload import Level
 from kestrel.serving.known import KnownPolls
-from kestrel.serving.pace import Ticks
 from kestrel.serving.reads import OWN_PROCESS, Reads
 
 T = TypeVar("T")
@@ -77,8 +77,8 @@ class ServingProcess:
             lambda: self.view.revoked,
             setup.query_names,
         )
-        api.grants, ticks = GRANTS, Ticks()
-        self._reads, self._known, self._server = Reads(self, OWN_PROCESS), KnownPolls(), Server(api, beat=ticks)
+        api.grants = GRANTS
+        self._reads, self._known, self._server = Reads(self, OWN_PROCESS), KnownPolls(), Server(api)
         self._reads.install(api)
         self._server.forgetters.append(self._known.clear)
         self.view.keyring.on_change(self._server.review_tokens)
@@ -87,7 +87,6 @@ class ServingProcess:
         if certificates:
             self.spawn(certificates.run())
         self.spawn(self._server.run())
-        self.spawn(ticks.run())
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         return self._tasks.create_task(work)
@@ -96,8 +95,7 @@ class ServingProcess:
         self.view.follow(briefing)
         server = self._server
         server.avoid(briefing.avoided)
-        server.refers_streams = briefing.referring
-        self._reads.pace.stride = briefing.stride
+        self._reads.pace.stride = 3 if briefing.overload >= Level.READS else 1
         if briefing.revoked is not None:
             server.enforce_revocations()
         if briefing.division != self._division:

@@ -1,16 +1,22 @@
 """The table of endpoints, and who may call each."""
 
+from __future__ import annotations
+
 import math
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass
 from enum import Enum
-from typing import NamedTuple, Protocol
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 from urllib.parse import parse_qsl, unquote
 
 from kestrel import limits, times
 from kestrel.errors import Invalid, KestrelError, NotFound
 from kestrel.http.messages import BadRequest, Caller, Forbidden, MethodNotAllowed, Reply, Request, Response
 from kestrel.http.tokens import Kind, Token, Tokens, Unauthorized
+
+if TYPE_CHECKING:
+    from kestrel.http.batching import SocketBatch
+    from kestrel.http.head import Head
 
 
 class Access(Enum):
@@ -25,15 +31,13 @@ class Access(Enum):
 
 
 class Exchange(Protocol):
-    """A request that waits for its response."""
+    """A direct request that waits for its response."""
+
+    head: Head
+    form: Any
+    """The head's, one step nearer."""
 
     def respond(self, response: Response) -> None: ...
-
-    def respond_ok(self, json: bytes) -> None:
-        """A quicker way to `respond` with status 200."""
-
-    def rest(self) -> Callable[[], None] | None:
-        """Stops reading from this client. Returns the way to start again, or None if it was resting already."""
 
 
 class Sender(NamedTuple):
@@ -47,14 +51,17 @@ class Sender(NamedTuple):
 class Direct(Protocol):
     """A handler that runs without a task or a `Request`, for the one endpoint where those would cost too much."""
 
-    def admit(self, sender: Sender, size: int) -> None:
+    batch: SocketBatch
+    """Takes the connections that keep sending the same head."""
+
+    def form_of(self, request: Request) -> Any:
+        """What `handle` needs to know of a new head. Raises to refuse it. `request` has no body."""
+
+    def admit(self, size: int) -> None:
         """Called before a long body is read. Raises to refuse it."""
 
-    def handle(self, exchange: Exchange, sender: Sender, request: Request, body: bytes) -> None:
-        """`request` has no body, and is shared by a connection's like requests. `body` is still zipped, if it was."""
-
-    def repeating(self, sender: Sender, request: Request) -> Callable[[Exchange, bytes], None]:
-        """`handle` for a connection's further requests with this head, which may have prepared for them."""
+    def handle(self, exchange: Exchange, body: bytes) -> None:
+        """`body` is still zipped, if it was."""
 
     def failed(self, caller: Caller, error: KestrelError) -> None:
         """The server has refused a request before its body was whole."""

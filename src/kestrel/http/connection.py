@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
+import itertools
 import logging
 from typing import TYPE_CHECKING, cast
 
@@ -11,20 +13,20 @@ import httptools
 from kestrel import limits, metrics
 from kestrel.errors import KestrelError, Overloaded
 from kestrel.http.api import Sender
+from kestrel.http.batching import BatchedSocket
 from kestrel.http.head import (
     SMALL_BYTES,
     Fields,
     Head,
-    Template,
     check_lines,
     expects_continue,
     head_too_large,
+    template_of,
     without_upgrade,
 )
-from kestrel.http.messages import BadRequest, TooSlow, problem
-from kestrel.http.reading import Reader, Source
+from kestrel.http.messages import BadRequest, TooSlow
+from kestrel.http.reading import Reader
 from kestrel.http.responder import OPEN, Phase, Responder
-from kestrel.http.shortcut import Shortcut
 
 if TYPE_CHECKING:
     from kestrel.http.server import Server
@@ -32,6 +34,7 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 _FRAMING_ALLOWANCE = limits.HEADER_BYTES
+_numbers = itertools.count()
 
 
 class Connection(asyncio.Protocol):
@@ -58,9 +61,11 @@ class Connection(asyncio.Protocol):
         self._head: Head | None = None
         """Of the body being read. None while a refused request's body is thrown away."""
         self._repeatable: Head | None = None
-        self._template: Template | None = None
-        """Of the last read, which left the parser between two requests."""
-        self._shortcut: Shortcut | None = None
+        self._opening = b""
+        """The current read, if a request began with it and its head has not ended yet."""
+        self._template: tuple[bytes, bytes] | None = None
+        """Of `_repeatable`, once it has come twice and until anything else does."""
+        self._batched: BatchedSocket | None = None
         self._welcome = True
         self._reparse = b""
         self._must_continue = False
@@ -69,13 +74,14 @@ class Connection(asyncio.Protocol):
         self._received_bytes = 0
         self._started_at: float | None = None
         """When the unfinished request began."""
+        self._grew_at = 0.0
         self.out: Responder
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = transport = cast(asyncio.Transport, transport)
-        self._reader = Reader(transport, self._server.beat, self.data_received)
+        self._reader = Reader(transport)
         self.out = Responder(self._server, transport, self._reader)
-        self._client = Sender((transport.get_extra_info("peername") or ("",))[0], id(self))
+        self._client = Sender((transport.get_extra_info("peername") or ("",))[0], next(_numbers))
         self._server.connections.add(self)
         if not self._server.has_room():
             metrics.DROPPED_CONNECTIONS.labels("too_many").inc()
@@ -84,12 +90,13 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._server.connections.discard(self)
         self._drop_body()
-        self._end_shortcut()
+        if self._batched is not None:
+            self._batched.close()
+            self._batched = None
         self.out.lost()
         del self._parser  # It refers back to this object, which need not wait for the cycle collector.
 
     def pause_writing(self) -> None:
-        self._end_shortcut()
         self.out.pause()
 
     def resume_writing(self) -> None:
@@ -97,65 +104,56 @@ class Connection(asyncio.Protocol):
 
     def eof_received(self) -> bool:
         self._drop_body()
-        self._end_shortcut()
         return self.out.client_finished()
 
     def data_received(self, data: bytes) -> None:
         if self.out.phase is not OPEN:
             return
-        can_wait = (self._take_repeat(data) or self._parse(data)) and self._server.beat.parks
-        if self._reader.source is Source.BEAT:
-            if not can_wait:
-                self._reader.unpark()
-        elif can_wait and self._server.tls is None and self.out.phase is OPEN:
-            self._reader.park()
-
-    def _end_shortcut(self) -> None:
-        if self._shortcut is not None:
-            self._shortcut.end()
-            self._shortcut = self._reader.shortcut = None
-
-    def _take_repeat(self, data: bytes) -> bool:
-        """Takes a read that fits the template."""
-        if self._shortcut is not None and self._shortcut.take(data):
-            return True
-        self._end_shortcut()
-        template, out = self._template, self.out
-        if template is None or (body := template.body_in(data)) is None:
-            return False
-        if out.is_plain:
-            self._shortcut = Shortcut(self._server, out, self._transport, template)
-            self._reader.shortcut = self._shortcut.take
-            return self._shortcut.take(data)
-        turn = out.next_turn()
-        try:
-            template.handle(turn, body)
-        except KestrelError as error:
-            turn.respond(problem(error))
-        except Exception:
-            log.exception("handling a request failed")
-            out.abort("internal_error")
-        return True
-
-    def _parse(self, data: bytes) -> bool:
-        """Returns whether the next request is likely to be a small direct one."""
-        before, self._template = self._repeatable if self._started_at is None else None, None
-        if self._started_at is None:
-            self._started_at = self._server.now
+        self._server.enforce_expiry()
+        self._opening = data if self._started_at is None else b""
+        self.on_message_begin()
         self._framing_bytes += len(data)
         try:
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             self._recover(error, data)
-        if self._started_at is not None or self._target:
+        if self._started_at is not None:
             self._check_unfinished()
-            return False
-        head = self._repeatable
-        if head is None or head.length > SMALL_BYTES:
-            return False
-        if head is before and self._welcome and head.endpoint.body_bytes >= SMALL_BYTES:
-            self._template = Template.of(head, data)
-        return True
+        elif self._template is not None:
+            self.out.on_idle = self._join_batch
+
+    def _join_batch(self) -> None:
+        """Only for a socket without TLS, whose bytes are the client's."""
+        head, template = self._repeatable, self._template
+        if head and template and (direct := head.endpoint.direct) and self._server.tls is None and self.is_plain:
+            with contextlib.suppress(OSError):
+                descriptor = self._transport.get_extra_info("socket").fileno()
+                self._batched = direct.batch.add(self, descriptor, head, template)
+                self.out.before_abort, self._reader.batched = self._batched.close, True
+                self._reader.apply()
+
+    @property
+    def is_plain(self) -> bool:
+        """It is between requests and nothing is left to write, so an answer may go straight to the socket."""
+        transport = self._transport
+        is_clear = self._started_at is None and not (transport.is_closing() or transport.get_write_buffer_size())
+        return is_clear and self._welcome and self.out.is_plain
+
+    def resume_after_batch(self, unparsed: bytes) -> None:
+        self._batched, self.out.before_abort, self._reader.batched = None, None, False
+        self.out.note_activity(self._server.now)
+        self._reader.apply()
+        if unparsed:
+            self.data_received(unparsed)
+
+    def _leave_batch(self) -> None:
+        self._template = None
+        if self._batched is not None:
+            self._batched.leave()
+
+    def on_message_begin(self) -> None:
+        if self._started_at is None:
+            self._started_at = self._server.now
 
     def on_header(self, name: bytes, value: bytes) -> None:
         if name in self._fields:
@@ -164,16 +162,18 @@ class Connection(asyncio.Protocol):
 
     def on_headers_complete(self) -> None:
         parser, head = self._parser, self._repeatable
-        self._in_body = True
+        self._in_body, self._template = True, None
         self._framing_bytes = 0
         if head is not None and not self._replaced and head.repeat(parser.get_method(), self._target, self._fields):
             self._head = head
+            self._template = template_of(head, self._opening) if head.length <= SMALL_BYTES else None
         elif parser.should_upgrade():
             self._reparse = without_upgrade(
                 parser.get_method(), bytes(self._target), parser.get_http_version(), self._lines()
             )
         else:
             self._accept_new_head()
+        self._opening = b""
         self._target.clear()
         self._fields.clear()
         self._replaced.clear()
@@ -196,7 +196,7 @@ class Connection(asyncio.Protocol):
     @property
     def idle(self) -> bool:
         """It is between requests, and has answered them all."""
-        return self._started_at is None and self.out.idle and not (self._shortcut and self._shortcut.is_waiting)
+        return self._started_at is None and self.out.idle and not (self._batched and self._batched.waiting)
 
     @property
     def sends_events(self) -> bool:
@@ -204,22 +204,30 @@ class Connection(asyncio.Protocol):
 
     def dismiss(self) -> None:
         """The answer to the next request will close the connection."""
-        self._end_shortcut()
-        self._welcome, self._template = False, None
+        self._welcome = False
+        self._leave_batch()
+
+    def advise(self, leave: bool) -> None:
+        self.out.advise(leave)
+        if leave:
+            self._leave_batch()
 
     def forget_head(self) -> None:
         """Makes the next request prove its token again."""
-        self._end_shortcut()
-        self._repeatable = self._template = None
+        self._repeatable = None
+        self._leave_batch()
 
     def check_time(self, now: float) -> None:
-        if self._shortcut is not None and self._shortcut.is_in_use(now):
+        if (batched := self._batched) is not None and (batched.used or batched.waiting):
+            batched.used = False
+            self.out.note_activity(now)
             return
-        self._end_shortcut()
         if self._started_at is None or self.out.phase is not Phase.OPEN or self._reader.holds:
             self._started_at = None if self._started_at is None else now
             self.out.check_time(now)
-        elif now > self._started_at + limits.SLOW_REQUEST_S + self._received_bytes / limits.SLOW_BODY_BYTES_PER_S:
+        elif now > self._started_at + limits.SLOW_REQUEST_S + self._received_bytes / limits.SLOW_BODY_BYTES_PER_S or (
+            self._reserved_bytes and self._server.is_short_of_room and now > self._grew_at + limits.STALLED_BODY_S
+        ):
             metrics.DROPPED_CONNECTIONS.labels("slow_request").inc()
             self._fail(TooSlow(f"the request was still incomplete after {now - self._started_at:.0f} s"))
         else:
@@ -243,8 +251,6 @@ class Connection(asyncio.Protocol):
             self._repeatable = self._head
 
     def _check_unfinished(self) -> None:
-        if self._started_at is None:
-            self._started_at = self._server.now
         self._body += b"".join(self._pieces)
         self._pieces.clear()
         received = len(self._body)
@@ -252,7 +258,7 @@ class Connection(asyncio.Protocol):
             self._body.clear()
             received += self._received_bytes
         if received > self._received_bytes:
-            self._received_bytes = received
+            self._received_bytes, self._grew_at = received, self._server.now
             self._framing_bytes = 0
         if self._framing_bytes > _FRAMING_ALLOWANCE:
             self._fail(head_too_large())
@@ -262,13 +268,17 @@ class Connection(asyncio.Protocol):
         elif received > self._head.endpoint.body_bytes:
             self._fail(self._head.too_large())
         else:
-            self._reserve(self._head, max(received, self._head.length))
+            self._reserve(self._head, received)
 
     def _reserve(self, head: Head, size: int) -> None:
+        """Only bytes that have arrived take room, so that uploads which stall after their head shut nobody out."""
         try:
             if head.endpoint.direct is not None and not self._reserved_bytes:
-                head.endpoint.direct.admit(head.sender, size)
-            self._server.reserve(size - self._reserved_bytes)
+                head.endpoint.direct.admit(max(size, head.length))
+            if not self._reserved_bytes:
+                self._server.check_room(head.length, head.length)
+            self._server.check_room(size - self._reserved_bytes, max(size, head.length))
+            self._server.incoming_bytes += size - self._reserved_bytes
         except KestrelError as error:
             self._refuse(error, head.request.method == "HEAD")
             return
@@ -302,7 +312,7 @@ class Connection(asyncio.Protocol):
         self._pieces.clear()
         self._body.clear()
         if self._reserved_bytes:
-            self._server.reserve(-self._reserved_bytes)
+            self._server.incoming_bytes -= self._reserved_bytes
             self._reserved_bytes = 0
 
     def _recover(self, error: Exception, data: bytes) -> None:

@@ -2,20 +2,18 @@
 
 import re
 import sys
-from collections.abc import Callable
 from functools import lru_cache
 from hmac import compare_digest
-from typing import NamedTuple
 
 from kestrel import limits
 from kestrel.errors import KestrelError
-from kestrel.http.api import Api, Exchange, Sender
+from kestrel.http.api import Api, Sender
 from kestrel.http.messages import BadRequest, Caller, Coding, HeadTooLarge, TooLarge, UnsupportedType
 
 Fields = dict[bytes, bytes]
 
 SMALL_BYTES = 64 * limits.KIB
-"""A larger request may not fit in the socket's buffer while it waits for the beat."""
+"""A larger request may not fit in the socket's buffer while it waits for its batch to be read."""
 _CODINGS = {"": None, "identity": None, "x-gzip": Coding.GZIP} | {coding.value: coding for coding in Coding}
 _FORWARDED_CHARACTERS = 100
 _LENGTH = re.compile(rb"\r\ncontent-length: *([0-9]+)\r\n", re.IGNORECASE)
@@ -39,6 +37,7 @@ class Head:
             self.endpoint, self.request = api.resolve(method.decode(), address, headers)
             caller = self.request.caller = caller._replace(token=self.request.token.id if self.request.token else "")
             self._read_framing(headers)
+            self.form = self.endpoint.direct.form_of(self.request) if self.endpoint.direct else None
         except KestrelError as error:
             api.note_failure(method.decode(), address, caller, error)
             raise
@@ -90,35 +89,18 @@ class Head:
         return TooLarge(f"the body is over the limit of {self.endpoint.body_bytes} bytes; send it in smaller parts")
 
 
-class Template(NamedTuple):
-    """The bytes of a repeated head around its length. A read that is that head and a small body needs no parser."""
-
-    body_in: Callable[[bytes], bytes | None]
-    handle: Callable[[Exchange, bytes], None]
-
-    @classmethod
-    def of(cls, head: Head, data: bytes) -> "Template | None":
-        """From a read that began between two requests, if it is exactly the one whose head was just accepted."""
-        lines, direct = data[: data.find(b"\r\n\r\n") + 4], head.endpoint.direct
-        if len(lines) + head.length != len(data) or not lines.startswith(f"{head.request.method} ".encode()):
-            return None
-        if direct is None or not (length := _LENGTH.search(lines)):
-            return None
-        body_in = _body_finder(lines[: length.start(1)], lines[length.end(1) :])
-        return cls(body_in, direct.repeating(head.sender, head.request))
+def template_of(head: Head, data: bytes) -> tuple[bytes, bytes] | None:
+    """The accepted head's bytes before and after its length, if they are the first of `data`."""
+    lines = data[: data.find(b"\r\n\r\n") + 4]
+    if not lines.startswith(f"{head.request.method} ".encode()) or not (length := _LENGTH.search(lines)):
+        return None
+    return _shared(lines[: length.start(1)], lines[length.end(1) :])
 
 
 @lru_cache(maxsize=256)
-def _body_finder(before: bytes, after: bytes) -> Callable[[bytes], bytes | None]:
-    """Senders with the same head share one, which then stays in the processor's cache."""
-    pattern = b"%b%%d%b" % (before.replace(b"%", b"%%"), after.replace(b"%", b"%%"))
-    least = len(before) + len(after) - 4
-
-    def body_in(data: bytes) -> bytes | None:
-        end, size = data.find(b"\r\n\r\n", least) + 4, len(data)
-        return data[end:] if size <= SMALL_BYTES and compare_digest(data[:end], pattern % (size - end)) else None
-
-    return body_in
+def _shared(before: bytes, after: bytes) -> tuple[bytes, bytes]:
+    """Senders with the same head share one copy, which then stays in the processor's cache."""
+    return before, after
 
 
 def check_lines(target: bytes, version: str, lines: list[tuple[bytes, bytes]]) -> None:

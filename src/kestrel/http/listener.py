@@ -1,29 +1,47 @@
-"""Accepts connections in batches.
+"""Accepts connections as fast as they come, and opens the newest first.
 
-The event loop's own server takes one in each turn. After a failure thousands of clients come at once, just when turns
-are longest, and they would wait for many seconds.
+In a queue that is served oldest first, every client may have timed out by its turn, and then none is ever served. So
+the kernel's queue is kept empty, and a connection that can't be opened in time gets a 429, which costs far less.
 """
 
 import asyncio
 import contextlib
+import errno
+import os
+import resource
+import select
 import socket
 import ssl
+import time
+from collections import deque
 from collections.abc import Callable
 
-from kestrel import limits
+from kestrel import limits, metrics
+from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
 _BACKLOG = 4096
-_AT_ONCE = 64
-_REST_S = 0.1
+_ACCEPTED_AT_ONCE = 512
+_OPENED_PER_S, _FEWEST_OPENED = 2500, 16
+"""Opening takes about a third of the loop's time at that rate, however long the loop's iterations are."""
+_LINGERING = 32
+"""Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
 
 
 class Listener:
-    def __init__(self, new_protocol: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None) -> None:
-        self._new_protocol, self._tls = new_protocol, tls
-        self.on_accept: Callable[[socket.socket], None] = self.open
+    def __init__(
+        self, new_protocol: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None, refusal: Callable[[str], bytes]
+    ) -> None:
+        """`refusal` gives the answer for a cause: "crowd" or "descriptors"."""
+        self._new_protocol, self._tls, self._refusal = new_protocol, tls, refusal
         self._loop = asyncio.get_running_loop()
         self._sockets: list[socket.socket] = []
+        self._accepted: deque[tuple[socket.socket, float]] = deque()
+        self._refused: deque[tuple[socket.socket, float]] = deque()
         self._opening: set[asyncio.Task[None]] = set()
+        self._next: asyncio.Handle | None = None
+        self._opened_at = 0.0
+        self._spare: int | None = None
+        """A descriptor to give up when there is no other, so that a client can still be refused."""
 
     async def listen(self, host: str, port: int) -> int:
         """Returns the port, for a caller who passed 0."""
@@ -36,41 +54,107 @@ class Listener:
             self._watch(each)
         return int(self._sockets[0].getsockname()[1])
 
-    def open(self, client: socket.socket) -> None:
-        self._opening.add(task := self._loop.create_task(self._open(client)))
-        task.add_done_callback(self._opening.discard)
-
     def close(self) -> None:
         for each in self._sockets:
             self._loop.remove_reader(each)
             each.close()
         self._sockets = []
+        self._release_spare()
+        for queue in self._accepted, self._refused:
+            while queue:
+                queue.pop()[0].close()
         for task in self._opening:
             task.cancel()
 
     def _watch(self, listening: socket.socket) -> None:
         if listening in self._sockets:
+            self._keep_spare()
             self._loop.add_reader(listening, self._accept, listening)
 
     def _accept(self, listening: socket.socket) -> None:
-        for _ in range(_AT_ONCE):
+        now, most = time.monotonic(), resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        usable = most - min(limits.RESERVED_DESCRIPTORS, most // 4)
+        for _ in range(_ACCEPTED_AT_ONCE):
             try:
                 client, _ = listening.accept()
-            except (BlockingIOError, ConnectionAbortedError):
-                return
-            except OSError:  # The process is out of descriptors or memory, and clients wait in the backlog meanwhile.
-                self._rest(listening)
-                return
-            self.on_accept(client)
+            except BlockingIOError:
+                break
+            except ConnectionAbortedError:
+                continue
+            except OSError as error:
+                if error.errno in (errno.EMFILE, errno.ENFILE) and (self._close_refused() or self._release_spare()):
+                    continue
+                self._loop.remove_reader(listening)
+                self._loop.call_later(TARGET_S, self._watch, listening)
+                break
+            # The kernel gives out the lowest free number, so all below this one are in use.
+            if client.fileno() >= usable or self._spare is None:
+                self._refuse(client, "descriptors", now)
+            else:
+                self._accepted.append((client, now))
+        if self._next is not None:
+            self._next.cancel()
+        self._open_some()
 
-    def _rest(self, listening: socket.socket) -> None:
-        self._loop.remove_reader(listening)
-        self._loop.call_later(_REST_S, self._watch, listening)
+    def _open_some(self) -> None:
+        now, accepted = time.monotonic(), self._accepted
+        while accepted and accepted[0][1] < now - REFUSE_AFTER_S:
+            self._refuse(accepted.popleft()[0], "crowd", now)
+        places = max(_FEWEST_OPENED, int(min(now - self._opened_at, 2 * TARGET_S) * _OPENED_PER_S))
+        is_standing, self._opened_at = len(accepted) > 2 * places, now
+        while accepted and places:
+            client, _ = accepted.pop()
+            if is_standing and _has_hung_up(client):
+                self._refuse(client, "crowd", now)
+            else:
+                self._opening.add(task := self._loop.create_task(self._open(client)))
+                task.add_done_callback(self._opening.discard)
+                places -= 1
+        while self._refused and self._refused[0][1] < now - REFUSE_AFTER_S:
+            self._close_refused()
+        if self._spare is None and self._sockets:
+            self._keep_spare()
+        is_busy = accepted or self._refused
+        self._next = self._loop.call_later(0 if accepted else TARGET_S, self._open_some) if is_busy else None
 
     async def _open(self, client: socket.socket) -> None:
         patience_s = limits.SLOW_REQUEST_S if self._tls else None
-        with contextlib.suppress(OSError):
+        try:
             client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
             await self._loop.connect_accepted_socket(
                 self._new_protocol, client, ssl=self._tls, ssl_handshake_timeout=patience_s
             )
+        except OSError:
+            client.close()
+
+    def _refuse(self, client: socket.socket, cause: str, now: float) -> None:
+        metrics.DROPPED_CONNECTIONS.labels(cause).inc()
+        with contextlib.suppress(OSError):
+            client.send(self._refusal(cause), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+            client.shutdown(socket.SHUT_WR)
+        self._refused.append((client, now))
+        if len(self._refused) > _LINGERING:
+            self._close_refused()
+
+    def _close_refused(self) -> bool:
+        if not self._refused:
+            return False
+        with self._refused.popleft()[0] as client, contextlib.suppress(OSError):
+            client.recv(4 * limits.HEADER_BYTES, socket.MSG_DONTWAIT)
+        return True
+
+    def _keep_spare(self) -> None:
+        with contextlib.suppress(OSError):
+            self._spare = os.open(os.devnull, os.O_RDONLY) if self._spare is None else self._spare
+
+    def _release_spare(self) -> bool:
+        spare, self._spare = self._spare, None
+        if spare is not None:
+            os.close(spare)
+        return spare is not None
+
+
+def _has_hung_up(client: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(client, select.POLLRDHUP)
+    return bool(poller.poll(0))

@@ -67,11 +67,15 @@ class Turn:
         self.answer = response
         self._responder.advance()
 
-    def respond_ok(self, json: bytes) -> None:
-        self._responder.answer_next(self, json)
 
-    def rest(self) -> Callable[[], None] | None:
-        return self._responder.rest()
+class DirectTurn(Turn):
+    """The `Exchange` of a direct request that came through the parser."""
+
+    __slots__ = ("form", "head")
+
+    def __init__(self, responder: Responder, keep_alive: bool, head: Head) -> None:
+        super().__init__(responder, keep_alive)
+        self.head, self.form = head, head.form
 
 
 class Responder:
@@ -84,6 +88,9 @@ class Responder:
         self.chunked = True
         """False for HTTP/1.0, where a body of unknown length ends with the connection."""
         self.congested = False
+        self.on_idle: Callable[[], None] | None = None
+        """Called once, when it has next answered every request."""
+        self.before_abort: Callable[[], object] | None = None
         self._server = server
         self._transport = transport
         self._reader = reader
@@ -132,7 +139,7 @@ class Responder:
         else:
             turns.pop()
             self._active_at = self._server.now
-            self._write(self._server.wire.json % (len(json), json))
+            self.write(self._server.wire.json % (len(json), json))
 
     def answer_with(self, turn: Turn, head: Head) -> None:
         """Leaves such a request to its handler after all."""
@@ -142,15 +149,14 @@ class Responder:
     def take(self, head: Head, body: bytes, keep_alive: bool) -> None:
         if self.phase is not Phase.OPEN:
             return
-        turn = Turn(self, keep_alive)
-        self._enqueue(turn)
-        direct = head.endpoint.direct
-        if direct is not None:
+        if (direct := head.endpoint.direct) is not None:
+            self._enqueue(exchange := DirectTurn(self, keep_alive, head))
             try:
-                direct.handle(turn, head.sender, head.request, body)
+                direct.handle(exchange, body)
             except KestrelError as error:
-                turn.respond(problem(error))
+                exchange.respond(problem(error))
             return
+        self._enqueue(turn := Turn(self, keep_alive))
         turn.head_only = head.request.method == "HEAD"
         turn.public = head.request.token is None
         turn.unstarted = (head, body)
@@ -220,7 +226,7 @@ class Responder:
                 if self._outstayed and not turns:
                     turn.keep_alive = False
                     self._take_no_more()
-                self._write(self._server.wire.whole(turn.answer, turn.keep_alive, turn.head_only, turn.public))
+                self.write(self._server.wire.whole(turn.answer, turn.keep_alive, turn.head_only, turn.public))
                 if turn.answer.rest and not (turn.head_only or self._transport.is_closing()):
                     self._transport.writelines(turn.answer.rest)
         if self._reader.holds:
@@ -229,7 +235,10 @@ class Responder:
             self._linger()
         elif self._owes_continue:
             self._owes_continue = False
-            self._write(_CONTINUE)
+            self.write(_CONTINUE)
+        elif self.on_idle is not None:
+            on_idle, self.on_idle = self.on_idle, None
+            on_idle()
 
     async def _run(self, turn: Turn, head: Head, body: bytes) -> None:
         try:
@@ -313,13 +322,13 @@ class Responder:
         self.stream_token, self._head_only = head.request.token, turn.head_only
         if self.stream_token is not None:
             self._server.api.watch_expiry(self.stream_token)
-        self._write(self._server.wire.stream_head(content_type, headers, self.chunked, turn.keep_alive))
+        self.write(self._server.wire.stream_head(content_type, headers, self.chunked, turn.keep_alive))
 
     def push(self, data: bytes) -> None:
         if self.congested and self._transport.get_write_buffer_size() > limits.STREAM_BACKLOG_BYTES:
             self.abort("stalled_reader")
         elif data and not self._head_only:
-            self._write(b"%x\r\n%b\r\n" % (len(data), data) if self.chunked else data)
+            self.write(b"%x\r\n%b\r\n" % (len(data), data) if self.chunked else data)
 
     def end_stream(self) -> None:
         if self._feed is not None:
@@ -328,10 +337,10 @@ class Responder:
         self.stream_token = None
         turn = self._turns[0]
         if self.chunked and not turn.head_only:
-            self._write(b"0\r\n\r\n")
+            self.write(b"0\r\n\r\n")
         turn.respond(_STREAMED)
 
-    def _write(self, data: bytes) -> None:
+    def write(self, data: bytes) -> None:
         if not self._transport.is_closing():
             self._transport.write(data)
 
@@ -375,7 +384,6 @@ class Responder:
     def _take_no_more(self) -> None:
         if self.phase is Phase.OPEN:
             self.phase = Phase.CLOSING
-            self._reader.unpark()
 
     def _linger(self) -> None:
         if self.phase is not Phase.CLOSING or self._transport.is_closing():
@@ -405,7 +413,7 @@ class Responder:
         head, task = self._running
         if head.endpoint.only_reads and head.request.token is not None and not task.done():
             if self.chunked:
-                self._write(_CONTINUE)
+                self.write(_CONTINUE)
             else:  # HTTP/1.0 has no interim answer.
                 self.abort("client_left")
 
@@ -421,11 +429,13 @@ class Responder:
         if self.phase is not Phase.GONE:
             metrics.DROPPED_CONNECTIONS.labels(cause).inc()
             self.phase = Phase.GONE
+            if self.before_abort is not None:
+                self.before_abort()
             self._transport.abort()
 
     def lost(self) -> None:
         self.phase = Phase.GONE
-        self._reader.close()
+        self.on_idle = self.before_abort = None
         if self._feed is not None:
             self._feed.close()
         # A change runs to its end whether or not anyone hears the answer.

@@ -10,24 +10,28 @@ from typing import Any
 
 from kestrel import limits, times
 from kestrel.errors import Overloaded
-from kestrel.hints import REFER_COMMENT
 from kestrel.http.api import Api
-from kestrel.http.beat import Beat
 from kestrel.http.connection import Connection
 from kestrel.http.listener import Listener
+from kestrel.http.messages import problem
 from kestrel.http.spool import Spool
 from kestrel.http.wire import Wire
 
 _SWEEP_S = 1.0
 _SWEEP_SLICE = 2000
+_REFUSALS = {
+    "crowd": "clients are connecting faster than this gateway can take them; try again, and keep connections open",
+    "descriptors": "this gateway has no file descriptor to spare; use another, or share connections",
+}
 
 
 class Server:
     """Connections have no timers. One sweep a second checks all their deadlines."""
 
-    def __init__(self, api: Api, tls: ssl.SSLContext | None = None, beat: Beat | None = None) -> None:
+    def __init__(self, api: Api, tls: ssl.SSLContext | None = None) -> None:
         self.api = api
         self.tls = tls
+        self._encrypted = tls is not None
         self.half_closes = tls is None
         """A client that has finished sending may still wait for answers. Under TLS it has left."""
         if tls:
@@ -35,14 +39,11 @@ class Server:
         self.new_connection: Callable[[], asyncio.Protocol] = lambda: Connection(self)
         self.wire = Wire()
         self.spool = Spool()
-        self.beat = beat or Beat()
         self.connections: set[Connection] = set()
         self.tasks: set[asyncio.Task[None]] = set()
         self.streams = 0
         self.incoming_bytes = 0
         self.avoided = False
-        self.referring = self.refers_streams = False
-        """From the next sweep on, senders get the advice of `avoid`, and streams a comment of their own."""
         self.now = time.monotonic()
         """The time of the last sweep."""
         self.forgetters: list[Callable[[], None]] = []
@@ -52,7 +53,7 @@ class Server:
 
     async def listen(self, host: str, port: int) -> int:
         """Starts accepting connections. Returns the port, for a caller who passed 0."""
-        self.listener = Listener(self.new_connection, self.tls)
+        self.listener = Listener(self.new_connection, self.tls, self._refusal)
         return await self.listener.listen(host, port)
 
     async def run(self) -> None:
@@ -68,23 +69,18 @@ class Server:
                 connection.out.abort("shutdown")
             for task in self.tasks:
                 task.cancel()
-            self.beat.close()
             await asyncio.gather(*self.tasks, return_exceptions=True)
 
     async def sweep(self) -> None:
         self.now = time.monotonic()
-        self.wire.next_second(self.avoided or self.referring)
-        if self.api.next_expiry <= times.now_ms():
-            self.review_tokens()
-        self.beat.review(len(self.connections) - self.streams, self.now)
+        self.wire.next_second(self.avoided)
+        self.enforce_expiry()
         connections = list(self.connections)
         for start in range(0, len(connections), _SWEEP_SLICE):
             for connection in connections[start : start + _SWEEP_SLICE]:
                 if connection in self.connections:
                     connection.check_time(self.now)
-                    connection.out.advise(self.avoided or (self.referring and connection.sends_events))
-                    if self.refers_streams:
-                        connection.out.comment(REFER_COMMENT)
+                    connection.advise(self.avoided)
             await asyncio.sleep(0)
         behind = sorted((c.out for c in self.connections if c.out.congested), key=lambda out: out.unsent_bytes)
         room = limits.OUTGOING_BYTES
@@ -99,7 +95,12 @@ class Server:
             self.avoided = avoided
             self.wire.next_second(avoided)
             for connection in list(self.connections):
-                connection.out.advise(avoided)
+                connection.advise(avoided)
+
+    def enforce_expiry(self) -> None:
+        """Call before taking requests, since a repeated head is not checked again."""
+        if self.api.next_expiry < math.inf and self.api.next_expiry <= times.now_ms():
+            self.review_tokens()
 
     def enforce_revocations(self) -> None:
         """Call when the revoked tokens may have changed. Open connections and streams are not exempt from them."""
@@ -130,18 +131,26 @@ class Server:
         task.add_done_callback(self.tasks.discard)
         return task
 
-    def reserve(self, size: int) -> None:
-        """Counts bytes of request bodies against the server's limit, or gives them back if `size` is negative."""
+    @property
+    def is_short_of_room(self) -> bool:
+        return self.incoming_bytes > limits.INCOMING_BYTES // 2
+
+    def check_room(self, more: int, body_bytes: int) -> None:
+        """Raises unless the server can hold `more` of a body of this size."""
         # Small bodies keep a quarter to themselves, so that large uploads can't shut them out.
-        limit = limits.INCOMING_BYTES if size < limits.MIB else limits.INCOMING_BYTES * 3 // 4
-        if size > 0 and self.incoming_bytes + size > limit:
+        limit = limits.INCOMING_BYTES if body_bytes < limits.MIB else limits.INCOMING_BYTES * 3 // 4
+        if more and self.incoming_bytes + more > limit:
             raise Overloaded("this gateway is receiving as many bodies as it can hold; send it again shortly")
-        self.incoming_bytes += size
 
     @contextlib.contextmanager
     def holding(self, size: int) -> Iterator[None]:
-        self.reserve(size)
+        self.check_room(size, size)
+        self.incoming_bytes += size
         try:
             yield
         finally:
-            self.reserve(-size)
+            self.incoming_bytes -= size
+
+    def _refusal(self, cause: str) -> bytes:
+        """For a connection that is not opened. With TLS, there is no way to answer without a handshake."""
+        return b"" if self._encrypted else self.wire.whole(problem(Overloaded(_REFUSALS[cause])), False, False, False)

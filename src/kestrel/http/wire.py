@@ -2,6 +2,7 @@
 
 from collections.abc import Hashable, Mapping
 from email.utils import formatdate
+from functools import lru_cache
 from http import HTTPStatus
 
 from kestrel.hints import AVOID_HEADER
@@ -24,6 +25,11 @@ class Wire:
         self._date = formatdate(usegmt=True)
         self.json = self._head(200, JSON, True, _ANY_ORIGIN) + b"Content-Length: %d\r\n\r\n%b"
         """The commonest response, with places for its body's length and its body."""
+        self.ok = lru_cache(maxsize=1024)(self._ok)
+        """That response, for a body that many clients get."""
+
+    def _ok(self, body: bytes) -> bytes:
+        return self.json % (len(body), body)
 
     def whole(self, response: Response, keep_alive: bool, head_only: bool, public: bool) -> bytes:
         """Pages of other origins may read any answer but a `public` one, for which they would need no token."""

@@ -1,220 +1,236 @@
-"""`POST /v1/events`: decodes requests as they arrive, and sends their events on together."""
+"""`POST /v1/events`, in turns: read the requests, decode those admitted, send their events on, and answer.
+
+This is the shell that gives `Linger`, `Admission` and `Dispatcher` their sockets and clock.
+"""
 
 import asyncio
-import contextlib
-import re
+import sys
 import time
 from collections.abc import Callable
-from functools import lru_cache, partial
+from typing import Protocol
 
 from kestrel import limits, metrics
-from kestrel.counting.decode import Router, count_lines
-from kestrel.errors import KestrelError, Overloaded
-from kestrel.http.api import Exchange, Sender
-from kestrel.http.beat import Beat
-from kestrel.http.messages import JSON, NDJSON, Caller, Request, Response, UnsupportedType
+from kestrel.counting.decode import Router
+from kestrel.errors import KestrelError
+from kestrel.http.api import Exchange
+from kestrel.http.batching import SocketBatch
+from kestrel.http.messages import Caller, Request, problem
 from kestrel.http.unzip import unzip_small
-from kestrel.ingest.admission import Admission
-from kestrel.ingest.dispatch import Dispatcher
+from kestrel.ingest import bodies
+from kestrel.ingest.admission import REQUEST_WORK, TURN_WORK, Admission
+from kestrel.ingest.answers import Context, Invalid, RequestGroup
+from kestrel.ingest.bodies import Form
+from kestrel.ingest.dispatch import Dispatcher, PartitionBatch, Routes
 from kestrel.ingest.large import LargeBodies
-from kestrel.ingest.receipts import Receipts
-from kestrel.ingest.rejections import Rejections, cause_of, text_in_body
-from kestrel.ingest.requests import Answer, Parcel, RequestGroup, Ticket
-from kestrel.settings import Settings
-from kestrel.times import until_beat
+from kestrel.ingest.linger import Linger
+from kestrel.ingest.rejections import causes_of
+from kestrel.net.rpc import Network
+from kestrel.net.session import Session
+from kestrel.overload import Overload
+from kestrel.partition.submit import Submit, Submitted
+from kestrel.times import TICK_S, until_next
 
-_FULL_DELAY_S = 0.02
-_DELAY_PER_LEADER_S = 0.004
-"""A flush costs a message for each leader, so a large cluster flushes less often."""
-_LONGEST_DELAY_S = 0.08
-_DELAY_PER_REQUEST_S = 0.002
-_FLUSH_BYTES = 6 * limits.MIB
 _SMALL_BODY_BYTES = limits.MIB
 """Up to here, a body is decoded on the event loop."""
 _SMALL_ZIPPED_BYTES = 256 * limits.KIB
 _HARMLESS_BYTES = 16 * limits.KIB
-_TICK_S = 0.025
-_DOCUMENT_OPENING = re.compile(rb"(?:\xef\xbb\xbf)?\s{0,1024}(?:\[|\{\r?\n)")
-_BUSY = "this gateway is overloaded, and wrote none of the events; send them again, here or to another gateway"
+"""However many invalid events such a body has, listing them takes a few milliseconds at most."""
+_REVIEW_S = TICK_S / 2
+_LINES = Form.LINES
 
 
-class _Gathering:
-    """The requests since the last flush."""
+class Host(Protocol):
+    network: Network
+    overload: Overload
 
-    def __init__(self, partitions: int) -> None:
-        self.router = Router(partitions)
-        self.tickets: list[Ticket] = []
+    @property
+    def leaders(self) -> Routes: ...
 
 
 class Ingest:
     def __init__(
-        self, settings: Settings, dispatcher: Dispatcher, receipts: Receipts, rejections: Rejections, beat: Beat
+        self,
+        node: Host,
+        context: Context,
+        batch: SocketBatch,
+        connections: Callable[[], int],
+        clock: Callable[[], float] = time.monotonic,
     ) -> None:
-        self._rejections = rejections
-        self._beat = beat
-        self._settings = settings
-        self._dispatcher = dispatcher
-        self._receipts = receipts
-        self._admission = Admission()
-        self._large = LargeBodies(settings, dispatcher, receipts, rejections)
-        self._ordinary = _Gathering(settings.partitions)
-        self._favoured = _Gathering(settings.partitions)
-        """Modest senders' requests, kept apart while queues are full, because a parcel is refused whole."""
-        self._queues_are_full = False
-        self._gathered_bytes = 0
-        self._first_at = 0.0
-        self._last_requests = 0
-        self._flush_timer: asyncio.Handle | None = None
-
-    def admit(self, sender: Sender, size: int) -> None:
-        if size > _SMALL_BODY_BYTES:
-            self._large.check_room(size)
-
-    def failed(self, caller: Caller, error: KestrelError) -> None:
-        self._rejections.note_failure(caller, error)
-
-    def handle(self, exchange: Exchange, sender: Sender, request: Request, body: bytes) -> None:
-        self._take(sender, request, None, exchange, body)
-
-    def repeating(self, sender: Sender, request: Request) -> Callable[[Exchange, bytes], None]:
-        array = None
-        with contextlib.suppress(KestrelError):  # It is raised again for each request.
-            array = _stated_form(request)
-        return partial(self._take, sender, request, array)
-
-    def _take(self, sender: Sender, request: Request, array: bool | None, exchange: Exchange, body: bytes) -> None:
-        """`array` is the head's `_stated_form`, if that is known already."""
-        coding, admission, small = request.coding, self._admission, body
-        try:
-            if array is None and (array := _stated_form(request)) is None:
-                array = coding is not None or _DOCUMENT_OPENING.match(body) is not None
-            is_small = len(body) <= (_SMALL_ZIPPED_BYTES if coding else _SMALL_BODY_BYTES)
-            if coding and body and is_small and admission.has_room(sender):
-                unzipped = unzip_small(body, coding, _SMALL_BODY_BYTES)
-                is_small, small = (False, body) if unzipped is None else (True, unzipped)
-            size = len(small)
-            if not admission.admit(sender, size or len(body)):
-                admission.refused(exchange, sender)
-                exchange.respond(_shed(body, countable=not (array or coding)))
-                return
-            if not is_small or (size > _HARMLESS_BYTES and _is_junk(small, array)):
-                self._large.start(exchange, request, body, array, junk=is_small)
-                return
-            gathering = self._favoured if self._queues_are_full and admission.is_modest(sender) else self._ordinary
-            events, invalid = gathering.router.add(small, array)
-        except KestrelError as error:
-            self._rejections.note_failure(request.caller, error, b"" if coding else body)
-            raise
-        gathering.tickets.append((exchange, events, invalid, request))
-        if invalid:
-            index, reason = invalid[0]
-            text = partial(text_in_body, small, array, events, index)
-            self._rejections.note(request.caller, cause_of(reason), reason, len(invalid), text)
-        self._gathered_bytes += size
-        if self._flush_timer is None:
-            self._plan_flush()
-        if self._gathered_bytes >= _FLUSH_BYTES:
-            self._flush()
+        """`connections` counts those that may be sending events."""
+        self.batch = batch
+        self.dispatcher = Dispatcher(node.leaders, node.network.session_with, context.settings.partitions)
+        self._overload, self._context, self._connections, self._clock = node.overload, context, connections, clock
+        self._linger, self._admission = Linger(), Admission(self._decode, bodies.refusal)
+        self._large = LargeBodies(context, node.overload, self._start_group, self._offer)
+        self._router = Router(context.settings.partitions)
+        self._arrived: tuple[list[Exchange], list[bytes]] = [], []
+        self._decoded: tuple[list[Exchange], list[int], dict[int, Invalid]] = [], [], {}
+        self._groups: dict[RequestGroup, float] = {}
+        """Those that have unanswered requests, each with when it began."""
+        self._next_turn: asyncio.Handle | None = None
+        self._next_review: asyncio.Handle | None = None
+        self._due_at = self._reviewed_at = 0.0
+        self._watching = self._stopped = False
+        node.network.converse(Submitted, self._receive)
+        node.network.on_connect(self._send)
+        node.overload.watch(self._admission.wait_s)
 
     async def run(self) -> None:
+        self._watch(True)
         try:
-            beat, admission, dispatcher, lag_s = self._beat, self._admission, self._dispatcher, 0.0
-            while True:
-                alert = beat.strained or self._queues_are_full or lag_s > 2 * _TICK_S or dispatcher.needs_watching
-                before, pause_s = time.monotonic(), _TICK_S if alert else until_beat()
-                await asyncio.sleep(pause_s)
-                lag_s = max(0.0, time.monotonic() - before - pause_s)
-                metrics.LOOP_LAG_SECONDS.observe(lag_s)
-                admission.tick(_TICK_S + lag_s, dispatcher.take_excess(), pause_s - _TICK_S)
-                beat.answer_s, beat.strained = dispatcher.answer_s, not admission.is_calm
-                beat.senders, self._queues_are_full = admission.senders, dispatcher.was_full_lately
-                if dispatcher.needs_watching:
-                    if dispatcher.held_up:
-                        beat.hurry(time.monotonic())
-                    dispatcher.watch()
+            await asyncio.Event().wait()
         finally:
-            if self._flush_timer is not None:
-                self._flush_timer.cancel()
+            self._watch(False)
+            for timer in filter(None, (self._next_turn, self._next_review)):
+                timer.cancel()
+            self._stopped = True
+            self.batch.close()
             await self._large.close()
-            await self._dispatcher.close()
 
-    def _plan_flush(self) -> None:
-        """A lone sender never waits. The more requests shared the last flush, the longer the next waits for more."""
-        self._first_at = time.monotonic()
-        loop = asyncio.get_running_loop()
-        if self._beat.kept or self._beat.has_parked:
-            wait_s, beat = self._beat.next_flush()
-            self._flush_timer = loop.call_later(wait_s, self._flush_on_beat, beat)
-            return
-        company = self._last_requests - 1 if self._dispatcher.idle else self._last_requests + 1
-        if company > 0:
-            full = min(_LONGEST_DELAY_S, max(_FULL_DELAY_S, self._beat.leaders * _DELAY_PER_LEADER_S))
-            self._flush_timer = loop.call_later(min(full, company * _DELAY_PER_REQUEST_S), self._flush)
+    # What the server calls
+
+    def form_of(self, request: Request) -> Form:
+        return bodies.form_of(request)
+
+    def admit(self, size: int) -> None:
+        if size > _SMALL_BODY_BYTES:
+            self._large.admit(size)
+
+    def failed(self, caller: Caller, error: KestrelError) -> None:
+        self._context.rejections.note_failure(caller, error)
+
+    def handle(self, exchange: Exchange, body: bytes) -> None:
+        if len(body) > (_SMALL_ZIPPED_BYTES if exchange.form is Form.ZIPPED else _SMALL_BODY_BYTES):
+            self._large.start(exchange, body, bodies.is_document(exchange, body))
         else:
-            self._flush_timer = loop.call_soon(self._flush)
+            self._arrived[0].append(exchange)
+            self._arrived[1].append(body)
+            self._plan_turn()
 
-    def _flush_on_beat(self, beat: float) -> None:
-        self._beat.collect()
-        self._flush((beat, self._beat.after(beat)))
+    # Turns
 
-    def _flush(self, beats: tuple[float, float] | None = None) -> None:
-        if self._flush_timer is not None:
-            self._flush_timer.cancel()
-        self._flush_timer = None
-        self._beat.bytes += self._gathered_bytes
-        self._last_requests = self._gathered_bytes = 0
-        for gathering in (self._favoured, self._ordinary):
-            tickets, gathering.tickets = gathering.tickets, []
-            if tickets:
-                self._last_requests += len(tickets)
-                chunks = gathering.router.drain()
-                issue = self._receipts.issue
-                batch = RequestGroup(tickets, chunks, self._settings, issue, self._rejections, self._first_at)
-                batch.answer()  # Some requests may hold no valid event.
-                self._dispatcher.offer([Parcel(batch, chunk) for chunk in chunks], gathering is self._favoured)
-        self._beat.leaders = self._dispatcher.pump(beats)
-        self._beat.requests += self._last_requests
-        if self._beat.kept or self._beat.has_parked:
-            self._plan_flush()
+    def _watch(self, watching: bool) -> None:
+        """Between turns that are planned, the batched sockets must not wake the loop."""
+        if watching != self._watching:
+            self._watching = watching
+            if watching:
+                asyncio.get_running_loop().add_reader(self.batch.fileno(), self._plan_turn)
+            else:
+                asyncio.get_running_loop().remove_reader(self.batch.fileno())
 
+    def _plan_turn(self, at_once: bool = False) -> None:
+        if self._next_turn is None and not self._stopped:
+            wait_s = 0.0 if at_once or not self._linger.period_s else until_next(self._linger.period_s)
+            self._due_at, self._next_turn = (
+                self._clock() + wait_s,
+                asyncio.get_running_loop().call_later(wait_s, self._turn),
+            )
+            if wait_s:
+                self._watch(False)
 
-def _is_junk(body: bytes, array: bool) -> bool:
-    """Whether it has more items than valid events could fit. Each costs a rejection, which is far longer than it."""
-    return (array and 8 * body.count(b",") > len(body)) or (10 if array else 48) * count_lines(body) > len(body)
+    def _turn(self) -> None:
+        exchanges, arrived = self._arrived
+        more = self.batch.read(exchanges, arrived, 8 * TURN_WORK)
+        self._arrived, self._next_turn, now = ([], []), None, self._clock()
+        work = sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
+        self._linger.update(len(arrived), work, self._connections(), now)
+        piece_bytes = self.dispatcher.piece_bytes
+        self._admission.turn(zip(exchanges, arrived, strict=True), self._overload.level, piece_bytes < sys.maxsize, now)
+        if self._groups or self._admission.has_refusals:
+            self._review(now)
+        if self._decoded[0]:
+            decoded, self._decoded = self._decoded, ([], [], {})
+            if metrics.is_sampled():
+                metrics.WAITS.kernel.observe(max(0.0, now - self._due_at) + self._admission.wait_s(now))
+            self._offer(self._start_group(RequestGroup(self._context, *decoded, self._router.drain(piece_bytes)), now))
+        if more or self._admission.has_waiting:
+            self._watch(False)
+            self._plan_turn(at_once=True)
+        elif arrived and self._linger.period_s:
+            self._plan_turn()
+        else:
+            self._watch(True)
+            self._plan_review()
 
+    def _decode(self, exchange: Exchange, sent: bytes) -> int:
+        body, document = sent, False
+        try:
+            if exchange.form is not _LINES:
+                document = bodies.is_document(exchange, sent)
+                if sent and (coding := exchange.head.request.coding):
+                    if (unzipped := unzip_small(sent, coding, _SMALL_BODY_BYTES)) is None:
+                        self._large.start(exchange, sent, document)
+                        return _SMALL_BODY_BYTES
+                    body = unzipped
+            if len(body) > _HARMLESS_BYTES and bodies.is_junk(body, document):
+                self._large.start(exchange, sent, document, junk=True)
+                return len(body)
+            events, invalid = self._router.add(body, document)
+        except KestrelError as error:
+            request = exchange.head.request
+            self._context.rejections.note_failure(request.caller, error, b"" if request.coding else sent)
+            exchange.respond(problem(error))
+            return len(body)
+        exchanges, counts, invalids = self._decoded
+        exchanges.append(exchange)
+        counts.append(events)
+        if not invalid:
+            return len(body)
+        invalids[len(counts) - 1] = Invalid(causes := causes_of(invalid), invalid)
+        self._context.rejections.note_invalid(exchange.head.request.caller, causes, body, document, events)
+        return len(body) + REQUEST_WORK * len(invalid) // 2
 
-def _stated_form(request: Request) -> bool | None:
-    """Whether the head announces a JSON document, rather than lines. Raises if it is not valid."""
-    if request.query:
-        request.flag("lenient")
-    return _is_array(request.headers.get("content-type", ""))
+    def _start_group(self, group: RequestGroup, now: float | None = None) -> list[PartitionBatch]:
+        self._groups[group] = self._clock() if now is None else now
+        return list(group.unsettled)
 
+    def _offer(self, batches: list[PartitionBatch]) -> None:
+        self.dispatcher.offer(batches, self._clock())
+        self._send()
+        self._answer()
+        self._plan_review()
 
-@lru_cache(maxsize=64)
-def _is_array(content_type: str) -> bool | None:
-    """None for the types that clients send when they were told none."""
-    media_type = content_type.partition(";")[0].strip().lower()
-    if media_type in ("", "text/plain", "application/x-www-form-urlencoded"):
-        return None
-    if media_type not in (JSON, NDJSON, "application/ndjson", "application/jsonl"):
-        raise UnsupportedType(f"Content-Type is {media_type[:64]}; send {NDJSON} or {JSON}")
-    return media_type == JSON
+    def _send(self) -> None:
+        if self.dispatcher.sendable:
+            for session, parts in self.dispatcher.take_parts(self._clock()).items():
+                session.send(Submit(parts, self._linger.period_s))
 
+    def _receive(self, session: Session, message: Submitted) -> None:
+        round_trip_s = self.dispatcher.receive(message, self._clock())
+        if metrics.is_sampled():
+            metrics.WAITS.network.observe(max(0.0, round_trip_s - message.held_s))
+        self._send()
+        self._answer()
 
-_SHED_REQUESTS = metrics.SHED_REQUESTS.labels("busy")
-_SHED_EVENTS = (metrics.REFUSALS.labels("busy"), metrics.EVENTS.labels("refused"))
+    def _answer(self, partly_before: float = float("-inf")) -> None:
+        """Answers the groups that have all their results, and what can be answered of those that began before then."""
+        for group in [group for group, began in self._groups.items() if not group.unsettled or began < partly_before]:
+            if group not in self._groups:  # An answer can let a pipelined request in, which may have come here first.
+                continue
+            if not group.unsettled:
+                metrics.ACKNOWLEDGE_SECONDS.observe(self._clock() - self._groups.pop(group))
+            saved, answers, others = group.take_answers()
+            self.batch.respond_ok(saved, answers)
+            for exchange, response in others:
+                exchange.respond(response)
 
+    # What waits for longer than a turn
 
-def _shed(body: bytes, countable: bool) -> Response:
-    """Refuses a request without decoding it."""
-    _SHED_REQUESTS.inc()
-    if not countable or (events := count_lines(body)) > limits.EVENTS_IN_BODY:
-        raise Overloaded(_BUSY)
-    for counter in _SHED_EVENTS:
-        counter.inc(events)
-    return _all_refused(events) if events <= 1024 else _all_refused.__wrapped__(events)
+    def _plan_review(self) -> None:
+        """While turns keep coming they do the review, and no timer need wake the process for it."""
+        if self._watching and self._next_review is None and (self._groups or self._admission.has_refusals):
+            self._next_review = asyncio.get_running_loop().call_later(_REVIEW_S, self._review_again)
 
+    def _review_again(self) -> None:
+        self._next_review = None
+        self._review(self._clock())
+        self._plan_review()
 
-@lru_cache(maxsize=1024)
-def _all_refused(events: int) -> Response:
-    return Answer(0, refused=list(range(events))).response()
+    def _review(self, now: float) -> None:
+        if now >= self._reviewed_at + _REVIEW_S / 2:
+            self._reviewed_at = now
+            for exchange, response in list(self._admission.refusals(now)):
+                exchange.respond(response)
+            self.dispatcher.review(now)
+            self._send()
+            self._answer(now - _REVIEW_S / 2)

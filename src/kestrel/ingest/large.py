@@ -1,49 +1,57 @@
 """Bodies too large to decode on the event loop, or to hand to a leader in one piece."""
 
 import asyncio
+import contextlib
 import logging
-import time
+from collections import defaultdict
+from collections.abc import Callable
 
 from kestrel import limits, metrics
 from kestrel.counting.decode import Chunk, Router
 from kestrel.errors import KestrelError, Overloaded
 from kestrel.http.api import Exchange
-from kestrel.http.messages import Coding, Request, problem
+from kestrel.http.messages import Coding, problem
 from kestrel.http.unzip import claimed_size, inflate
-from kestrel.ingest.dispatch import Dispatcher
-from kestrel.ingest.receipts import Receipts
-from kestrel.ingest.rejections import Rejections, cause_of, text_in_body
-from kestrel.ingest.requests import MANY_INVALID, Parcel, RequestGroup, Written
+from kestrel.ingest.answers import Context, Invalid, RequestGroup
+from kestrel.ingest.dispatch import PartitionBatch
+from kestrel.ingest.rejections import SEARCHED_BYTES, causes_of
+from kestrel.overload import Level, Overload
 from kestrel.partition.submit import Result
-from kestrel.settings import Settings
 
 log = logging.getLogger(__name__)
 
-_PARCEL_BYTES = 512 * limits.KIB
+_PIECE_BYTES = 512 * limits.KIB
+_PIECES_IN_FLIGHT = 2
+"""For each partition, from all large bodies together. Live events wait behind no more than these."""
 
 
 class LargeBodies:
-    """Decodes one at a time on a thread, and feeds each partition one parcel at a time, between live traffic."""
+    """Decodes one at a time on a thread. Each then draws its partitions' credit piece by piece."""
 
-    def __init__(self, settings: Settings, dispatcher: Dispatcher, receipts: Receipts, rejections: Rejections) -> None:
-        self._rejections = rejections
-        self._settings = settings
-        self._dispatcher = dispatcher
-        self._receipts = receipts
+    def __init__(
+        self,
+        context: Context,
+        overload: Overload,
+        start_group: Callable[[RequestGroup], list[PartitionBatch]],
+        offer: Callable[[list[PartitionBatch]], None],
+    ) -> None:
+        self._context, self._overload, self._start_group, self._offer = context, overload, start_group, offer
         self._decoder = asyncio.Lock()
         self._junk = asyncio.Lock()
         """Bodies that look mostly invalid take turns of their own, so that they hold up no import."""
+        self._places = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(_PIECES_IN_FLIGHT))
         self._sizes: dict[asyncio.Task[None], int] = {}
 
-    def check_room(self, size: int) -> None:
-        if sum(self._sizes.values()) + size > limits.LARGE_BODY_BYTES:
-            metrics.SHED_REQUESTS.labels("large_bodies").inc()
-            raise Overloaded("this gateway holds as many large bodies as it can; send it again shortly")
+    def admit(self, size: int) -> None:
+        """While events are being shed, these are the heaviest requests of all. One at a time still gets through."""
+        if self._sizes and self._overload.level is Level.EVENTS:
+            size = limits.LARGE_BODY_BYTES
+        self._check_room(size)
 
-    def start(self, exchange: Exchange, request: Request, body: bytes, array: bool, junk: bool = False) -> None:
-        size = max(len(body), limits.MIB, min(claimed_size(body, request.coding), limits.BODY_BYTES_UNZIPPED))
-        self.check_room(size)
-        task = asyncio.create_task(self._ingest(exchange, request, [body], array, junk))
+    def start(self, exchange: Exchange, body: bytes, document: bool, junk: bool = False) -> None:
+        unzipped = min(claimed_size(body, exchange.head.request.coding), limits.BODY_BYTES_UNZIPPED)
+        self.admit(size := max(len(body), limits.MIB, unzipped))
+        task = asyncio.create_task(self._ingest(exchange, [body], document, junk))
         self._sizes[task] = size
         task.add_done_callback(self._sizes.pop)
 
@@ -52,57 +60,67 @@ class LargeBodies:
             task.cancel()
         await asyncio.gather(*self._sizes, return_exceptions=True)
 
-    async def _ingest(self, exchange: Exchange, request: Request, body: list[bytes], array: bool, junk: bool) -> None:
+    def _check_room(self, size: int) -> None:
+        if sum(self._sizes.values()) + size > limits.LARGE_BODY_BYTES:
+            metrics.SHED_REQUESTS.labels("large_bodies").inc()
+            raise Overloaded("this gateway holds as many large bodies as it can; send it again shortly")
+
+    async def _ingest(self, exchange: Exchange, body: list[bytes], document: bool, junk: bool) -> None:
         """The body comes in a list, so that it can be let go once it is decoded."""
-        started = time.monotonic()
+        request, rejections = exchange.head.request, self._context.rejections
         try:
             async with self._junk if junk else self._decoder:
-                events, invalid, chunks, text = await asyncio.to_thread(self._decode, body.pop(), request.coding, array)
-                for _, reason in invalid[:1]:
-                    self._rejections.note(request.caller, cause_of(reason), reason, len(invalid), lambda: text)
-                rejected = await Written.of(invalid) if len(invalid) > MANY_INVALID else invalid
+                events, invalid, chunks, text = await asyncio.to_thread(
+                    self._decode, body.pop(), request.coding, document
+                )
+                rejections.note_invalid(request.caller, invalid.causes, text, document, events)
+                await invalid.write_down()
             if task := asyncio.current_task():
                 self._sizes[task] = 0
-                self.check_room(size := sum(chunk.size for chunk in chunks))
+                self._check_room(size := sum(chunk.size for chunk in chunks))
                 self._sizes[task] = size
         except KestrelError as error:
-            self._rejections.note_failure(request.caller, error)
+            rejections.note_failure(request.caller, error)
             exchange.respond(problem(error))
             return
         except Exception:
             log.exception("decoding a large body failed")
             exchange.respond(problem(KestrelError("the gateway met a bug; its log has the details")))
             return
-        ticket = exchange, events, rejected, request
-        batch = RequestGroup([ticket], chunks, self._settings, self._receipts.issue, self._rejections, started)
-        shares: dict[int, list[Parcel]] = {}
-        for chunk in chunks:
-            shares.setdefault(chunk.partition, []).append(Parcel(batch, chunk))
-        batch.answer()  # It may hold no valid event.
-        await asyncio.gather(*(self._deliver(parcels) for parcels in shares.values()))
+        group = RequestGroup(self._context, [exchange], [events], {0: invalid} if invalid.causes else {}, chunks)
+        pieces, taken = defaultdict[int, list[PartitionBatch]](list), dict[PartitionBatch, asyncio.Future[bool]]()
+        for batch in self._start_group(group):
+            pieces[batch.chunk.partition].append(batch)
 
-    def _decode(
-        self, body: bytes, coding: Coding | None, array: bool
-    ) -> tuple[int, list[tuple[int, str]], list[Chunk], str]:
-        """The last item is the text of the first invalid event."""
+        def settled(batch: PartitionBatch, result: Result) -> None:
+            if (waiter := taken.pop(batch, None)) and not waiter.done():
+                waiter.set_result(result.status == "done")
+
+        group.on_settled = settled
+        await asyncio.gather(*(self._deliver(batches, taken) for batches in pieces.values()))
+        self._offer([])  # It answers a group whose last pieces were never offered.
+
+    def _decode(self, body: bytes, coding: Coding | None, document: bool) -> tuple[int, Invalid, list[Chunk], bytes]:
+        """The last item is the beginning of the unzipped body, if any event is invalid."""
         content = bytearray()
         if coding:
             for piece in inflate(body, coding, limits.BODY_BYTES_UNZIPPED):
                 content += piece
-        router = Router(self._settings.partitions)
-        events, invalid = router.add(content if coding else body, array)
-        text = text_in_body(content if coding else body, array, events, invalid[0][0]) if invalid else ""
-        return events, invalid, router.drain(_PARCEL_BYTES), text
+        router = Router(self._context.settings.partitions)
+        events, invalid = router.add(content if coding else body, document)
+        text = bytes((content if coding else body)[:SEARCHED_BYTES]) if invalid else b""
+        return events, Invalid(causes_of(invalid), invalid), router.drain(_PIECE_BYTES), text
 
-    async def _deliver(self, parcels: list[Parcel]) -> None:
-        """Sends one partition's parcels in order. After one fails, the rest are refused without waiting."""
-        batch, failed = parcels[0].batch, False
-        for parcel in parcels:
-            if failed:
-                batch.settle(parcel, Result("refused"), "lane_full")
-            else:
-                parcel.accepted = asyncio.get_running_loop().create_future()
-                self._dispatcher.offer([parcel])
-                asyncio.get_running_loop().call_soon(self._dispatcher.pump)
-                failed = not await parcel.accepted
-        batch.answer()
+    async def _deliver(self, batches: list[PartitionBatch], taken: dict[PartitionBatch, asyncio.Future[bool]]) -> None:
+        """Sends one partition's pieces in order. After one fails, the rest are refused without waiting."""
+        places, unsent = self._places[batches[0].chunk.partition], batches[::-1]
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(limits.INGEST_DEADLINE_S) as deadline, places:
+                deadline.reschedule(None)
+                while unsent:
+                    waiter = taken[unsent[-1]] = asyncio.get_running_loop().create_future()
+                    self._offer([unsent.pop()])
+                    if not await waiter:
+                        break
+        for batch in unsent:
+            batch.owner.settle(batch, Result("refused"), "credit")

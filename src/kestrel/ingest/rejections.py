@@ -76,6 +76,8 @@ class Cause:
     index: int
     reason: str
     count: int = 0
+    run_together: bool = False
+    """Some line has more than one value."""
 
 
 class _File(Struct):
@@ -178,6 +180,7 @@ def causes_of(invalid: Iterable[tuple[int, str]]) -> list[Cause]:
         if (name := cause_of(reason)) not in causes:
             causes[name] = Cause(name, index, reason)
         causes[name].count += 1
+        causes[name].run_together |= reason.startswith("more follows")
     return [*causes.values()]
 
 

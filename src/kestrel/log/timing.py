@@ -2,7 +2,8 @@
 
 from typing import NamedTuple
 
-HEARTBEAT = 0.1
+HEARTBEAT = 0.09
+"""A little under the period at which replicas are polled, so that each poll of an idle leader sends one."""
 TICK = 0.5
 """An idle leader appends a clock tick this often."""
 SILENCE = 0.5

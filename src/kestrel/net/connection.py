@@ -1,6 +1,6 @@
 """One TCP connection: framing, the proof of the cluster secret, and the calls that wait on it.
 
-The dialling side sends requests and messages. The accepting side sends only replies. Either proves its secrets again
+The dialling side sends requests and messages. The accepting side only replies to them. Either proves its secrets again
 when they change, and the connection lasts for as long as the two share one.
 """
 
@@ -113,6 +113,14 @@ class Connection(asyncio.Protocol):
             self._counters.messages_sent += 1
             self._counters.bytes_sent += len(header) + len(body)
 
+    @property
+    def closed(self) -> bool:
+        return self.transport.is_closing()
+
+    def send(self, message: object) -> None:
+        """As a `Session`."""
+        self.write(Kind.MESSAGE, codec.topic_of(type(message)), 0, codec.encode(message))
+
     def abort(self) -> None:
         self.transport.abort()
 
@@ -215,8 +223,16 @@ class Accepted(Connection):
 class Dialled(Connection):
     _side, _other_side = "dial", "accept"
 
-    def __init__(self, identity: Identity, counters: Counters, peer: str, bulk: bool) -> None:
+    def __init__(
+        self,
+        identity: Identity,
+        counters: Counters,
+        peer: str,
+        bulk: bool,
+        deliver: Callable[[Connection, Frame], None],
+    ) -> None:
         super().__init__(identity, counters)
+        self._deliver = deliver
         self.peer, self.bulk = peer, bulk
         self.greeted = asyncio.Event()
         """Set when the handshake has ended, either way."""
@@ -267,6 +283,9 @@ class Dialled(Connection):
             raise Malformed("it did not prove the cluster secret")
 
     def _receive(self, frame: Frame) -> None:
+        if frame.kind == Kind.MESSAGE:
+            self._deliver(self, frame)
+            return
         if frame.kind not in (Kind.REPLY, Kind.ERROR):
             raise Malformed(f"a frame of kind {frame.kind} is not a reply")
         reply, reply_type = self.calls.get(frame.call, (None, None))

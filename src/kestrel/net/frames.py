@@ -7,7 +7,7 @@ from enum import IntEnum
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
-VERSION = 2
+VERSION = 3
 MESSAGE_BYTES = 256 * 1024 * 1024
 HANDSHAKE_BYTES = 1024
 

@@ -16,7 +16,10 @@ WAITING_MESSAGES = 256
 
 
 class Link:
-    def __init__(self, peer: str, dial: Callable[[], Awaitable[Dialled]], counters: Counters) -> None:
+    def __init__(
+        self, peer: str, dial: Callable[[], Awaitable[Dialled]], counters: Counters, opened: Callable[[], None]
+    ) -> None:
+        self._opened = opened
         self.used = True
         self._peer = peer
         self._dial = dial
@@ -42,6 +45,10 @@ class Link:
             self._waiting_bytes += len(body)
             return
         self._counters.messages_dropped += 1
+
+    def session(self) -> Dialled | None:
+        connection = self._connect()
+        return connection if connection and connection.transport.get_write_buffer_size() < BUFFER_BYTES else None
 
     async def call(self, topic: int, body: bytes, reply_type: Any, timeout: float) -> Any:
         connection = self._connect()
@@ -82,6 +89,7 @@ class Link:
             self.follow_keyring()
             for topic, body in self._waiting:
                 self._connection.write(Kind.MESSAGE, topic, 0, body)
+            asyncio.get_running_loop().call_soon(self._opened)
         except (OSError, KestrelError, LookupError, ValueError) as error:
             self._failure = str(error) or "it did not answer"
             self._retry_at = time.monotonic() + BACK_OFF_S

@@ -9,10 +9,11 @@ from typing import Any, TypeVar, overload
 from kestrel.errors import Invalid, KestrelError, Overloaded, Unconfirmed, Unreachable
 from kestrel.keyring import Keyring
 from kestrel.net import codec
-from kestrel.net.connection import Accepted, Counters, Dialled, Identity
+from kestrel.net.connection import Accepted, Connection, Counters, Dialled, Identity
 from kestrel.net.dial import dial
 from kestrel.net.frames import MESSAGE_BYTES, Frame, Kind, Malformed
 from kestrel.net.link import Link
+from kestrel.net.session import Session
 from kestrel.net.tls import Tls
 
 log = logging.getLogger(__name__)
@@ -24,6 +25,18 @@ UNPROVEN_CONNECTIONS = 4096
 REQUESTS_IN_PROGRESS = 16_384
 """For each connection, as are the bytes."""
 REQUEST_BYTES_IN_PROGRESS = 256 * 1024 * 1024
+
+
+class _Loopback:
+    """A node's session with itself."""
+
+    closed = False
+
+    def __init__(self, name: str, notify: Callable[[int, Session, object], None]) -> None:
+        self.peer, self._notify = name, notify
+
+    def send(self, message: object) -> None:
+        asyncio.get_running_loop().call_soon(self._notify, codec.topic_of(type(message)), self, message)
 
 
 class Network:
@@ -39,7 +52,9 @@ class Network:
         self._resolve = resolve
         self._tls = tls
         self._handlers: dict[int, tuple[type, Callable[[Any], Awaitable[Any]]]] = {}
-        self._listeners: dict[int, tuple[type, Callable[[str, Any], object]]] = {}
+        self._listeners: dict[int, tuple[type, Callable[[Session, Any], object]]] = {}
+        self._loopback = _Loopback(name, self._notify)
+        self._connect_observers: list[Callable[[], None]] = []
         self._stoppable: set[int] = set()
         self._links: dict[tuple[str, bool], Link] = {}
         self._unproven: dict[Accepted, None] = {}
@@ -73,7 +88,18 @@ class Network:
             self._stoppable.add(codec.topic_of(request_type))
 
     def listen(self, message_type: type[T], handler: Callable[[str, T], object]) -> None:
+        self.converse(message_type, lambda session, message: handler(session.peer, message))
+
+    def converse(self, message_type: type[T], handler: Callable[[Session, T], object]) -> None:
+        """`listen`, for a handler that answers on the session that the message came by."""
         _register(self._listeners, message_type, handler)
+
+    def session_with(self, node: str) -> Session | None:
+        """None while there is no connection, or the peer is not reading. It dials, and `on_connect` follows."""
+        return self._loopback if node == self.name else self._link(node, False).session()
+
+    def on_connect(self, observer: Callable[[], None]) -> None:
+        self._connect_observers.append(observer)
 
     @overload
     async def call(self, node: str, request: object, reply_type: type[T], timeout: float, bulk: bool = False) -> T: ...
@@ -93,19 +119,22 @@ class Network:
 
     def send(self, node: str, message: object) -> None:
         """One-way and ordered, but dropped while the peer is down or its buffer is full."""
-        topic = codec.topic_of(type(message))
         if node == self.name:
-            asyncio.get_running_loop().call_soon(self._notify, topic, node, message)
+            self._loopback.send(message)
         else:
-            self._link(node, False).send(topic, _encode(message))
+            self._link(node, False).send(codec.topic_of(type(message)), _encode(message))
+
+    def _connected(self) -> None:
+        for observer in self._connect_observers:
+            observer()
 
     def _link(self, node: str, bulk: bool) -> Link:
         if (link := self._links.get((node, bulk))) is None:
-            link = self._links[node, bulk] = Link(node, partial(self._dial, node, bulk), self.counters)
+            link = self._links[node, bulk] = Link(node, partial(self._dial, node, bulk), self.counters, self._connected)
         return link
 
     async def _dial(self, node: str, bulk: bool) -> Dialled:
-        connection = Dialled(self._identity, self.counters, node, bulk)
+        connection = Dialled(self._identity, self.counters, node, bulk, self._take_message)
         try:
             await dial(await self._resolve(node), connection, self._tls.client_context() if self._tls else None)
         finally:
@@ -149,10 +178,13 @@ class Network:
                 del self._unproven[oldest]
                 oldest.abort()
 
+    def _take_message(self, connection: Connection, frame: Frame) -> None:
+        if listener := self._listeners.get(frame.topic):
+            self._notify(frame.topic, connection, codec.decode(frame.body, listener[0]))
+
     def _receive(self, connection: Accepted, frame: Frame) -> None:
         if frame.kind == Kind.MESSAGE:
-            if listener := self._listeners.get(frame.topic):
-                self._notify(frame.topic, connection.peer, codec.decode(frame.body, listener[0]))
+            self._take_message(connection, frame)
         elif frame.kind == Kind.REQUEST:
             try:
                 request_type, handler = self._handler(frame.topic)
@@ -181,12 +213,12 @@ class Network:
         connection.request_bytes -= size
         connection.stoppable.pop(call, None)
 
-    def _notify(self, topic: int, sender: str, message: object) -> None:
+    def _notify(self, topic: int, session: Session, message: object) -> None:
         if listener := self._listeners.get(topic):
             try:
-                listener[1](sender, message)
+                listener[1](session, message)
             except Exception:
-                log.exception("handling %s from %s failed", type(message).__name__, sender)
+                log.exception("handling %s from %s failed", type(message).__name__, session.peer)
 
     def _handler(self, topic: int) -> tuple[type, Callable[[Any], Awaitable[Any]]]:
         if found := self._handlers.get(topic):

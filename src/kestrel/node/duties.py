@@ -67,7 +67,7 @@ async def screen_events(node: Node, partition: Partition) -> bool:
     except Exception:
         intake.turn_away()
         raise
-    waiting = [id(part) for part, _ in intake.queued[: len(parts)]] == list(map(id, parts))
+    waiting = [id(each.part) for each in intake.queued[: len(parts)]] == list(map(id, parts))
     if waiting and scopes == partition.scopes(parts):
         partition.write_queued(now := node.now(), screen.decide(partition.timeline, parts, findings, now.monotonic))
         node.replication.wake(partition)

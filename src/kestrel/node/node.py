@@ -43,6 +43,7 @@ from kestrel.net.certificates import Certificates
 from kestrel.net.rpc import Network
 from kestrel.node import duties, relations, warming
 from kestrel.node.report import describe
+from kestrel.overload import Overload
 from kestrel.partition.partition import Partition
 from kestrel.partition.replication import Replication
 from kestrel.partition.scrub import scrub_logs
@@ -82,6 +83,7 @@ class Node:
         self._secrets = SecretKeeper(config, view)
         self.keyring, self.certificates = self._secrets.keyring, certificates
         self.network = Network(config.name, self.keyring, view.resolve, certificates)
+        self.overload = Overload()
         self.replication = Replication(self)
         self.partitions = self.replication.partitions
         self.wal = Wal(config.dir / "log", self.replication.wake_all)

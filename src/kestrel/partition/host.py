@@ -12,6 +12,7 @@ if TYPE_CHECKING:
     from kestrel.log.messages import Fitness
     from kestrel.log.timing import Now
     from kestrel.net.rpc import Network
+    from kestrel.overload import Overload
     from kestrel.partition.partition import Partition
     from kestrel.partition.replication import Replication
     from kestrel.storage.wal import Wal
@@ -20,8 +21,6 @@ T = TypeVar("T")
 
 
 class Pacing(Protocol):
-    def note_wait(self, seconds: float) -> None: ...
-
     async def spend(self, size: int, essential: bool) -> None: ...
 
 
@@ -29,6 +28,7 @@ class Host(Protocol):
     name: str
     view: ClusterView
     network: Network
+    overload: Overload
     wal: Wal
     partitions: dict[int, Partition]
     replication: Replication

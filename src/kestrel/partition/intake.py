@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Callable
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -9,11 +10,13 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from kestrel.counting.batches import unpacked_size
+from kestrel import metrics
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
 from kestrel.log.timing import Now
+from kestrel.net.session import Session
 from kestrel.partition.admission import Admitted, Pressure, Terms, admit
+from kestrel.partition.credits import Credits
 from kestrel.partition.screen import Exemptions
 from kestrel.partition.submit import Outcome, Part, Result
 from kestrel.timeline.records import Exempt, encode_record
@@ -22,21 +25,32 @@ ENTRY_BYTES = 2 << 20
 """Parts are joined up to this size, so that folding one entry never holds the loop for long."""
 SCREENED_BYTES = 4 << 20
 
-_Waiter = asyncio.Future[Result]
+
+class Submission(NamedTuple):
+    part: Part
+    session: Session
+    arrived: float
+
+
+Reply = Callable[[Submission, Result, int], None]
+"""The last argument is the gateway's credit."""
+_Group = list[tuple[Admitted, Submission]]
 
 
 class _Written(NamedTuple):
     entry: Entry
     at: float
-    parts: list[tuple[Admitted, _Waiter]]
+    parts: _Group
 
 
 class Intake:
-    def __init__(self) -> None:
+    def __init__(self, reply: Reply) -> None:
         self.bytes = 0
         """Queued, or written and not yet folded."""
-        self.queued: list[tuple[Part, _Waiter]] = []
+        self.queued: list[Submission] = []
+        self._reply, self._credits = reply, Credits()
         self._written: deque[_Written] = deque()
+        self._awaited: list[tuple[Submission, asyncio.Future[None]]] = []
 
     def waited(self, now: Now) -> float:
         """For how long the oldest entry has been on its way."""
@@ -44,17 +58,27 @@ class Intake:
 
     async def settled(self, timeout: float) -> None:
         """Waits, for at most `timeout`, until the events now on their way have been folded or turned away."""
-        if newest := self.queued or (self._written and self._written[-1].parts):
-            await asyncio.wait([newest[-1][1]], timeout=timeout)
+        if self.queued or self._written:
+            newest = self.queued[-1] if self.queued else self._written[-1].parts[-1][1]
+            self._awaited.append((newest, waiter := asyncio.get_running_loop().create_future()))
+            await asyncio.wait([waiter], timeout=timeout)
 
     def first_parts(self) -> list[Part]:
         """As many of the queued parts as are screened together."""
-        sizes = accumulate((part.size for part, _ in self.queued), initial=0)
-        return [part for (part, _), before in zip(self.queued, sizes, strict=False) if before < SCREENED_BYTES]
+        sizes = accumulate((each.part.size for each in self.queued), initial=0)
+        return [each.part for each, before in zip(self.queued, sizes, strict=False) if before < SCREENED_BYTES]
 
-    def add(self, part: Part, waiter: _Waiter) -> None:
-        self.queued.append((part, waiter))
-        self.bytes += part.size
+    def add(self, submission: Submission) -> None:
+        self.queued.append(submission)
+        self.bytes += submission.part.size
+
+    def answer(self, submission: Submission, result: Result) -> None:
+        self._reply(submission, result, self._credits.of(submission.session.peer))
+        if self._awaited:
+            for awaited, waiter in self._awaited:
+                if awaited is submission:
+                    waiter.set_result(None)
+            self._awaited = [each for each in self._awaited if not each[1].done()]
 
     def write(
         self,
@@ -67,55 +91,65 @@ class Intake:
         """Writes all that is queued, or the first parts, one for each item of `screened`. Returns what it exempted."""
         clocks = leader.clocks(now)
         time = clocks.time
-        group: list[tuple[Admitted, _Waiter]] = []
+        group: _Group = []
         size = 0
         screened = screened or [[]] * len(self.queued)
         queued, self.queued = self.queued[: len(screened)], self.queued[len(screened) :]
         exempted: Exemptions = []
-        for (part, waiter), exemptions in zip(queued, screened, strict=True):
-            admitted = admit(part, terms, clocks, load)
-            self.bytes -= part.size - (own := unpacked_size(admitted.rows))
+        for submission, exemptions in zip(queued, screened, strict=True):
+            admitted = admit(part := submission.part, terms, clocks, load)
             if not admitted.written:
-                _answer(waiter, admitted.result(None, 0, time))
+                self.bytes -= part.size
+                self.answer(submission, admitted.result(None, 0, time))
                 continue
-            if group and (exemptions or size + own > ENTRY_BYTES):
+            if group and (exemptions or size + part.size > ENTRY_BYTES):
                 self._append(leader, now, time, group)
                 group, size = [], 0
             if exemptions := _among_written(exemptions, admitted):
                 leader.append(now, time, encode_record(Exempt(tuple(exemptions))))
                 exempted += exemptions
-            group.append((admitted, waiter))
-            size += own
+            group.append((admitted, submission))
+            size += part.size
         if group:
             self._append(leader, now, time, group)
         return exempted
 
-    def folded(self, entry: Entry, pending: NDArray[np.bool_] | None) -> None:
+    def folded(self, entry: Entry, pending: NDArray[np.bool_] | None, began: float, now: float) -> None:
+        """`began` is when folding this entry did."""
         if not self._written or self._written[0].entry.position != entry.position:
             return
-        self.bytes -= unpacked_size(entry.payload)
+        _, written_at, parts = self._written.popleft()
         start = 0
-        for admitted, waiter in self._written.popleft().parts:
+        for admitted, submission in parts:
+            part, session, arrived = submission
+            self.bytes -= part.size
+            self._credits.saved(session.peer, part.size, part.waited_s + now - arrived, now)
             own = None if pending is None else pending[start : start + admitted.written]
-            _answer(waiter, admitted.result(own, entry.last, entry.time))
+            self.answer(submission, admitted.result(own, entry.last, entry.time))
             start += admitted.written
+        if metrics.is_sampled():
+            first = parts[0][1]
+            metrics.WAITS.gateway.observe(first.part.waited_s)
+            metrics.WAITS.leader.observe(written_at - first.arrived)
+            metrics.WAITS.commit.observe(began - written_at)
+            metrics.WAITS.fold.observe(now - began)
 
     def turn_away(self) -> None:
         """Send what is not yet written back to its gateways."""
-        for part, waiter in self.queued:
-            self.bytes -= part.size
-            _answer(waiter, Result("not_leader"))
+        for submission in self.queued:
+            self.bytes -= submission.part.size
+            self.answer(submission, Result("not_leader"))
         self.queued.clear()
 
     def give_up(self) -> None:
         self.turn_away()
         for written in self._written:
-            for _, waiter in written.parts:
-                _answer(waiter, Result("unconfirmed"))
+            for _, submission in written.parts:
+                self.answer(submission, Result("unconfirmed"))
         self._written.clear()
-        self.bytes = 0
+        self.bytes, self._credits = 0, Credits()
 
-    def _append(self, leader: Leader, now: Now, time: int, group: list[tuple[Admitted, _Waiter]]) -> None:
+    def _append(self, leader: Leader, now: Now, time: int, group: _Group) -> None:
         rows = b"".join([admitted.rows for admitted, _ in group])
         entry = leader.append(now, time, rows, sum(admitted.written for admitted, _ in group), events=True)
         self._written.append(_Written(entry, now.monotonic, group))
@@ -133,8 +167,3 @@ def _among_written(exemptions: Exemptions, admitted: Admitted) -> Exemptions:
         elif written[each.first]:
             kept.append((number, replace(each, first=int(places[each.first]), last=int(places[each.first]))))
     return kept
-
-
-def _answer(waiter: _Waiter, result: Result) -> None:
-    if not waiter.done():
-        waiter.set_result(result)

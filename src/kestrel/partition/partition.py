@@ -24,7 +24,7 @@ from kestrel.log.route import Route
 from kestrel.log.timing import Now
 from kestrel.partition.admission import Pressure, Terms, pressure
 from kestrel.partition.host import Host
-from kestrel.partition.intake import Intake
+from kestrel.partition.intake import Intake, Submission
 from kestrel.partition.rate import Rate
 from kestrel.partition.screen import Exemptions, Scope, Screen
 from kestrel.partition.submit import Part, Result
@@ -67,7 +67,7 @@ class Partition:
             self.replica = self._join(route)
         self.state = State(node.view.settings, self.log.snapshot())
         self.witness = Witnessing(self.replica, node.view)
-        self.intake = Intake()
+        self.intake = Intake(node.replication.reply)
         self.observers: list[Callable[[Record], None]] = []
         self.stepping = asyncio.Lock()
         """Held by each step of the slow path. Holding it keeps `timeline.archived` still."""
@@ -131,17 +131,15 @@ class Partition:
             full = "disk: the followers have no room"
         return pressure(self.intake.bytes, self.state.unarchived_bytes, self.state.closing_lag_ms, full)
 
-    def submit(self, part: Part) -> asyncio.Future[Result]:
-        waiter: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+    def submit(self, submission: Submission) -> None:
         if not self.leading:
-            waiter.set_result(Result("not_leader"))
+            self.intake.answer(submission, Result("not_leader"))
         elif self.node.closed:
-            waiter.set_result(Result("refused", reason=self.node.closed))
+            self.intake.answer(submission, Result("refused", reason=self.node.closed))
         elif (load := self.pressure()).level >= 1:
-            waiter.set_result(Result("refused", reason=load.reason))
+            self.intake.answer(submission, Result("refused", reason=load.reason))
         else:
-            self.intake.add(part, waiter)
-        return waiter
+            self.intake.add(submission)
 
     async def confirm(self) -> None:
         """Returns once the state holds all that anyone has been told, by a check begun after this call."""
@@ -185,7 +183,7 @@ class Partition:
     def write_queued(self, now: Now, screened: list[Exemptions] | None = None) -> None:
         if not (self.leading and self._leader().accepting(now)):
             self.intake.turn_away()
-        elif screened is None and self.scopes([part for part, _ in self.intake.queued]):
+        elif screened is None and self.scopes([each.part for each in self.intake.queued]):
             self.screen.wanted.set()
         else:
             self.screen.written(self.intake.write(self._leader(), now, self.pressure(), self._terms(), screened))
@@ -253,7 +251,7 @@ class Partition:
     def _apply(self, deadline: float) -> bool:
         commit = self.replica.commit
         while self.state.position < commit and not self._reading:
-            if self.node.now().monotonic > deadline:
+            if (began := self.node.now().monotonic) > deadline:
                 return True
             for entry in self.log.read(self.state.position + 1, APPLY_BYTES):
                 if entry.last > commit:
@@ -261,7 +259,7 @@ class Partition:
                 if (fold := self.state.folding) and (lookup := self.state.awaits_disk(fold, entry)):
                     self._reading = self.node.spawn(self._read(lookup))
                     break
-                self._apply_entry(entry)
+                self._apply_entry(entry, began)
         return False
 
     async def _read(self, lookup: Lookup) -> None:
@@ -273,15 +271,15 @@ class Partition:
         self._reading = None
         self.node.replication.wake(self)
 
-    def _apply_entry(self, entry: Entry) -> None:
+    def _apply_entry(self, entry: Entry, began: float) -> None:
         differences = self.state.differences
         outcome = self.state.apply(entry)
         self.witness.applied(entry)
         if outcome is None or isinstance(outcome, np.ndarray):
             if entry.events:
                 self.rate.add(entry.count)
-                if self.fold:
-                    self.intake.folded(entry, outcome)
+                if self.intake.bytes and self.fold:
+                    self.intake.folded(entry, outcome, began, self.node.now().monotonic)
         else:
             for observer in list(self.observers):
                 observer(outcome)

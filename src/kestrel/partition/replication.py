@@ -9,25 +9,29 @@ from collections import defaultdict
 
 from msgspec import Struct
 
+from kestrel import metrics
 from kestrel.errors import Conflict, Damaged, KestrelError
 from kestrel.log.messages import Append, Fence, Message, MetaRequest, PreVote, SwapRoute
 from kestrel.log.route import Route
-from kestrel.log.timing import Now
+from kestrel.net.session import Session
+from kestrel.partition.gathering import Gathering
 from kestrel.partition.host import Host
+from kestrel.partition.intake import Submission
 from kestrel.partition.partition import Partition
-from kestrel.partition.submit import Archived, Result, Submit, SubmitOnBeat, Submitted
-from kestrel.partition.sync_plan import SyncPlan
+from kestrel.partition.submit import Archived, Result, Submit, Submitted
 from kestrel.partition.witness import keep_witnessed
-from kestrel.times import BEAT_S, until_beat
+from kestrel.times import TICK_S, until_next
 
 logger = logging.getLogger(__name__)
 
-GROUP_COMMIT_S = 0.02
-"""Events that arrive within this time of a write wait for the next one. A lone sender never waits."""
-GATHER_S = 0.025
-"""The longest that a flush on the beat waits for those of the other gateways."""
+GATHER_SHARE = 0.25
+"""A write waits for the other gateways of a turn for at most this share of their linger."""
+SYNC_GATHER_S = 0.003
+"""Leaders write at nearly the same moment, since they all wait for the same last gateway. One sync then serves all."""
+STEADY_POLL_S = 2 * TICK_S
 POLL_S = 0.025
-"""While a takeover may be near. Otherwise replicas are polled on each beat."""
+"""While a takeover may be near."""
+_AFTER_TURN_S = 0.001
 BUNDLE_BYTES = 4 << 20
 RETIRE_AFTER_S = 30.0
 
@@ -43,21 +47,17 @@ class Replication:
         self._loop = asyncio.get_running_loop()
         self._woken: dict[Partition, bool] = {}
         """True if more has changed than the replica itself."""
-        self._last_write = 0.0
-        self._gathered = self._unanswered = 0
-        self._crowded = False
-        self._planned: tuple[float, asyncio.Handle] | None = None
-        self._announced: dict[str, tuple[float, float]] = {}
-        """For each gateway that keeps the beat: the one on which it will flush next, and when it said so."""
-        self._awaiting_flush: list[asyncio.Future[None]] = []
-        self._on_beat_until = 0.0
-        self._sync_plan = SyncPlan()
-        self._sync_timer: asyncio.TimerHandle | None = None
+        self._replies: dict[Session, tuple[float, list[tuple[int, Result, int]]]] = {}
+        """With when the first of their parts arrived."""
+        self._pump_planned = self._write_due = False
+        self._gateways, self._syncers = Gathering(), Gathering()
+        self._write_timer: asyncio.Handle | None = None
+        self._sync_timer: asyncio.Handle | None = None
+        self._lingering_until = 0.0
         self._unwanted_since: dict[int, float] = {}
         self._asking: set[int] = set()
         node.network.listen(Bundle, self._receive)
-        node.network.handle(Submit, self._submit)
-        node.network.handle(SubmitOnBeat, self._submit)
+        node.network.converse(Submit, self._submit)
         node.network.handle(Archived, self._archived)
 
     async def run(self) -> None:
@@ -66,18 +66,16 @@ class Replication:
         self.node.spawn(self._retire())
         self.node.spawn(keep_witnessed(self.partitions, self.node.view.settings.partitions))
         try:
-            left_to_flush = False
+            now = self.node.now()
             while True:
-                now, partitions = self.node.now(), self.partitions.values()
-                steady = all(partition.replica.is_steady(now) for partition in partitions)
-                flushing = self._expects_flush(now)
-                # A heartbeat now would be a few milliseconds ahead of the events.
-                if not (left_to_flush := steady and flushing and not left_to_flush):
-                    for partition in partitions:
-                        self.wake(partition)
-                if self._awaiting_flush and not flushing:
-                    self._announce_flush()
-                await asyncio.sleep(until_beat(wall_s=now.wall_ms / 1000) if steady else POLL_S)
+                for partition in self.partitions.values():
+                    self.wake(partition)
+                steady = all(partition.replica.is_steady(now) for partition in self.partitions.values())
+                pause_s = until_next(STEADY_POLL_S, _AFTER_TURN_S, now.wall_ms / 1000) if steady else POLL_S
+                await asyncio.sleep(pause_s)
+                due, now = now.monotonic + pause_s, self.node.now()
+                metrics.LOOP_LAG_SECONDS.observe(lag_s := max(0.0, now.monotonic - due))
+                self.node.overload.observe(lag_s, now.monotonic)
         finally:
             self.close()
 
@@ -87,9 +85,15 @@ class Replication:
         self.partitions.clear()
 
     def wake(self, partition: Partition, wholly: bool = True) -> None:
-        if not self._woken:
-            self._loop.call_soon(self._pump)
+        self._plan_pump()
         self._woken[partition] = wholly or self._woken.get(partition, False)
+
+    def reply(self, submission: Submission, result: Result, credit: int) -> None:
+        """It leaves with this iteration's other results for that gateway."""
+        self._plan_pump()
+        if (replies := self._replies.get(submission.session)) is None:
+            replies = self._replies[submission.session] = submission.arrived, []
+        replies[1].append((submission.part.ticket, result, credit))
 
     def wake_all(self) -> None:
         """After a sync."""
@@ -155,61 +159,28 @@ class Replication:
             except Exception as error:
                 self.node.fail(error)
                 return
-            if isinstance(message, Append) and any(entry.events for entry in message.entries):
-                self._note_events(partition, now)
+            if now.monotonic < self._lingering_until and isinstance(message, Append) and message.entries:
+                self._syncers.arrive(partition.number)
             self.wake(partition, wholly=False)
 
-    def _note_events(self, partition: Partition, now: Now) -> None:
-        if now.monotonic < self._on_beat_until:
-            self._sync_plan.written(partition.number, now.monotonic)
-
-    async def _submit(self, request: Submit) -> Submitted:
-        waiters = [
-            partition.submit(part) if (partition := self.partitions.get(part.partition)) else None
-            for part in request.parts
-        ]
-        self._gathered += 1
-        self.node.pacer.note_wait(request.slowest_s)
-        self._plan_write(request)
-        self._unanswered += 1
-        try:
-            return Submitted([await waiter if waiter else Result("not_leader") for waiter in waiters])
-        finally:
-            self._unanswered -= 1
-
-    async def flushed(self) -> None:
-        """If gateways are flushing to this node on this beat, waits until their events have been written."""
-        if self._expects_flush(self.node.now()):
-            self._awaiting_flush.append(waiter := self._loop.create_future())
-            await waiter
-
-    def _expects_flush(self, now: Now) -> bool:
-        return self._planned is not None or self._awaits(int(now.wall_ms / 1000 / BEAT_S + 0.1), now.monotonic)
-
-    def _awaits(self, beat: float, now: float) -> bool:
-        return any(due == beat and now - heard < 3 * BEAT_S for due, heard in self._announced.values())
-
-    def _announce_flush(self) -> None:
-        waiters, self._awaiting_flush = self._awaiting_flush, []
-        for waiter in waiters:
-            if not waiter.done():
-                waiter.set_result(None)
-
-    def _plan_write(self, request: Submit) -> None:
+    def _submit(self, session: Session, message: Submit) -> None:
         now = self.node.now().monotonic
-        if isinstance(request, SubmitOnBeat):
-            if request.gateway not in self._announced:
-                self._announced = {name: said for name, said in self._announced.items() if now - said[1] < 3 * BEAT_S}
-            self._announced[request.gateway] = request.next_beat, now
-            self._on_beat_until = now + BEAT_S
-            due = now + GATHER_S if self._awaits(request.beat, now) else now
-        else:
-            due = self._last_write + GROUP_COMMIT_S if self._unanswered or self._crowded else now
-        if self._planned is not None:
-            if due >= self._planned[0]:
-                return
-            self._planned[1].cancel()
-        self._planned = due, self._loop.call_later(max(0.0, due - now), self._write)
+        for part in message.parts:
+            if partition := self.partitions.get(part.partition):
+                partition.submit(Submission(part, session, now))
+            else:
+                self.reply(Submission(part, session, now), Result("not_leader"), 0)
+        if message.linger_s:
+            self._gateways.arrive(session.peer)
+            self._lingering_until = now + 2 * message.linger_s
+        if self._gateways.is_complete:
+            self._write_now()
+        elif self._write_timer is None:
+            self._write_timer = self._loop.call_later(GATHER_SHARE * (message.linger_s or TICK_S), self._write_now)
+
+    def _write_now(self) -> None:
+        self._write_due = True
+        self._plan_pump()
 
     async def _archived(self, request: Archived) -> int:
         partition = self.node.leading(request.partition)
@@ -222,17 +193,26 @@ class Replication:
         return 0 if holding else partition.timeline.archived
 
     def _write(self) -> None:
-        now, self._planned = self.node.now(), None
-        self._crowded, self._gathered, self._last_write = self._gathered > 1, 0, now.monotonic
+        if self._write_timer is not None:
+            self._write_timer.cancel()
+        now, self._write_timer, self._write_due = self.node.now(), None, False
+        self._gateways.end()
         for partition in self.partitions.values():
             if partition.intake.queued:
                 partition.write_queued(now)
-                self._note_events(partition, now)
-                self.wake(partition)
-        if self._awaiting_flush:
-            self._announce_flush()
+                self.wake(partition, wholly=False)
+                if now.monotonic < self._lingering_until:
+                    self._syncers.arrive(partition.number)
+
+    def _plan_pump(self) -> None:
+        if not self._pump_planned:
+            self._pump_planned = True
+            self._loop.call_soon(self._pump)
 
     def _pump(self) -> None:
+        """Acts on all that one iteration of the loop has brought, and sends one message of each kind to each peer."""
+        if self._write_due:
+            self._write()
         woken, self._woken = self._woken, {}
         outgoing: dict[str, list[Message]] = defaultdict(list)
         for partition, wholly in woken.items():
@@ -258,16 +238,24 @@ class Replication:
             self.node.view.learn(replica.route)
         for peer, messages in outgoing.items():
             self._send(peer, messages)
-        self._sync()
+        if self._replies:
+            replies, self._replies, now = self._replies, {}, self.node.now().monotonic
+            for session, (arrived, results) in replies.items():
+                session.send(Submitted(results, now - arrived))
+        if self._syncers.is_complete:
+            self._sync()
+        elif self._sync_timer is None:
+            self._sync_timer = self._loop.call_later(SYNC_GATHER_S, self._sync)
+        self._pump_planned = False
+        if self._woken:
+            self._plan_pump()
 
     def _sync(self) -> None:
         if self._sync_timer is not None:
             self._sync_timer.cancel()
             self._sync_timer = None
-        if wait_s := self._sync_plan.wait_s(self.node.now().monotonic):
-            self._sync_timer = self._loop.call_later(max(0.001, wait_s), self._sync)
-        else:
-            self.node.wal.flush()
+        self._syncers.end()
+        self.node.wal.flush()
 
     def _send(self, peer: str, messages: list[Message]) -> None:
         bundle, size = Bundle([]), 0

@@ -5,7 +5,6 @@ from typing import Literal
 
 from msgspec import Struct
 
-from kestrel.counting.batches import unpacked_size
 from kestrel.log.entry import Payload
 
 Positions = int | tuple[int, int]
@@ -31,10 +30,12 @@ class Part(Struct, array_like=True, gc=False):
     count: int
     min_time: int
     max_time: int
-
-    @property
-    def size(self) -> int:
-        return unpacked_size(self.rows)
+    size: int
+    """The rows' `unpacked_size`."""
+    ticket: int = 0
+    """The gateway's number for this attempt. Its result repeats it."""
+    waited_s: float = 0.0
+    """In the gateway's queue for this partition."""
 
 
 class Result(Struct, array_like=True, gc=False):
@@ -50,23 +51,21 @@ class Result(Struct, array_like=True, gc=False):
     """With `TOO_OLD`: how far back the partition reaches, which a change of retention alters."""
 
 
-class Submit(Struct):
+class Submit(Struct, array_like=True, gc=False):
+    """All that a gateway has for one node in a turn."""
+
     parts: list[Part]
-    slowest_s: float = 0.0
-    """How long the gateway's slowest leader has just taken to answer. Background work everywhere yields to it."""
+    linger_s: float = 0.0
+    """The gateway's. Others that linger as long are sending at this moment too."""
 
 
-class SubmitOnBeat(Submit):
-    """A leader waits for one of these from each gateway that has announced one for the same beat."""
+class Submitted(Struct, array_like=True, gc=False):
+    """The results that a node has ready for a gateway. A part never waits for another partition's."""
 
-    gateway: str = ""
-    beat: float = 0
-    next_beat: float = 0
-    """Both count from 1970, by the gateway's clock. The quickest gateways flush on each third of a beat."""
-
-
-class Submitted(Struct):
-    results: list[Result]
+    replies: list[tuple[int, Result, int]]
+    """Each with its part's ticket, and the gateway's credit in that partition."""
+    held_s: float = 0.0
+    """The longest that any of these parts was at the node."""
 
 
 class Archived(Struct):

@@ -70,7 +70,6 @@ class ReadConnection(Connection):
         return Head(self._server.api, self._client, b"GET", target, dict(fields))
 
     def _give_turn(self, data: bytes) -> Callable[[Outcome], None]:
-        self._end_shortcut()
         self.polling = self.out.next_turn(), data
         return self._respond
 

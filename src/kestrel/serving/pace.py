@@ -1,10 +1,10 @@
 """How often a serving process fetches from the change feed."""
 
-import asyncio
 import math
 
-from kestrel.http.beat import BEAT_S, Beat, until_next
+from kestrel.times import until_next
 
+BEAT_S = 0.075
 BEATS_IN_UPDATE = 2
 """Most of a stream's delay, and the price of its messages. `journal/streams.md` has the trade-off."""
 TICK_S = BEAT_S / 3
@@ -20,8 +20,6 @@ SWEEP_S = 0.15
 _AFTER_FLUSH_S = 0.008
 _TIMER_MARGIN_S = 0.007
 """A round that ends later has missed its next turn, and must not wait for the one after."""
-_POLLS_IN_TICK = 8
-"""Fewer don't save enough wake-ups to be worth the wait."""
 
 
 def until_tick() -> float:
@@ -31,30 +29,6 @@ def until_tick() -> float:
 def until_sweep() -> float:
     """Sweeps fall on updates, so that one wake-up serves both."""
     return until_next(SWEEP_S, _AFTER_FLUSH_S)
-
-
-class Ticks(Beat):
-    """A busy serving process reads its polls once in each tick, since they would wait for that tick's fetch anyway."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.period_s = TICK_S
-        self._busy = asyncio.Event()
-
-    def review(self, connections: int, now: float) -> None:
-        rate = self.requests / max(self.period_s, now - self._reviewed_at)
-        # Clients that wait for each answer before they ask again would be slowed.
-        self.kept = rate * self.period_s >= _POLLS_IN_TICK and connections >= 4 * _POLLS_IN_TICK
-        self.requests, self._reviewed_at = 0, now
-        if self.kept:
-            self._busy.set()
-
-    async def run(self) -> None:
-        while await self._busy.wait():
-            await asyncio.sleep(until_tick())
-            self.collect()
-            if not (self.kept or self.has_parked):
-                self._busy.clear()
 
 
 class Pace:

@@ -76,7 +76,6 @@ async def _confirm_soon(node: Host, number: int, begin: Callable[[], None]) -> N
 async def _settle(node: Host, number: int, _: Callable[[], None]) -> None:
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(COMMIT_WAIT_S):
-            await node.replication.flushed()
             # A gateway that is late for the write gets one of its own, which would otherwise wait a whole update.
             for _write in range(_WRITES_IN_FLUSH):
                 await node.leading(number).intake.settled(source.PATIENCE_S)

@@ -10,7 +10,6 @@ from dataclasses import dataclass
 from kestrel import limits, metrics
 from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.http.api import Access, Api
-from kestrel.http.beat import BEAT_S
 from kestrel.http.messages import Feed, Reply, Request, Response
 from kestrel.names import partition_of
 from kestrel.resources import runnable_s
@@ -19,7 +18,7 @@ from kestrel.serving.calendar import check_range
 from kestrel.serving.channel import Channel, Memory
 from kestrel.serving.host import Asker
 from kestrel.serving.messages import Selection, Subject
-from kestrel.serving.pace import LOOP_SHARE, SWEEP_S, Pace, until_sweep
+from kestrel.serving.pace import BEAT_S, LOOP_SHARE, SWEEP_S, Pace, until_sweep
 from kestrel.serving.poll import Outcome, Poll, Question, polled_minutes
 from kestrel.serving.polling import PollChannel
 from kestrel.serving.render import answer_opening

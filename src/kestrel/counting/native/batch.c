@@ -1,4 +1,6 @@
 /* The body of a packed batch, as docs/storage.md describes it. `batches.py` frames it. */
+#include "batch.h"
+
 #include "binary.h"
 #include "module.h"
 #include "row.h"
@@ -51,7 +53,7 @@ static bool pack_column(Buffer *body, const Text text, bool repeats, size_t *wei
     for (uint32_t i = 0, values = 0; i < text.records; i++) {
         if (i + 2 * AHEAD < text.records) {
             /* One partition's values lie far apart. Waiting for each took two thirds of the time. */
-            prefetch_at(text.bounds, text.codes[i + 2 * AHEAD] * text.stride * sizeof *text.bounds);
+            if (text.codes) prefetch_at(text.bounds, text.codes[i + 2 * AHEAD] * text.stride * sizeof *text.bounds);
             Slice later = text_at(&text, i + AHEAD);
             prefetch_at(later.at, 0), prefetch_at(later.at, later.size + 15);
         }
@@ -78,40 +80,55 @@ static bool pack_column(Buffer *body, const Text text, bool repeats, size_t *wei
     return true;
 }
 
+bool pack_records(Packed *packed, const Text *texts, const int64_t *time, const uint8_t *click, const uint32_t *record,
+                  size_t count) {
+    Buffer *body = &packed->body;
+    SCOPED_BUFFER codes = {0};
+    uint8_t *out = buffer_reserve(body, (count + 1) * 80);
+    if (!out || !buffer_reserve(&codes, count * sizeof *record)) return false;
+    packed->weight = count * ROW_HEADER, packed->earliest = TIME_LIMIT, packed->latest = 0;
+    out = put_varint(out, count);
+    int64_t previous = 0;
+    for (size_t i = 0; i < count; i++) {
+        size_t at = record ? record[i] : i;
+        uint64_t step = (uint64_t)time[at] - (uint64_t)previous;
+        out = put_varint(out, (step << 1 ^ -(step >> 63)) << 1 | (click[at] != 0));
+        previous = time[at];
+        packed->earliest = Py_MIN(packed->earliest, previous), packed->latest = Py_MAX(packed->latest, previous);
+    }
+    body->size = (size_t)(out - body->at);
+    for (int place = 0; place < TEXT_FIELDS; place++) {
+        int field = ORDER[place];
+        Text text = texts[field];
+        for (size_t i = 0; record && i < count; i++) ((uint32_t *)codes.at)[i] = (uint32_t)text_code(&text, record[i]);
+        if (record) text.codes = (const uint32_t *)codes.at, text.records = count;
+        size_t start = body->size;
+        if (!pack_column(body, text, !(SELDOM_REPEATED >> field & 1), &packed->weight)) return false;
+        if (field == ID) packed->plain = body->size - start > count * (1 + UUID_BYTES) ? start : body->size;
+    }
+    return true;
+}
+
 PyObject *pack_batch(PyObject *module, PyObject *args) {
-    PyObject *texts, *times, *clicks, *chosen;
-    if (!PyArg_ParseTuple(args, "O!OOO", &PyTuple_Type, &texts, &times, &clicks, &chosen)) return NULL;
+    PyObject *sources, *times, *clicks, *chosen;
+    if (!PyArg_ParseTuple(args, "O!OOO", &PyTuple_Type, &sources, &times, &clicks, &chosen)) return NULL;
     SCOPED_VIEWS(views);
     Slice click = view_bytes(&views, clicks), records = view_bytes(&views, chosen);
     const int64_t *time = view_array(&views, times, click.size * sizeof *time);
-    size_t count = records.size / sizeof(uint32_t), weight = count * ROW_HEADER, plain = 0;
-    SCOPED_BUFFER body = {0}, codes = {0};
-    uint8_t *out = buffer_reserve(&body, (count + 1) * 80);
-    if (views.failed || !out || !buffer_reserve(&codes, records.size)) return NULL;
+    Text texts[TEXT_FIELDS];
+    for (int field = 0; field < TEXT_FIELDS; field++) {
+        PyObject *source = PyTuple_GetItem(sources, field);
+        texts[field] = source ? view_text(&views, source) : (Text){0};
+        if (!source || views.failed) return NULL;
+        if (texts[field].records != click.size) return PyErr_Format(PyExc_TypeError, "the columns differ in length");
+    }
     const uint32_t *record = (const uint32_t *)records.at;
-    int64_t previous = 0, earliest = TIME_LIMIT, latest = 0;
-    out = put_varint(out, count);
-    for (size_t i = 0; i < count; previous = time[record[i++]]) {
+    size_t count = records.size / sizeof *record;
+    for (size_t i = 0; i < count; i++)
         if (record[i] >= click.size) return PyErr_Format(PyExc_IndexError, "a record is out of range");
-        uint64_t step = (uint64_t)time[record[i]] - (uint64_t)previous;
-        out = put_varint(out, (step << 1 ^ -(step >> 63)) << 1 | (click.at[record[i]] != 0));
-        earliest = Py_MIN(earliest, time[record[i]]), latest = Py_MAX(latest, time[record[i]]);
-    }
-    body.size = (size_t)(out - body.at);
-    for (int place = 0; place < TEXT_FIELDS; place++) {
-        int field = ORDER[place];
-        PyObject *source = PyTuple_GetItem(texts, field);
-        SCOPED_VIEWS(held);
-        Text text = source ? view_text(&held, source) : (Text){0};
-        if (!source || held.failed) return NULL;
-        if (text.records != click.size) return PyErr_Format(PyExc_TypeError, "the columns differ in length");
-        for (size_t i = 0; i < count; i++) ((uint32_t *)codes.at)[i] = (uint32_t)text_code(&text, record[i]);
-        text.codes = (const uint32_t *)codes.at, text.records = count;
-        size_t start = body.size;
-        if (!pack_column(&body, text, !(SELDOM_REPEATED >> field & 1), &weight)) return NULL;
-        if (field == ID) plain = body.size - start > count * (1 + UUID_BYTES) ? start : body.size;
-    }
-    return Py_BuildValue("NnnLL", buffer_to_bytes(&body), plain, weight, (long long)earliest, (long long)latest);
+    SCOPED_PACKED packed = {0};
+    if (!pack_records(&packed, texts, time, click.at, record, count)) return NULL;
+    return Py_BuildValue("NnnLL", buffer_to_bytes(&packed.body), packed.plain, packed.weight, packed.earliest, packed.latest);
 }
 
 /* Values stay where they lie, but for the binary ones, whose text goes to `spare`. Returns false if damaged. */

@@ -1,12 +1,12 @@
 /* Collects the events of many bodies, as rows with their partitions. */
+#include "batch.h"
 #include "body.h"
 #include "module.h"
+#include "row.h"
 #include "views.h"
 
 /* Between drains a router keeps no more memory than this. */
 #define KEPT_BYTES (8 << 20)
-/* Turns a size into a rough number of records, to judge whether a call will be long. */
-#define BYTES_PER_RECORD 64
 
 typedef struct {
     PyObject_HEAD
@@ -51,19 +51,75 @@ static PyObject *router_add(Router *self, PyObject *args) {
     return result;
 }
 
-static PyObject *router_drain(Router *self, PyObject *unused) {
-    Intake *intake = &self->intake;
-    if (!check_idle(self->busy)) return NULL;
-    SCOPED_OBJECT *rows = new_bytes(intake->rows.size), *placements = buffer_to_bytes(&intake->placements);
-    if (!rows || !placements) return NULL;
-    self->busy = true;
-    PyThreadState *thread = unlock_if_long(intake->rows.size / (8 * BYTES_PER_RECORD));
-    if (intake->rows.size) memcpy(bytes_of(rows), intake->rows.at, intake->rows.size);
+static void empty(Intake *intake) {
     intake->events = intake->rows.size = intake->placements.size = 0;
     if (intake->rows.capacity > KEPT_BYTES) buffer_free(&intake->rows), buffer_free(&intake->placements);
+}
+
+static PyObject *router_drain(Router *self, PyObject *unused) {
+    if (!check_idle(self->busy)) return NULL;
+    PyObject *result = Py_BuildValue("NN", buffer_to_bytes(&self->intake.rows), buffer_to_bytes(&self->intake.placements));
+    empty(&self->intake);
+    return result;
+}
+
+typedef struct {
+    uint32_t offset, ordinal, size, partition;
+} Located;
+
+/* Packs these rows, which are of one partition, and describes the batch as `_native.pyi` says. */
+static PyObject *pack_rows(const Buffer *rows, const Located *located, size_t count, bool unlocked) {
+    SCOPED_OBJECT *ordinals = new_bytes(count * sizeof(uint32_t));
+    SCOPED_BUFFER scratch = {0};
+    SCOPED_PACKED packed = {0};
+    if (!ordinals || !buffer_reserve(&scratch, count * (sizeof(int64_t) + (TEXT_FIELDS + 1) * sizeof(uint32_t) + 1))) return NULL;
+    int64_t *time = (int64_t *)scratch.at;
+    uint32_t *bounds = (uint32_t *)(time + count), *bound = bounds, *ordinal = bytes_of(ordinals);
+    uint8_t *click = (uint8_t *)(bounds + count * (TEXT_FIELDS + 1));
+    PyThreadState *thread = unlocked ? PyEval_SaveThread() : NULL;
+    for (size_t i = 0; i < count; i++) {
+        if (i + 8 < count) prefetch_at(rows->at, located[i + 8].offset);
+        const uint8_t *row = rows->at + located[i].offset;
+        time[i] = row_time(row), click[i] = row[0] & ROW_CLICK, ordinal[i] = located[i].ordinal;
+        bound = row_bounds(row, located[i].offset, bound);
+    }
+    Text texts[TEXT_FIELDS];
+    for (int field = 0; field < TEXT_FIELDS; field++)
+        texts[field] = (Text){{rows->at, rows->size}, bounds + field, NULL, TEXT_FIELDS + 1, count, count};
+    bool done = pack_records(&packed, texts, time, click, NULL, count);
     relock(thread);
+    return !done ? NULL : Py_BuildValue("INnnnLLO", located->partition, buffer_to_bytes(&packed.body), packed.plain,
+                                        packed.weight, count, packed.earliest, packed.latest, ordinals);
+}
+
+static PyObject *router_pack(Router *self, PyObject *limit) {
+    Intake *intake = &self->intake;
+    size_t max_bytes = PyLong_AsSize_t(limit), count = intake->placements.size / sizeof(Placement);
+    size_t starts_size = (intake->partitions + 1) * sizeof(uint32_t);
+    SCOPED_BUFFER sorted = {0}, counts = {0};
+    SCOPED_OBJECT *batches = PyList_New(0);
+    if (PyErr_Occurred() || !check_idle(self->busy)) return NULL;
+    if (!buffer_reserve(&sorted, count * sizeof(Located)) || !buffer_reserve(&counts, starts_size)) return NULL;
+    const Placement *placements = (const Placement *)intake->placements.at;
+    Located *located = (Located *)sorted.at;
+    uint32_t *starts = memset(counts.at, 0, starts_size);
+    for (size_t i = 0; i < count; i++) starts[placements[i].partition + 1]++;
+    for (int partition = 0; partition < intake->partitions; partition++) starts[partition + 1] += starts[partition];
+    for (uint32_t i = 0, offset = 0; i < count; offset += placements[i++].size) {
+        Placement each = placements[i];
+        located[starts[each.partition]++] = (Located){offset, each.ordinal, each.size, each.partition};
+    }
+    self->busy = true;
+    for (size_t first = 0, end; batches && first < count; first = end) {
+        size_t size = located[first].size;
+        for (end = first + 1; end < count && located[end].partition == located[first].partition; end++)
+            if ((size += located[end].size) > max_bytes) break;
+        SCOPED_OBJECT *batch = pack_rows(&intake->rows, located + first, end - first, intake->rows.size > KEPT_BYTES / 2);
+        if (!batch || PyList_Append(batches, batch) < 0) Py_CLEAR(batches);
+    }
     self->busy = false;
-    return PyTuple_Pack(2, rows, placements);
+    empty(intake);
+    return Py_XNewRef(batches);
 }
 
 static PyObject *router_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
@@ -86,7 +142,7 @@ static void router_dealloc(Router *self) {
 }
 
 DEFINE_TYPE(Router, router_new, router_dealloc, METHOD("add", router_add, METH_VARARGS),
-            METHOD("drain", router_drain, METH_NOARGS));
+            METHOD("drain", router_drain, METH_NOARGS), METHOD("pack", router_pack, METH_O));
 
 PyObject *count_lines(PyObject *module, PyObject *body) {
     SCOPED_VIEWS(views);

@@ -27,6 +27,13 @@ static inline size_t row_length(const uint8_t *row, int field) {
     return field < NAME_FIELDS ? row[7 + field] : row[4 + 2 * field] | (size_t)row[5 + 2 * field] << 8;
 }
 
+/* Writes where each text of the row at `offset` begins, and where the last ends. Returns the place after those. */
+static inline uint32_t *row_bounds(const uint8_t *row, uint32_t offset, uint32_t *out) {
+    *out++ = offset += ROW_HEADER;
+    for (int field = 0; field < TEXT_FIELDS; field++) *out++ = offset += (uint32_t)row_length(row, field);
+    return out;
+}
+
 static inline void row_begin(uint8_t *row, bool click, int64_t time) {
     row[0] = ROW_VERSION | (click ? ROW_CLICK : 0);
     memcpy(row + 1, &time, 6);

@@ -35,8 +35,8 @@ PyObject *scan_rows(PyObject *module, PyObject *source) {
         for (int line = 0; line < 3; line++) prefetch_at(row, 2048 + 64 * line);
         click[i] = row[0] & ROW_CLICK;
         time[i] = row_time(row);
-        *bound++ = offset += ROW_HEADER;
-        for (int field = 0; field < TEXT_FIELDS; field++) *bound++ = offset += (uint32_t)row_length(row, field);
+        bound = row_bounds(row, offset, bound);
+        offset = bound[-1];
     }
     relock(thread);
     return Py_BuildValue("OOOI", times, clicks, bounds, offset);

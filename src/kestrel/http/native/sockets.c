@@ -1,0 +1,127 @@
+/* Reads and answers many sockets in one call each. `batching.py` owns them, and `_sockets.pyi` has the signatures. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdbool.h>
+#include <structmember.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#define READ_BYTES (128 * 1024)
+#define MOST_READY 64
+
+typedef struct {
+    PyObject_HEAD
+    /* The head that the client repeats, before and after the digits of its Content-Length. */
+    PyObject *before, *after;
+    int descriptor;
+    char waiting, leaving, used;
+} Socket;
+
+static void socket_dealloc(Socket *self) {
+    Py_XDECREF(self->before), Py_XDECREF(self->after);
+    Py_TYPE(self)->tp_free(self);
+}
+
+#define MEMBER(name, type) {#name, type, offsetof(Socket, name), 0, NULL}
+static PyMemberDef members[] = {
+    MEMBER(before, T_OBJECT_EX), MEMBER(after, T_OBJECT_EX), MEMBER(descriptor, T_INT),
+    MEMBER(waiting, T_BOOL), MEMBER(leaving, T_BOOL), MEMBER(used, T_BOOL), {0},
+};
+
+static PyTypeObject SocketType = {
+    PyVarObject_HEAD_INIT(NULL, 0)
+    .tp_name = "kestrel.http._sockets.Socket", .tp_basicsize = sizeof(Socket), .tp_new = PyType_GenericNew,
+    .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE, .tp_dealloc = (destructor)socket_dealloc, .tp_members = members,
+};
+
+/* Where `expected` ends, if the input begins with it. It takes constant time, since a head holds a token. */
+static const char *skip(const char *at, const char *end, PyObject *expected) {
+    if (!expected || !PyBytes_Check(expected) || end - at < PyBytes_GET_SIZE(expected)) return NULL;
+    char difference = 0;
+    for (Py_ssize_t i = 0; i < PyBytes_GET_SIZE(expected); i++) difference |= at[i] ^ PyBytes_AS_STRING(expected)[i];
+    return difference ? NULL : at + PyBytes_GET_SIZE(expected);
+}
+
+/* Where the body begins, if the input is exactly one request with the socket's head. */
+static const char *find_body(const Socket *socket, const char *at, const char *end) {
+    const char *digits = at = skip(at, end, socket->before);
+    long length = 0;
+    while (at && at < end && at < digits + 7 && *at >= '0' && *at <= '9') length = 10 * length + *at++ - '0';
+    at = at == digits ? NULL : skip(at, end, socket->after);
+    return at && end - at == length ? at : NULL;
+}
+
+/* Takes the reference to `item`, which may be NULL after an error. */
+static bool append(PyObject *list, PyObject *item) {
+    bool appended = item && PyList_Append(list, item) == 0;
+    Py_XDECREF(item);
+    return appended;
+}
+
+static PyObject *read_requests(PyObject *module, PyObject *args) {
+    static struct epoll_event ready[MOST_READY];
+    static char input[READ_BYTES];
+    PyObject *sockets, *senders, *bodies, *others;
+    Py_ssize_t room;
+    int poller;
+    if (!PyArg_ParseTuple(args, "iO!nO!O!O!", &poller, &PyDict_Type, &sockets, &room, &PyList_Type, &senders,
+                          &PyList_Type, &bodies, &PyList_Type, &others))
+        return NULL;
+    /* The poller is edge-triggered, so every socket that it names must be read. Asking for few at a time bounds that. */
+    for (int count = MOST_READY; count == MOST_READY && room > 0;) {
+        count = epoll_wait(poller, ready, MOST_READY, 0);
+        for (int i = 0; i < count; i++) {
+            PyObject *descriptor = PyLong_FromLong(ready[i].data.fd);
+            PyObject *found = descriptor ? PyDict_GetItemWithError(sockets, descriptor) : NULL;
+            Py_XDECREF(descriptor);
+            if (PyErr_Occurred()) return NULL;
+            if (!found || !PyObject_TypeCheck(found, &SocketType)) continue;
+            Socket *socket = (Socket *)found;
+            socket->leaving |= socket->waiting || ready[i].events != EPOLLIN;
+            if (socket->waiting) continue;
+            ssize_t size = recv(socket->descriptor, input, sizeof input, MSG_DONTWAIT);
+            const char *body = size > 0 && size < READ_BYTES ? find_body(socket, input, input + size) : NULL;
+            room -= size;
+            if (body) {
+                socket->waiting = socket->used = true;
+                if (!append(bodies, PyBytes_FromStringAndSize(body, input + size - body))) return NULL;
+                if (!append(senders, Py_NewRef(found))) return NULL;
+            } else if (!append(others, Py_BuildValue("Oy#", found, input, Py_MAX(size, 0)))) {
+                return NULL;
+            }
+        }
+    }
+    return PyBool_FromLong(room <= 0);
+}
+
+static PyObject *write_answers(PyObject *module, PyObject *args) {
+    PyObject *exchanges, *answers;
+    if (!PyArg_ParseTuple(args, "O!O!", &PyList_Type, &exchanges, &PyList_Type, &answers)) return NULL;
+    PyObject *left = PyList_New(0);
+    for (Py_ssize_t i = 0; left && i < PyList_GET_SIZE(exchanges) && i < PyList_GET_SIZE(answers); i++) {
+        Socket *socket = (Socket *)PyList_GET_ITEM(exchanges, i);
+        PyObject *answer = PyList_GET_ITEM(answers, i);
+        ssize_t sent = 0;
+        if (PyObject_TypeCheck(socket, &SocketType) && !socket->leaving && PyBytes_Check(answer)) {
+            sent = send(socket->descriptor, PyBytes_AS_STRING(answer), Py_SIZE(answer), MSG_DONTWAIT | MSG_NOSIGNAL);
+            socket->waiting = sent != Py_SIZE(answer);
+            if (!socket->waiting) continue;
+        }
+        if (!append(left, Py_BuildValue("nn", i, Py_MAX(sent, 0)))) Py_CLEAR(left);
+    }
+    return left;
+}
+
+static PyMethodDef functions[] = {
+    {"read_requests", read_requests, METH_VARARGS, NULL}, {"write_answers", write_answers, METH_VARARGS, NULL}, {0},
+};
+
+static PyModuleDef definition = {
+    PyModuleDef_HEAD_INIT, .m_name = "kestrel.http._sockets", .m_size = -1, .m_methods = functions,
+};
+
+PyMODINIT_FUNC PyInit__sockets(void) {
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddType(module, &SocketType) < 0) Py_CLEAR(module);
+    return module;
+}

@@ -1,0 +1,235 @@
+"""Requests that were decoded together, and how their partitions' results become their answers."""
+
+import asyncio
+import dataclasses
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from functools import cached_property, lru_cache, partial
+from http import HTTPStatus
+from itertools import starmap
+from operator import attrgetter
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from kestrel import metrics, times
+from kestrel.counting.decode import Chunk
+from kestrel.http.api import Exchange
+from kestrel.http.messages import JSON, Response
+from kestrel.ingest.dispatch import PartitionBatch
+from kestrel.ingest.rejections import Cause, Rejections, text_in_chunks
+from kestrel.partition.submit import Outcome, Positions, Result
+from kestrel.settings import Settings
+
+_UNCONFIRMED = len(Outcome)
+_RETRY = {"Retry-After": "1"}
+_OUTCOMES = {name: metrics.EVENTS.labels(name) for name in ("saved", "pending", "refused", "unconfirmed", "rejected")}
+
+_MANY_INVALID = 2000
+"""Writing down this many rejections takes about a millisecond."""
+_REST_S = 0.01
+
+
+class Context(NamedTuple):
+    settings: Settings
+    issue_receipt: Callable[[Mapping[int, Positions]], str]
+    rejections: Rejections
+
+
+@dataclass(slots=True)
+class Invalid:
+    """One request's invalid events."""
+
+    causes: list[Cause]
+    listed: list[tuple[int, str]]
+    """The index and reason of each, unless it is in `written`."""
+    written: list[bytes] = field(default_factory=list)
+    """Rejections as JSON. Each piece begins with a comma."""
+
+    def hide_events(self, accepted: int) -> bool:
+        """Whether valid events may be among them: several on one line, or a whole body in another form."""
+        return any(each.run_together or (not accepted and each.name in ("syntax", "size")) for each in self.causes)
+
+    async def write_down(self) -> None:
+        """Turns a great many into JSON a slice at a time, and leaves the loop to other work in between."""
+        while (self.written or len(self.listed) > _MANY_INVALID) and (some := self.listed[-_MANY_INVALID:]):
+            del self.listed[-_MANY_INVALID:]
+            self.written.insert(0, b"," + msgspec.json.encode(list(starmap(Rejection, some)))[1:-1])
+            await asyncio.sleep(_REST_S)
+
+    def added_to(self, response: Response) -> Response:
+        """The written ones go first in its `rejected`."""
+        before, opening, after = response.body.partition(b'"rejected":[')
+        first, *others = self.written
+        rest = first[1:], *others, after if after.startswith(b"]") else b"," + after
+        return dataclasses.replace(response, body=before + opening, status=max(response.status, 422), rest=rest)
+
+
+_NONE_INVALID = Invalid([], [])
+
+
+class Answer(msgspec.Struct, gc=False):
+    saved: int
+    pending: list[int] = []
+    refused: list[int] = []
+    unconfirmed: list[int] = []
+    rejected: list["Rejection"] = []
+    receipt: str | None = None
+
+    def response(self) -> Response:
+        body = msgspec.json.encode(self)
+        if self.unconfirmed or self.refused:
+            return Response(body, 503 if self.unconfirmed else 429, JSON, _RETRY)
+        return Response(body, 422 if self.rejected else 202 if self.pending else 200)
+
+
+class Rejection(msgspec.Struct, gc=False):
+    index: int
+    reason: str
+
+
+@lru_cache(maxsize=1024)
+def _all_saved(events: int) -> bytes:
+    return Answer(events).response().body
+
+
+class RequestGroup:
+    """Usually every event is saved and all results come together. Then no event is looked at again."""
+
+    def __init__(
+        self,
+        context: Context,
+        exchanges: list[Exchange],
+        counts: list[int],
+        invalid: dict[int, Invalid],
+        chunks: list[Chunk],
+    ) -> None:
+        """`counts` has each request's number of events, and `invalid` is by the request's index."""
+        self._context, self._exchanges, self._counts, self._invalid = context, exchanges, counts, invalid
+        self._chunks = chunks
+        self.unsettled = dict.fromkeys([PartitionBatch(self, chunk) for chunk in chunks])
+        self.on_settled: Callable[[PartitionBatch, Result], None] | None = None
+        self._unanswered: list[int] | None = None
+        """The requests' indexes, once some have been answered."""
+        self._looked_with = -1
+        """How many batches were unsettled then."""
+        self._unusual = set(invalid)
+        self._positions: dict[int, dict[int, Positions]] = {}
+        self._log_time, self._kept_ms = 0, context.settings.retention_ms
+
+    @cached_property
+    def _ends(self) -> NDArray[np.int64]:
+        return np.cumsum(self._counts)
+
+    @cached_property
+    def _codes(self) -> NDArray[np.uint8]:
+        return np.zeros(self._ends[-1], np.uint8)
+
+    def settle(self, batch: PartitionBatch, result: Result, cause: str) -> None:
+        del self.unsettled[batch]
+        if result.status != "done" or result.outcomes:
+            self._note_outcomes(batch, result, cause)
+        if self.on_settled is not None:
+            self.on_settled(batch, result)
+
+    def take_answers(self) -> tuple[list[Exchange], list[bytes], list[tuple[Exchange, Response]]]:
+        """For the requests that have all their results: those that are wholly saved with their JSON, and the others."""
+        exchanges, counts, others = self._exchanges, self._counts, []
+        if self.unsettled or self._unusual or self._unanswered is not None:
+            ready = self._take_ready()
+            others = [(exchanges[index], self._mixed_answer(index)) for index in ready if index in self._unusual]
+            ready = [index for index in ready if index not in self._unusual]
+            exchanges, counts = [exchanges[index] for index in ready], [counts[index] for index in ready]
+        _OUTCOMES["saved"].inc(sum(counts))
+        return exchanges, list(map(_all_saved, counts)), others
+
+    def _take_ready(self) -> list[int]:
+        if self._looked_with == len(self.unsettled):
+            return []
+        waiting: set[int] = set()
+        for batch in self.unsettled:
+            waiting.update(self._requests_of(batch.chunk.ordinals))
+        unanswered = range(len(self._counts)) if self._unanswered is None else self._unanswered
+        self._unanswered, self._looked_with = [index for index in unanswered if index in waiting], len(self.unsettled)
+        return [index for index in unanswered if index not in waiting]
+
+    def _requests_of(self, ordinals: NDArray[np.uint32]) -> list[int]:
+        """The ordinals are in order."""
+        requests: list[int] = np.diff(ordinals.searchsorted(self._ends), prepend=0).nonzero()[0].tolist()
+        return requests
+
+    def _note_outcomes(self, batch: PartitionBatch, result: Result, cause: str) -> None:
+        chunk, ordinals = batch.chunk, batch.chunk.ordinals
+        if result.status == "done":
+            codes = np.frombuffer(result.outcomes, np.uint8)
+            self._log_time, self._kept_ms = max(self._log_time, result.log_time), result.kept_ms or self._kept_ms
+        else:
+            codes = np.full(chunk.count, Outcome.REFUSED, np.uint8)
+        if batch.maybe_written:
+            codes = np.where(codes > Outcome.PENDING, np.uint8(_UNCONFIRMED), codes)
+        elif refused := codes.tobytes().count(Outcome.REFUSED):
+            metrics.REFUSALS.labels(cause).inc(refused)
+        self._codes[ordinals] = codes
+        self._unusual.update(self._requests_of(ordinals[codes.nonzero()[0]]))
+        for request in self._requests_of(ordinals[codes == Outcome.PENDING.value]):
+            positions = self._positions.setdefault(request, {})
+            if (earlier := positions.get(chunk.partition)) is None:
+                positions[chunk.partition] = result.position
+            else:
+                known = (result.position, earlier) if isinstance(earlier, int) else (result.position, *earlier)
+                positions[chunk.partition] = min(known), max(known)
+
+    def _mixed_answer(self, index: int) -> Response:
+        request, invalid = self._exchanges[index].head.request, self._invalid.get(index, _NONE_INVALID)
+        start = int(self._ends[index]) - self._counts[index]
+        codes = self._codes[start : start + self._counts[index]].tobytes()
+
+        def having(code: int) -> list[int]:
+            return (np.frombuffer(codes, np.uint8) == int(code)).nonzero()[0].tolist() if code in codes else []
+
+        rejected, invalid_count = list(starmap(Rejection, invalid.listed)), 0
+        for each in invalid.causes:
+            metrics.REJECTIONS.labels(each.name).inc(each.count)
+            invalid_count += each.count
+        for code in (Outcome.TOO_NEW, Outcome.TOO_OLD, Outcome.LOST_ARCHIVE):
+            if indexes := having(code):
+                reason = self._out_of_range(code)
+                metrics.REJECTIONS.labels(code.name.lower()).inc(len(indexes))
+                text = partial(text_in_chunks, self._chunks, start + indexes[0])
+                self._context.rejections.note(request.caller, code.name.lower(), reason, len(indexes), text)
+                rejected += [Rejection(index, reason) for index in indexes]
+                rejected.sort(key=attrgetter("index"))
+        positions = self._positions.get(index)
+        answer = Answer(
+            codes.count(Outcome.SAVED) - invalid_count,
+            having(Outcome.PENDING),
+            having(Outcome.REFUSED),
+            having(_UNCONFIRMED),
+            rejected,
+            self._context.issue_receipt(positions) if positions else None,
+        )
+        _count_outcomes(answer, invalid_count - len(invalid.listed) + len(rejected))
+        response = invalid.added_to(answer.response()) if invalid.written else answer.response()
+        is_forgiven = request.flag("lenient") and not invalid.hide_events(answer.saved + len(answer.pending))
+        if response.status == HTTPStatus.UNPROCESSABLE_ENTITY and is_forgiven:
+            response.status = HTTPStatus.ACCEPTED if answer.pending else HTTPStatus.OK
+        return response
+
+    def _out_of_range(self, code: Outcome) -> str:
+        if code == Outcome.LOST_ARCHIVE:
+            return "time lies among minutes whose archive was lost, so the event can't be told from a duplicate"
+        clock = f"the cluster's clock, {times.format_time(self._log_time)}"
+        if code == Outcome.TOO_NEW:
+            ahead = times.format_duration(self._context.settings.ahead_ms)
+            return f"time is in the future, more than {ahead} ahead of {clock}; check the sender's clock"
+        retention = times.format_duration(self._kept_ms)
+        return f"time is older than retention, more than {retention} before {clock}; it can no longer be counted"
+
+
+def _count_outcomes(answer: Answer, rejected: int) -> None:
+    counts = answer.saved, len(answer.pending), len(answer.refused), len(answer.unconfirmed), rejected
+    for counter, count in zip(_OUTCOMES.values(), counts, strict=True):
+        if count:
+            counter.inc(count)

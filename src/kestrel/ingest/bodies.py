@@ -1,0 +1,72 @@
+"""What can be told of a request's body without decoding it."""
+
+import re
+from enum import Enum, auto
+from functools import lru_cache
+
+from kestrel import metrics
+from kestrel.counting.decode import count_lines
+from kestrel.errors import Overloaded
+from kestrel.http.api import Exchange
+from kestrel.http.messages import JSON, NDJSON, Request, Response, UnsupportedType, problem
+from kestrel.ingest.answers import Answer
+
+_DOCUMENT_OPENING = re.compile(rb"(?:\xef\xbb\xbf)?\s{0,1024}(?:\[|\{\r?\n)")
+_MOST_LISTED = 20_000
+"""More lines than valid events could fill in a body of this path."""
+_BUSY = "this gateway is overloaded, and wrote none of the events; send them again, here or to another gateway"
+
+
+class Form(Enum):
+    LINES = auto()
+    DOCUMENT = auto()
+    """A JSON array or one object. Lines are also taken."""
+    UNSTATED = auto()
+    ZIPPED = auto()
+
+
+def form_of(request: Request) -> Form:
+    """Raises if the head is not valid."""
+    request.flag("lenient")
+    stated = _stated_form(request)
+    return Form.ZIPPED if request.coding else stated
+
+
+def is_document(exchange: Exchange, body: bytes) -> bool:
+    if exchange.form is Form.ZIPPED:
+        return _stated_form(exchange.head.request) is not Form.LINES
+    return exchange.form is Form.DOCUMENT or (exchange.form is Form.UNSTATED and bool(_DOCUMENT_OPENING.match(body)))
+
+
+def is_junk(body: bytes, document: bool) -> bool:
+    """Whether it has more items than valid events could fit. Each costs a rejection, which is far longer than it."""
+    return (document and 8 * body.count(b",") > len(body)) or (10 if document else 48) * count_lines(body) > len(body)
+
+
+def refusal(exchange: Exchange, body: bytes) -> Response:
+    """Plain lines get the usual answer, with every index refused."""
+    metrics.SHED_REQUESTS.labels("busy").inc()
+    is_countable = exchange.form is not Form.ZIPPED and not is_document(exchange, body)
+    if not is_countable or (events := count_lines(body)) > _MOST_LISTED:
+        return problem(Overloaded(_BUSY))
+    metrics.REFUSALS.labels("busy").inc(events)
+    metrics.EVENTS.labels("refused").inc(events)
+    return _all_refused(events)
+
+
+@lru_cache(maxsize=256)
+def _all_refused(events: int) -> Response:
+    return Answer(0, refused=list(range(events))).response()
+
+
+def _stated_form(request: Request) -> Form:
+    media_type = request.headers.get("content-type", "").partition(";")[0].strip().lower()
+    if media_type in (
+        "",
+        "text/plain",
+        "application/x-www-form-urlencoded",
+    ):  # The defaults of clients.
+        return Form.UNSTATED
+    if media_type not in (JSON, NDJSON, "application/ndjson", "application/jsonl"):
+        raise UnsupportedType(f"Content-Type is {media_type[:64]}; send {NDJSON} or {JSON}")
+    return Form.DOCUMENT if media_type == JSON else Form.LINES

@@ -1,0 +1,43 @@
+"""How many bytes of one partition's events each gateway may hold unanswered. Pure: the caller supplies the time.
+
+A leader that keeps up grants the most that a gateway can hold, which then also carries events through a takeover. One
+with a standing queue grants what it saves in one interval, which by Little's law bounds the wait to that interval.
+"""
+
+import math
+
+from kestrel import limits
+
+INTERVAL_S = 0.5
+TARGET_S = INTERVAL_S / 2
+LEAST_BYTES = 256 * limits.KIB
+
+
+class Credits:
+    def __init__(self) -> None:
+        self._saved: dict[str, int] = {}
+        """Bytes by gateway, in this interval."""
+        self._shortest_wait_s = math.inf
+        self._began = -math.inf
+        self._granted: dict[str, int] = {}
+        self._default = limits.QUEUED_BYTES_PER_PARTITION
+
+    def saved(self, gateway: str, size: int, wait_s: float, now: float) -> None:
+        """`wait_s` counts from when the events joined the gateway's queue for this partition."""
+        if now >= self._began + INTERVAL_S:
+            self._review(now)
+        self._saved[gateway] = self._saved.get(gateway, 0) + size
+        if wait_s < self._shortest_wait_s:
+            self._shortest_wait_s = wait_s
+
+    def of(self, gateway: str) -> int:
+        return self._granted.get(gateway, self._default)
+
+    def _review(self, now: float) -> None:
+        self._granted, self._default = {}, limits.QUEUED_BYTES_PER_PARTITION
+        if self._saved and self._shortest_wait_s > TARGET_S:
+            # Halfway between a gateway's own rate and an equal share: light ones get room to grow, and little is idle.
+            equal, scale = sum(self._saved.values()) / len(self._saved), INTERVAL_S / (now - self._began) / 2
+            self._granted = {name: max(LEAST_BYTES, int((own + equal) * scale)) for name, own in self._saved.items()}
+            self._default = max(LEAST_BYTES, int(equal * scale))
+        self._saved, self._shortest_wait_s, self._began = {}, math.inf, now
