@@ -255,7 +255,7 @@ def test_late_events_are_refused_once_too_many_files_are_waited_for():
     router.add(json.dumps([event("e", time=START), event("e", time=now - DAY)]).encode(), array=True)
     (chunk,) = router.drain()
     part, file = (
-        Part(0, chunk.rows, 2, START, now - DAY),
+        Part(0, chunk.rows, 2, START, now - DAY, chunk.size),
         FileRef("0/a", "index", 1, b"", 1, 0, END // 60_000, bucket="b"),
     )
     for count, outcomes in (UNREAD_OBJECTS - 1, None), (UNREAD_OBJECTS, [Outcome.REFUSED, Outcome.SAVED]):

@@ -1,15 +1,13 @@
 import asyncio
-import time
 from collections.abc import AsyncIterator, Iterator
-from types import SimpleNamespace
 
 import pytest
 
 from kestrel.errors import NotFound, Unavailable
 from kestrel.http import server
-from kestrel.http.api import Access, Api, Exchange, Sender
+from kestrel.http.api import Access, Api, Exchange
+from kestrel.http.batching import SocketBatch
 from kestrel.http.messages import Download, Feed, Request, Response, json_response
-from kestrel.ingest import dispatch, endpoint
 from tests.gateway.harness import Running, running
 
 
@@ -18,6 +16,8 @@ class Site:
 
     def __init__(self) -> None:
         self.api = Api()
+        self.server = server.Server(self.api)
+        self.batch = SocketBatch(self.server)
         self.revoked: set[str] = set()
         self.feeds: list[Feed] = []
         self.pulled = 0
@@ -35,17 +35,26 @@ class Site:
         self.api.route("GET", "/v1/download", self.download)
         self.api.route("GET", "/v1/bug", self.bug)
 
-    def admit(self, sender: Sender, size: int) -> None:
+    def form_of(self, request: Request) -> None:
+        pass
+
+    def admit(self, size: int) -> None:
         pass
 
     def failed(self, caller, error) -> None:
         pass
 
-    def handle(self, exchange: Exchange, sender: Sender, request: Request, body: bytes) -> None:
+    def handle(self, exchange: Exchange, body: bytes) -> None:
         asyncio.get_running_loop().call_later(0.05 if body == b"slow" else 0, exchange.respond, Response(body))
 
-    def repeating(self, sender: Sender, request: Request):
-        return lambda exchange, body: self.handle(exchange, sender, request, body)
+    async def read_batch(self) -> None:
+        def read() -> None:
+            self.batch.read(exchanges := [], bodies := [], 1 << 30)
+            for exchange, body in zip(exchanges, bodies, strict=True):
+                self.handle(exchange, body)
+
+        asyncio.get_running_loop().add_reader(self.batch.fileno(), read)
+        await asyncio.Event().wait()
 
     async def echo(self, request: Request) -> Response:
         return Response(request.body)
@@ -85,21 +94,5 @@ def site() -> Site:
 @pytest.fixture
 def web(site: Site, monkeypatch: pytest.MonkeyPatch) -> Iterator[Running]:
     monkeypatch.setattr(server, "_SWEEP_S", 0.02)
-    with running(site.api) as handle:
+    with running(site.api, site.read_batch, server=site.server) as handle:
         yield handle
-
-
-@pytest.fixture
-def steady_clock(monkeypatch: pytest.MonkeyPatch) -> None:
-    """Ingest's clock skips this machine's stalls, so that nothing is late or overloaded unless a test says so."""
-    longest_step_s = 0.025
-    real = now = time.monotonic()
-
-    def monotonic() -> float:
-        nonlocal real, now
-        before, real = real, time.monotonic()
-        now += min(real - before, longest_step_s)
-        return now
-
-    for module in dispatch, endpoint:
-        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=monotonic, time=time.time))

@@ -12,7 +12,6 @@ from dataclasses import dataclass
 from typing import Any
 
 import uvloop
-from kestrel.http.beat import Beat
 
 from kestrel.http.api import Api
 from kestrel.http.server import Server
@@ -117,10 +116,10 @@ def running(
     api: Api,
     *jobs: Callable[[], Coroutine[Any, Any, None]],
     tls: ssl.SSLContext | None = None,
-    beat: Beat | None = None,
+    server: Server | None = None,
 ) -> Iterator[Running]:
     api.tokens = TOKENS
-    server = Server(api, tls, beat)
+    server = server or Server(api, tls)
     loop = uvloop.new_event_loop()
     errors: list[dict[str, Any]] = []
     loop.set_exception_handler(lambda _, context: errors.append(context))

@@ -2,26 +2,29 @@
 
 import asyncio
 import json
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from itertools import count
 from pathlib import Path
 
-from kestrel.http.beat import Beat
-
+from kestrel import limits
 from kestrel.cluster.leaders import AskRoute, KnownRoute, Leaders
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import partition_of
 from kestrel.errors import NotLeader, Unconfirmed, Unreachable
 from kestrel.http.api import Access, Api
-from kestrel.ingest.dispatch import Dispatcher
+from kestrel.http.batching import SocketBatch
+from kestrel.http.server import Server
+from kestrel.ingest.answers import Context
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts
 from kestrel.ingest.rejections import Rejections
 from kestrel.log.route import Route, Voter
+from kestrel.overload import Overload
 from kestrel.partition.submit import Archived, Outcome, Part, Result, Submit, Submitted
 from kestrel.settings import Settings
-from tests.gateway.harness import SECRET
+from tests.gateway.harness import SECRET, running
 
 NOW = 1_799_064_000_000
 PARTITIONS = 3
@@ -36,6 +39,36 @@ def event(event_id: object, partition: int = 0, **fields: object) -> dict[str, o
 
 def ndjson(*events: object) -> bytes:
     return "".join(json.dumps(item) + "\n" for item in events).encode()
+
+
+class SteadyClock:
+    """It skips this machine's stalls, so that nothing is late or overloaded unless a test says so."""
+
+    def __init__(self) -> None:
+        self._real = self._now = time.monotonic()
+
+    def __call__(self) -> float:
+        before, self._real = self._real, time.monotonic()
+        self._now += min(self._real - before, 0.025)
+        return self._now
+
+
+class Session:
+    def __init__(self, stage: "Stage", peer: str) -> None:
+        self.stage, self.peer, self.closed = stage, peer, False
+
+    def send(self, message: Submit) -> None:
+        stage = self.stage
+        stage.submits.append((self.peer, message.parts))
+        for part in message.parts:
+            if self.peer not in stage.paused and part.partition not in stage.stuck:
+                asyncio.get_running_loop().call_soon(self._answer, part)
+
+    def _answer(self, part: Part) -> None:
+        self.reply(part, self.stage.override(self.peer, part) or self.stage.write(self.peer, part))
+
+    def reply(self, part: Part, result: Result) -> None:
+        self.stage.receive(self, Submitted([(part.ticket, result, self.stage.credit)]))
 
 
 class Stage:
@@ -55,13 +88,20 @@ class Stage:
         self.written: dict[int, list[str]] = defaultdict(list)
         self.archived = 0
         self.leaders = Leaders(self, self)
-        self.dispatcher = Dispatcher(self.leaders, self, PARTITIONS)
+        self.credit = limits.QUEUED_BYTES_PER_PARTITION
+        self.sessions = {name: Session(self, name) for name in "xyz"}
+        self.name, self.network, self.overload, self.api = "gateway", self, Overload(), Api()
+        self.server = Server(self.api)
         receipts = Receipts(SECRET, self.leaders, "ours", lambda: "backed up")
-        self.name, self.beat = "gateway", Beat()
-        self.ingest = Ingest(self.settings, self.dispatcher, receipts, Rejections(Path("/nonexistent")), self.beat)
-        self.api = Api()
+        context = Context(self.settings, receipts.issue, Rejections(Path("/nonexistent")))
+        self.ingest = Ingest(self, context, SocketBatch(self.server), lambda: 1000, SteadyClock())
+        self.dispatcher = self.ingest.dispatcher
+        self.api.query_names = {"POST /v1/events": ("lenient",)}
         self.api.route_direct("POST", "/v1/events", self.ingest, Access.INGEST)
         self.api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)
+
+    def running(self):
+        return running(self.api, self.ingest.run, server=self.server)
 
     def move(self, partition: int, leader: str, tell_gateway: bool = True) -> None:
         change = self.truth[partition].change + 1 if partition in self.truth else 0
@@ -75,24 +115,30 @@ class Stage:
     def handle(self, request_type: type, handler: object) -> None:
         pass
 
+    def converse(self, message_type: type, handler: Callable[[Session, Submitted], None]) -> None:
+        self.receive = handler
+
+    def on_connect(self, observer: object) -> None:
+        pass
+
+    def session_with(self, node: str) -> Session | None:
+        return None if node in self.down else self.sessions[node]
+
     async def call(self, node: str, request: object, reply_type: type, timeout: float, bulk: bool = False) -> object:
         if node in self.down:
             raise Unreachable(f"{node} is down")
-        if isinstance(request, Submit):
-            self.submits.append((node, request.parts))
-        if node in self.paused or (isinstance(request, Submit) and self.stuck & {p.partition for p in request.parts}):
+        if node in self.paused:
             await asyncio.sleep(timeout)
             raise Unconfirmed(f"{node} did not answer")
         await asyncio.sleep(0.001)
         if isinstance(request, AskRoute):
             return KnownRoute(self.truth[request.partition])
-        if isinstance(request, Archived):
-            if self.truth[request.partition].leader != node:
-                raise NotLeader(f"{node} does not lead")
-            return self.archived
-        return Submitted([self.override(node, part) or self._write(node, part) for part in request.parts])
+        assert isinstance(request, Archived)
+        if self.truth[request.partition].leader != node:
+            raise NotLeader(f"{node} does not lead")
+        return self.archived
 
-    def _write(self, node: str, part: Part) -> Result:
+    def write(self, node: str, part: Part) -> Result:
         if self.truth[part.partition].leader != node:
             return Result("not_leader")
         table = Columns.from_rows(part.rows).to_arrow()

@@ -1,9 +1,7 @@
-import itertools
-
 import pytest
 
-from kestrel.gateway.balance import FUTILE_REFERRAL_ROUNDS, FUTILE_ROUNDS, REST_ROUNDS, Referral, Shedding
-from tests.gateway.harness import eventually, request, running
+from kestrel.gateway.balance import FUTILE_ROUNDS, REST_ROUNDS, Shedding
+from tests.gateway.harness import request
 from tests.gateway.stage import Stage, event, ndjson
 
 
@@ -27,37 +25,10 @@ def test_it_rests_when_senders_have_nowhere_else_to_go():
     assert rounds == [300] * FUTILE_ROUNDS + [0] * REST_ROUNDS + [300]
 
 
-def test_referring_goes_on_while_ever_fewer_senders_come():
-    referral = Referral()
-    assert all(referral.review(True, senders) for senders in [900, 600, 400, 250, 80, 20, *[3] * 100])
-    assert not referral.review(False, 3)
-
-
-def test_referring_rests_for_ever_longer_if_the_senders_all_return():
-    referral = Referral()
-    rounds = [referral.review(True, 900) for _ in range(2 * FUTILE_REFERRAL_ROUNDS + 3 * REST_ROUNDS)]
-    assert sum(rounds) == 2 * FUTILE_REFERRAL_ROUNDS and rounds[FUTILE_REFERRAL_ROUNDS + REST_ROUNDS]
-
-
-def test_a_referred_sender_is_answered_and_advised_to_leave():
-    stage = Stage()
-    with running(stage.api, stage.ingest.run, beat=stage.beat) as web:
-        client, numbers = web.connect(), itertools.count()
-        web.server.referring = True
-
-        def last_answer():
-            answer = client.send(request("POST", "/v1/events", ndjson(event(next(numbers))))).read()
-            assert answer.json["saved"] == 1
-            return answer.headers["connection"] == "close" and answer.headers["kestrel-avoid"] == "true"
-
-        eventually(last_answer)
-        assert client.is_ended()
-
-
 @pytest.mark.parametrize("earlier", [1, 3])
 def test_a_dismissed_sender_gets_its_answer_before_the_connection_closes(earlier):
     stage = Stage()
-    with running(stage.api, stage.ingest.run, beat=stage.beat) as web:
+    with stage.running() as web:
         client = web.connect()
         for number in range(earlier):
             assert client.send(request("POST", "/v1/events", ndjson(event(number)))).read().status == 200

@@ -1,4 +1,3 @@
-import asyncio
 import gzip
 import json
 import zlib
@@ -10,11 +9,9 @@ from kestrel import limits
 from kestrel.http.tokens import Signer
 from kestrel.ingest import admission
 from kestrel.ingest.receipts import Receipts
-from kestrel.partition.submit import Result, Submit
-from tests.gateway.harness import SECRET, eventually, request, running
-from tests.gateway.stage import Stage, event, ndjson
-
-pytestmark = pytest.mark.usefixtures("steady_clock")
+from kestrel.partition.submit import Result
+from tests.gateway.harness import SECRET, eventually, request
+from tests.gateway.stage import Session, Stage, event, ndjson
 
 COMPRESSORS = {"identity": bytes, "gzip": gzip.compress, "deflate": zlib.compress, "zstd": zstandard.compress}
 NOTHING = {"saved": 0, "pending": [], "refused": [], "unconfirmed": [], "rejected": [], "receipt": None}
@@ -27,7 +24,7 @@ def stage():
 
 @pytest.fixture
 def web(stage):
-    with running(stage.api, stage.ingest.run) as handle:
+    with stage.running() as handle:
         yield handle
         eventually(lambda: stage.dispatcher.queued_bytes == 0)
 
@@ -197,19 +194,23 @@ def test_an_event_that_may_have_been_written_is_never_refused_or_rejected(web, s
     ("late", "status"), [("not_leader", 429), ("refused", 429), ("done", 503), ("unconfirmed", 503)]
 )
 def test_a_refusal_after_a_handover_waits_for_the_old_leaders_answer(web, stage, long_deadline, late, status):
-    call = stage.call
+    stage.paused.add("y")
+    sending = begin(web, event(0, 2, campaign="refused"))
+    eventually(lambda: stage.submits)
+    stage.move(2, "z")
+    eventually(lambda: stage.written[2])
+    web.do(lambda: stage.sessions["y"].reply(stage.submits[0][1][0], Result(late)))
+    assert sending.read().status == status
 
-    async def slowly(node, message, *rest, **options):
-        reply = await call(node, message, *rest, **options)
-        if node == "y" and isinstance(message, Submit):
-            stage.move(2, "z")
-            while len(stage.submits) < 2:
-                await asyncio.sleep(0.01)
-            await asyncio.sleep(0.05)
-        return reply
 
-    stage.call, stage.override = slowly, lambda node, part: Result(late) if node == "y" else None
-    assert post(web, ndjson(event(0, 2, campaign="refused"))).status == status
+def test_events_are_sent_again_when_their_session_closes(web, stage, long_deadline):
+    stage.paused.add("y")
+    sending = begin(web, event("again", 2), event("doubtful", 2, campaign="refused"))
+    eventually(lambda: stage.submits)
+    web.do(stage.paused.clear)
+    broken, stage.sessions["y"] = stage.sessions["y"], Session(stage, "y")
+    broken.closed = True
+    assert sending.read().json == NOTHING | {"saved": 1, "unconfirmed": [1]}
 
 
 def test_a_refusal_is_unconfirmed_if_the_old_leader_never_answers(web, stage, short_deadline):
@@ -224,7 +225,7 @@ def test_a_silent_partitions_queue_is_bounded(monkeypatch, long_deadline):
     monkeypatch.setattr(limits, "QUEUED_BYTES_PER_PARTITION", limits.MIB)
     stage = Stage()
     stage.down.add("y")
-    with running(stage.api, stage.ingest.run) as web:
+    with stage.running() as web:
         held = begin(web, *(event(n, 2, note="x" * 900) for n in range(900)))
         eventually(lambda: stage.dispatcher.queued_bytes)
         also_held = begin(web, *(event(n, 2, note="x" * 900) for n in range(900)))
@@ -234,6 +235,17 @@ def test_a_silent_partitions_queue_is_bounded(monkeypatch, long_deadline):
         assert [held.read().status, also_held.read().status] == [200, 200]
 
 
+def test_events_beyond_a_leaders_credit_are_refused_at_once_and_only_those(web, stage, long_deadline):
+    stage.credit = 100_000
+    assert post(web, ndjson(event("first", 2))).status == 200
+    stage.paused.add("y")
+    held = begin(web, *(event(n, 2, note="x" * 900) for n in range(200)))
+    eventually(lambda: stage.dispatcher.queued_bytes > 150_000)
+    assert post(web, ndjson(event(0), event(1, 2))).json == NOTHING | {"saved": 1, "refused": [1]}
+    stage.move(2, "z")
+    assert held.read().json["saved"] == 200
+
+
 def test_a_large_body_gives_up_on_a_dead_partition_only(web, stage, short_deadline):
     stage.down.add("y")
     answer = post(web, ndjson(*(event(n, n % 3, note="x" * 1000) for n in range(6000)))).json
@@ -241,21 +253,36 @@ def test_a_large_body_gives_up_on_a_dead_partition_only(web, stage, short_deadli
 
 
 def test_an_overloaded_gateway_refuses_without_decoding(web, stage, monkeypatch):
-    monkeypatch.setattr(admission.Admission, "admit", lambda *_: False)
+    monkeypatch.setattr(admission, "TURN_WORK", 0)
     answer = post(web, ndjson(event(0)) + b" \r\n" + ndjson(event(1)).strip())
     assert (answer.status, answer.json) == (429, NOTHING | {"refused": [0, 1]})
     assert "overloaded" in post(web, b"[]", Content_Type="application/json").detail
     assert not stage.submits
 
 
-def test_a_rested_connection_is_served_again(web, monkeypatch):
+def test_a_refused_connection_is_served_again(web, monkeypatch):
     client, body = web.connect(), ndjson(event(0))
     with monkeypatch.context() as overload:
-        overload.setattr(admission.Admission, "admit", lambda *_: False)
-        overload.setattr(admission.Admission, "is_modest", lambda *_: False)
-        overload.setattr(admission.Admission, "_is_crowded", lambda _: True)
+        overload.setattr(admission, "TURN_WORK", 0)
         assert [client.call("POST", "/v1/events", body).status for _ in range(3)] == [429] * 3
     assert client.call("POST", "/v1/events", body).status == 200
+
+
+@pytest.mark.parametrize(
+    ("body", "status"),
+    [
+        (ndjson(event(0), event(1), event(2)).replace(b"\n", b""), 422),
+        (ndjson(event(0), event(1), event(2)).replace(b"\n", b"", 1), 422),
+        (json.dumps([event(0), event(1)]).encode(), 422),
+        (json.dumps(event(0), indent=1).encode(), 422),
+        (ndjson(event(0)) + b"nonsense", 200),
+        (ndjson(event(0, type="view")), 200),
+    ],
+    ids=["run together", "partly run together", "array", "indented", "one broken line", "one invalid event"],
+)
+def test_lenient_never_hides_that_valid_events_went_unread(web, body, status):
+    answer = web.connect().call("POST", "/v1/events?lenient=true", body, Content_Type="application/x-ndjson")
+    assert answer.status == status and answer.json["rejected"]
 
 
 @pytest.mark.parametrize(

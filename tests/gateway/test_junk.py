@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from kestrel.ingest.endpoint import _is_junk
+from kestrel.ingest.bodies import is_junk
 from tests.cluster import event
 
 
@@ -14,7 +14,7 @@ def test_every_invalid_item_is_listed_and_the_valid_ones_are_saved(start_cluster
     cluster = start_cluster("--partitions", "1")
     items = [json.dumps(event("first")), *["1"] * 100_000, json.dumps(event("last"))]
     body = (f"[{','.join(items)}]" if array else "\n".join(items)).encode()
-    assert _is_junk(body, array)
+    assert is_junk(body, array)
     headers = {"Content-Encoding": "gzip", "Content-Type": "application/json" if array else "application/x-ndjson"}
     reply = cluster.request("POST", "/v1/events", gzip.compress(body), headers=headers)
     assert (reply.status, reply.json()["saved"]) == (422, 2)
@@ -24,6 +24,6 @@ def test_every_invalid_item_is_listed_and_the_valid_ones_are_saved(start_cluster
 def test_the_shortest_valid_events_are_not_junk():
     events = [{"id": n, "type": "click", "advertiser": 1, "campaign": 1, "time": 1767225600000} for n in range(999)]
     lines = [json.dumps(each, separators=(",", ":")) for each in events]
-    assert not _is_junk("\n".join(lines).encode(), False)
-    assert not _is_junk(f"[{','.join(lines)}]".encode(), True)
-    assert not _is_junk(json.dumps(events, indent=1).encode(), True)
+    assert not is_junk("\n".join(lines).encode(), False)
+    assert not is_junk(f"[{','.join(lines)}]".encode(), True)
+    assert not is_junk(json.dumps(events, indent=1).encode(), True)

@@ -16,7 +16,7 @@ def test_a_crowd_of_clients_is_accepted_within_a_few_turns_of_the_loop():
             transport.abort()
 
     async def turns_for(clients):
-        listener, turns = Listener(Noting, None), 0
+        listener, turns = Listener(Noting, None, str.encode), 0
         port = await listener.listen("127.0.0.1", 0)
         with ExitStack() as cleanup:
             cleanup.callback(listener.close)

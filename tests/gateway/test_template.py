@@ -3,10 +3,8 @@
 import pytest
 
 from kestrel.http.connection import Connection
-from tests.gateway.harness import request, running
+from tests.gateway.harness import request
 from tests.gateway.stage import Stage, event, ndjson
-
-pytestmark = pytest.mark.usefixtures("steady_clock")
 
 
 def post(*ids):
@@ -20,14 +18,14 @@ def stage():
 
 @pytest.fixture
 def regular(stage):
-    with running(stage.api, stage.ingest.run, beat=stage.beat) as web:
+    with stage.running() as web:
         client = web.connect()
         assert [client.send(post(name)).read().status for name in "abc"] == [200] * 3
         yield client
 
 
 def test_a_repeated_head_is_not_parsed(regular, stage, monkeypatch):
-    monkeypatch.setattr(Connection, "_parse", None)
+    monkeypatch.setattr(Connection, "data_received", None)
     assert regular.send(post(*range(100))).read().json["saved"] == 100
     assert regular.send(post("d")).read().json["saved"] == 1
 
@@ -35,7 +33,7 @@ def test_a_repeated_head_is_not_parsed(regular, stage, monkeypatch):
 def test_a_head_with_a_percent_sign_repeats_like_any_other(regular, monkeypatch):
     odd = post("d").replace(b"\r\n", b"\r\nX-Note: 100%d %b\r\n", 1)
     assert [regular.send(odd).read().status for _ in range(2)] == [200] * 2
-    monkeypatch.setattr(Connection, "_parse", None)
+    monkeypatch.setattr(Connection, "data_received", None)
     assert regular.send(odd).read().json["saved"] == 1
 
 

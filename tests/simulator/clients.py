@@ -75,9 +75,9 @@ class Sender:
         router.add("\n".join(map(json.dumps, events)).encode(), False)
         return router.drain()
 
-    async def _submit(self, chunk):
-        submit = Submit([Part(chunk.partition, chunk.rows, chunk.count, chunk.min_time, chunk.max_time)])
-        return (await self._insist(chunk.partition, submit)).results[0]
+    async def _submit(self, chunk, linger_s=0.0):
+        part = Part(chunk.partition, chunk.rows, chunk.count, chunk.min_time, chunk.max_time, chunk.size)
+        return (await self._insist(chunk.partition, Submit([part], linger_s))).replies[0][1]
 
     async def _deliver(self, chunk, events):
         world, number = self.world, chunk.partition

@@ -16,7 +16,9 @@ from kestrel.errors import KestrelError, NotLeader, Unavailable, Unconfirmed
 from kestrel.log.messages import Fitness
 from kestrel.log.timing import Now
 from kestrel.node.node import Node
+from kestrel.overload import Overload
 from kestrel.partition.replication import Replication
+from kestrel.partition.submit import Submit
 from kestrel.serving import direct
 from kestrel.slowpath.step import forget_partition, run_step
 from kestrel.storage.store import FileStore, MissingFiles, Unfetchable
@@ -41,6 +43,7 @@ class Process:
         self.network = Network(world, self)
         self.view = View(world, self)
         self.files = self.workers = self.pacer = Background(world, self)
+        self.overload = Overload()
         self.replication = Replication(self)
         self.partitions = self.replication.partitions
         self.wal = Wal(world, self, world.disks[name], self.replication.wake_all)
@@ -106,7 +109,7 @@ class Network:
     def handle(self, kind, handler, stoppable=False):
         self.handlers[kind] = handler
 
-    listen = handle
+    listen = converse = handle
 
     def send(self, node, message):
         sender = self.process.name
@@ -115,6 +118,19 @@ class Network:
 
     async def call(self, node, request, reply_type, timeout, bulk=False):
         return await call(self.world, self.process.name, node, request, min(timeout, 5.0))
+
+
+class Session:
+    """Carries one `Submit`, and its first reply."""
+
+    closed = False
+
+    def __init__(self, peer):
+        self.peer, self.reply = peer, asyncio.get_running_loop().create_future()
+
+    def send(self, message):
+        if not self.reply.done():
+            self.reply.set_result(message)
 
 
 async def call(world, sender, node, request, timeout):
@@ -126,7 +142,11 @@ async def call(world, sender, node, request, timeout):
 
     async def serve(process):
         try:
-            outcome = await process.network.handlers[type(request)](request)
+            if isinstance(request, Submit):
+                process.network.handlers[Submit](session := Session(world.random.choice("gh")), request)
+                outcome = await session.reply
+            else:
+                outcome = await process.network.handlers[type(request)](request)
         except KestrelError as error:
             outcome = error
         if process.alive and world.passes(node, sender):

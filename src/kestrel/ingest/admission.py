@@ -51,10 +51,8 @@ class Admission:
         """Requests that fit in the turn are decoded as they come, unless others wait or `in_fair_order` is set."""
         arrivals, waiting, decode, work = iter(arrivals), self._waiting, self._decode, 0
         if not (in_fair_order or waiting or self._refused):
-            for exchange, body in arrivals:
-                work += REQUEST_WORK + decode(exchange, body)
-                if work >= TURN_WORK:
-                    break
+            while work < TURN_WORK and (arrival := next(arrivals, None)):
+                work += REQUEST_WORK + decode(*arrival)
         for arrival in arrivals:
             origin, connection = arrival[0].head.sender
             waiting.add(arrival, REQUEST_WORK + len(arrival[1]), now, connection, origin)

@@ -251,7 +251,7 @@ class Partition:
     def _apply(self, deadline: float) -> bool:
         commit = self.replica.commit
         while self.state.position < commit and not self._reading:
-            if (began := self.node.now().monotonic) > deadline:
+            if self.node.now().monotonic > deadline:
                 return True
             for entry in self.log.read(self.state.position + 1, APPLY_BYTES):
                 if entry.last > commit:
@@ -259,7 +259,7 @@ class Partition:
                 if (fold := self.state.folding) and (lookup := self.state.awaits_disk(fold, entry)):
                     self._reading = self.node.spawn(self._read(lookup))
                     break
-                self._apply_entry(entry, began)
+                self._apply_entry(entry)
         return False
 
     async def _read(self, lookup: Lookup) -> None:
@@ -271,8 +271,8 @@ class Partition:
         self._reading = None
         self.node.replication.wake(self)
 
-    def _apply_entry(self, entry: Entry, began: float) -> None:
-        differences = self.state.differences
+    def _apply_entry(self, entry: Entry) -> None:
+        differences, began = self.state.differences, self.node.now().monotonic if self.intake.bytes else 0.0
         outcome = self.state.apply(entry)
         self.witness.applied(entry)
         if outcome is None or isinstance(outcome, np.ndarray):

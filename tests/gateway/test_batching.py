@@ -1,0 +1,139 @@
+"""Connections that are read in a batch behave like any other, with and without a linger."""
+
+import socket
+import struct
+
+import pytest
+
+from kestrel import limits, times
+from kestrel.http.tokens import Kind
+from kestrel.ingest.linger import Linger
+from tests.gateway.harness import TOKENS, eventually, request
+from tests.gateway.stage import Stage, event, ndjson
+
+
+@pytest.fixture(params=[0.0, times.TICK_S], ids=["at once", "lingering"])
+def stage(monkeypatch, request):
+    monkeypatch.setattr(Linger, "update", lambda linger, *_: setattr(linger, "period_s", request.param))
+    return Stage()
+
+
+@pytest.fixture
+def web(stage):
+    with stage.running() as handle:
+        yield handle
+
+
+def is_batched(stage):
+    return bool(stage.ingest.batch._sockets)
+
+
+@pytest.fixture
+def batched(web, stage):
+    client = web.connect()
+    assert [client.send(post(name)).read().status for name in ("first", "second")] == [200, 200]
+    eventually(lambda: is_batched(stage))
+    return client
+
+
+def post(*ids):
+    return request("POST", "/v1/events", ndjson(*map(event, ids)))
+
+
+def test_requests_are_saved_in_order_whatever_their_size(batched, stage):
+    sizes = [1, 3, 5000, 2, 40_000, 1]
+    bodies = [[f"{number}-{index}" for index in range(size)] for number, size in enumerate(sizes)]
+    for ids in bodies:
+        assert batched.send(post(*ids)).read().json["saved"] == len(ids)
+    assert stage.written[0] == ["first", "second", *(name for ids in bodies for name in ids)]
+
+
+def test_a_deep_pipeline_is_answered(batched):
+    batched.send(b"".join(post(number) for number in range(200)))
+    assert [batched.read().status for _ in range(200)] == [200] * 200
+
+
+def test_a_request_in_two_pieces_is_answered(batched, stage):
+    whole = post("split")
+    batched.send(whole[:-9])
+    eventually(lambda: not is_batched(stage))
+    assert batched.send(whole[-9:]).read().json["saved"] == 1
+
+
+def test_another_kind_of_request_leaves_the_batch(web, batched, stage):
+    assert batched.call("GET", "/v1/nothing").status == 404
+    assert not web.do(lambda: is_batched(stage))
+
+
+def test_a_client_that_closes_its_side_still_gets_its_answer(batched):
+    batched.send(post("last")).socket.shutdown(socket.SHUT_WR)
+    assert batched.read().json["saved"] == 1
+    assert batched.is_ended()
+
+
+@pytest.mark.parametrize("reset", [False, True])
+def test_a_client_that_leaves_is_forgotten(web, batched, stage, reset):
+    batched.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
+    batched.close()
+    eventually(lambda: not web.server.connections and not is_batched(stage))
+
+
+@pytest.mark.parametrize("body", [b"[", b" " * (2 * limits.MIB)], ids=["malformed", "large"])
+def test_a_request_that_fails_or_goes_another_way_holds_up_no_later_one(batched, body):
+    batched.send(request("POST", "/v1/events", body)).read()
+    assert batched.send(post("later")).read().json["saved"] == 1
+
+
+def test_answers_that_a_client_leaves_unread_arrive_whole_and_in_order(web, batched, stage):
+    [connection] = web.server.connections
+    connection._transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)
+    batched.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+    for number in range(60):
+        written = len(stage.written[0])
+        batched.send(post(*range(number % 3 + 1)))
+        eventually(lambda written=written: len(stage.written[0]) > written)
+    assert [batched.read().json["saved"] for _ in range(60)] == [1, 2, 3] * 20
+
+
+def test_a_token_expires_at_once_for_a_batched_connection(web, stage, monkeypatch):
+    expires = times.now_ms() + 3_600_000
+    client, token = web.connect(), TOKENS.mint(Kind.INGEST, expires=expires)
+    assert [client.call("POST", "/v1/events", ndjson(event(n)), token).status for n in range(3)] == [200] * 3
+    eventually(lambda: is_batched(stage))
+    monkeypatch.setattr(times, "now_ms", lambda: expires)
+    assert client.call("POST", "/v1/events", ndjson(event(4)), token).status == 401
+
+
+def hold(stage, client):
+    """Sends a request, and returns once its answer is all that it lacks."""
+    stage.paused.add("x")
+    client.send(post("held-0"))
+    eventually(lambda: stage.dispatcher.queued_bytes)
+
+
+def test_requests_behind_one_in_a_batch_are_answered_after_it(web, batched, stage):
+    hold(stage, batched)
+    batched.send(request("GET", "/v1/nothing"))
+    stage.move(0, "z")
+    assert [batched.read().status for _ in range(2)] == [200, 404]
+
+
+def test_a_client_in_a_batch_that_closes_its_side_still_gets_its_answer(batched, stage):
+    hold(stage, batched)
+    batched.socket.shutdown(socket.SHUT_WR)
+    stage.move(0, "z")
+    assert batched.read().json["saved"] == 1
+    assert batched.is_ended()
+
+
+def test_a_client_in_a_batch_is_told_to_avoid_the_gateway(web, batched, stage):
+    hold(stage, batched)
+    web.do(lambda: web.server.avoid(True))
+    stage.move(0, "z")
+    assert batched.read().json["saved"] == 1
+    assert batched.is_ended()
+
+
+def test_a_batch_does_not_keep_an_idle_connection_open(batched, monkeypatch):
+    monkeypatch.setattr(limits, "IDLE_CONNECTION_S", 0.0)
+    assert batched.is_ended()
