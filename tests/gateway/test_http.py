@@ -179,12 +179,29 @@ def test_gzip_members_and_bombs(web):
 def test_bodies_in_progress_share_a_limit(web, monkeypatch):
     monkeypatch.setattr(limits, "INCOMING_BYTES", 8 * limits.MIB)
     upload = request("POST", "/v1/direct", Content_Length=4 * limits.MIB)
-    first = web.connect().send(upload)
-    eventually(lambda: web.server.incoming_bytes)
+    first = web.connect().send(upload + bytes(3 * limits.MIB))
+    eventually(lambda: web.server.incoming_bytes == 3 * limits.MIB)
     assert web.connect().send(upload).read().status == 429
     assert web.connect().call("POST", "/v1/direct", bytes(500_000)).status == 200
     first.close()
     eventually(lambda: not web.server.incoming_bytes)
+
+
+def test_uploads_that_stall_after_their_head_take_no_room(web, monkeypatch):
+    monkeypatch.setattr(limits, "INCOMING_BYTES", 8 * limits.MIB)
+    for _ in range(20):
+        web.connect().send(request("POST", "/v1/direct", Content_Length=4 * limits.MIB) + b"x")
+    eventually(lambda: web.server.incoming_bytes == 20)
+    assert web.connect().call("POST", "/v1/direct", bytes(4 * limits.MIB)).status == 200
+
+
+def test_uploads_that_stall_midway_give_up_their_room_when_it_is_short(web, monkeypatch):
+    monkeypatch.setattr(limits, "INCOMING_BYTES", 8 * limits.MIB)
+    monkeypatch.setattr(limits, "STALLED_BODY_S", 0.1)
+    stalled = web.connect().send(request("POST", "/v1/direct", Content_Length=6 * limits.MIB) + bytes(5 * limits.MIB))
+    assert stalled.read().status == 408
+    monkeypatch.setattr(limits, "STALLED_BODY_S", 60)
+    assert web.connect().call("POST", "/v1/direct", bytes(5 * limits.MIB)).status == 200
 
 
 def test_connections_are_limited(web, monkeypatch):

@@ -209,10 +209,10 @@ class Faults:
                 world.skew_ms[name] = jump_ms = self.random.choice([300_000, DAY_MS])
                 world.monotonic_jumps_s[name] = world.monotonic_jumps_s.get(name, 0) + jump_ms / 1000
 
-        def jumping(request):
+        def jumping(session, request):
             """The worst moment is just before a write: at its next poll, a leader finds its peers long silent."""
             jump()
-            return submit(request)
+            return submit(session, request)
 
         if submit.__name__ == jumping.__name__:
             return

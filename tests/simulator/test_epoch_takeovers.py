@@ -121,6 +121,9 @@ def test_the_promises_hold_through_a_takeover_at(kind, how):
             check_raw_log(world, advertiser)
         arrived.update(arrived_during_recounts(world))
 
-    for seed in range(3):
-        simulate(seed, story)
-    assert arrived.keys() == {(late, duplicate) for late in (False, True) for duplicate in (False, True)}
+    every_kind = {(late, duplicate) for late in (False, True) for duplicate in (False, True)}
+    # Every seed must keep the promises. Further ones run only until each kind of record has met a recount.
+    for seed in range(12):
+        if seed < 3 or arrived.keys() != every_kind:
+            simulate(seed, story)
+    assert arrived.keys() == every_kind

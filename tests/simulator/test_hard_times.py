@@ -249,10 +249,13 @@ def test_closing_never_waits_for_a_replay_that_is_far_behind(paused):
     async def story(world):
         scene, epoch = Scene(world), Epoch(2, Rules(("p1",)))
         await scene.send("a")
-        order(world, epoch, activated=True)
-        await soon(lambda: (replay := leading(world, scene.number).timeline.replay) and replay.rounds)
+        order(world, epoch)
+        timeline = leading(world, scene.number).timeline
+        await soon(lambda: timeline.replay and timeline.replay.rounds)
         with jobs_go_through(starved), patch.object(replay, "HELD_POSITIONS", 5):
             sending = asyncio.create_task(Sender(world).run(150))
+            await soon(lambda: timeline.archived - timeline.replay.counted > 5 and timeline.replay.gaps(), 100)
+            order(world, epoch, activated=True)
             await soon(lambda: leading(world, scene.number).replaying.locked(), 100)
             order(world, epoch, activated=True, paused=paused)
             await asyncio.sleep(45)

@@ -30,6 +30,7 @@ def with_pulses(seed, story):
                     me=members[name], voting=members.keys, directory=SimpleNamespace(known=members.get)
                 )
                 process.pulse = Pulse(view, process.network, lambda: None)
+                process.pulse.on_change(process.replication.poll_all)
                 process.spawn(process.pulse.run())
             scene = Scene(world)
             await scene.send("first")
@@ -82,7 +83,7 @@ def test_a_slow_leader_takes_events_until_its_successor_has_fenced_it(seed):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_a_leader_asks_for_its_successor_within_a_beat_of_being_found_slow(seed):
+def test_a_leader_asks_for_its_successor_within_a_tick_of_being_found_slow(seed):
     async def story(scene, delays):
         slow = scene.leader
         leaders = [partition.replica.leader for partition in slow.partitions.values() if partition.leading]

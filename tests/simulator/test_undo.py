@@ -151,8 +151,16 @@ def through_takeovers(kind, how, arrived):
 @pytest.mark.parametrize("how", ["crash", "cut"])
 @pytest.mark.parametrize("kind", [BeginEpoch, Prepare, Enforce, Staged, Switch], ids=lambda kind: kind.__name__)
 def test_an_undo_holds_through_a_takeover_at(kind, how):
-    simulate(0, through_takeovers(kind, how, arrived := Counter()))
-    assert {late for late, _ in arrived} == {duplicate for _, duplicate in arrived} == {False, True}
+    arrived = Counter()
+
+    def has_met_every_kind():
+        return {late for late, _ in arrived} == {duplicate for _, duplicate in arrived} == {False, True}
+
+    # Every seed must keep the promises. Further ones run only until each kind of record has met a recount.
+    for seed in range(8):
+        if not has_met_every_kind():
+            simulate(seed, through_takeovers(kind, how, arrived))
+    assert has_met_every_kind()
 
 
 def test_an_undo_that_gives_all_minutes_the_same_rules_breaks_a_promise():

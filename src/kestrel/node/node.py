@@ -94,6 +94,7 @@ class Node:
         self.workers = Workers(self)
         self.control = Control(self)
         self.pulse = Pulse(view, self.network, lambda: self.wal.sync_seconds if self.partitions else None)
+        self.pulse.on_change(self.replication.poll_all)
         self.rejections = Rejections(config.dir / "rejections.json")
         self.api = Api() if Role.GATEWAY in config.roles else None
         loss_api.install(self.network, self.api, self.leaders, view.settings.partitions, self.leading, self.files.fetch)

@@ -68,8 +68,7 @@ class Replication:
         try:
             now = self.node.now()
             while True:
-                for partition in self.partitions.values():
-                    self.wake(partition)
+                self.poll_all()
                 steady = all(partition.replica.is_steady(now) for partition in self.partitions.values())
                 pause_s = until_next(STEADY_POLL_S, _AFTER_TURN_S, now.wall_ms / 1000) if steady else POLL_S
                 await asyncio.sleep(pause_s)
@@ -87,6 +86,10 @@ class Replication:
     def wake(self, partition: Partition, wholly: bool = True) -> None:
         self._plan_pump()
         self._woken[partition] = wholly or self._woken.get(partition, False)
+
+    def poll_all(self) -> None:
+        for partition in self.partitions.values():
+            self.wake(partition)
 
     def reply(self, submission: Submission, result: Result, credit: int) -> None:
         """It leaves with this iteration's other results for that gateway."""
