@@ -112,3 +112,36 @@ def test_edits_that_arrive_together_are_all_kept_and_bad_ones_are_refused(cluste
     ):
         reply = cluster.post("/v1/epochs", body)
         assert reply.status == 422 and cause in reply.body
+
+
+def test_a_replay_edits_each_minutes_own_rules_and_says_who_ordered_it(start_cluster, tmp_path):
+    cluster = start_cluster("--partitions", "2", "--lateness", "1s", "--ahead", "1s")
+    first = (int(time.time()) // 60 - 100) * MINUTE
+    minutes = first, first + 10 * MINUTE, first + 20 * MINUTE
+    save(cluster, *(event(f"{at}{p}", time=at, publisher=p, server=p) for at in minutes for p in "abcd"))
+    order(cluster, rules={"block_publishers": ["a", *map(str, range(1000))]}, replay_from=minutes[1])
+    order(cluster, rules={"block_publishers": ["b"], "block_servers": ["c"]}, replay_from=minutes[2])
+    token = cluster.post("/v1/tokens", {"kind": "analyst", "name": "Fraud desk"}).json()
+
+    def replay(*arguments, values=""):
+        (tmp_path / "list.txt").write_text(values)
+        done = cluster.cli("replay", *arguments, "--from", "2h", "--yes", timeout=300)
+        assert done.returncode == 0 and "is active" in done.stdout, done.stderr
+        return [counted(cluster, at)[2] for at in minutes], done.stderr
+
+    edit = f"block_publishers={tmp_path}/list.txt"
+    assert replay("--add", edit, values="d  # a farm")[0] == [1, 2, 3]
+    assert replay("--definition", "1")[0] == [1, 2, 3]
+    invalid, warnings = replay("--remove", edit, values="a\nnever")
+    assert invalid == [1, 1, 3] and "'never' removed nothing" in warnings and "'a'" not in warnings
+    save(cluster, event("late", time=minutes[1], publisher="7"), event("late 2", time=minutes[0], publisher="7"))
+    assert cluster.cli("audit", "a1", "--from", "2h").returncode == 0
+
+    assert cluster.post("/v1/epochs", {"undo": 6, "activate": False}, token=token["token"]).status == 202
+    assert cluster.cli("replay", "watch", "--yes", timeout=300).returncode == 0
+    assert [counted(cluster, at)[1:] for at in minutes] == [(4, 1), (2, 3), (1, 3)]
+    undo = describe(cluster, 7)
+    assert undo["by"] == {"id": token["id"], "name": "Fraud desk"} and undo["activated_by"]["id"] != token["id"]
+    assert (undo["definition"], undo["rules"]) == (1, {"block_publishers": ["b", "d"], "block_servers": ["c"]})
+    assert "Fraud desk" in cluster.cli("replay", "list").stdout and describe(cluster, 1)["by"] is None
+    assert b"Fraud desk" not in cluster.get("/v1/epochs", token=token["token"]).body

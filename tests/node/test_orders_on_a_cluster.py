@@ -30,7 +30,8 @@ def test_a_notice_reaches_only_those_whom_it_concerns_and_undo_brings_back_each_
         assert cluster.get("/v1/epoch-notes", {"advertiser": advertiser}).json()["notes"] == notices
     assert cluster.get("/v1/epoch-notes").json()["notes"] == {"2": "a3 said"}
 
-    assert refusal({"definition": 1, "replay_from": first})[0] == 422
+    assert refusal({"replay_from": first})[0] == 422
+    assert "in the future" in refusal({"rules": {}, "replay_from": first + 200 * MINUTE})[1]
     assert refusal({"rules": {}, "based_on": 1})[0] == 409
     assert "64 bits" in refusal({"rules": {"custom": {"any": {"limit": 18446744073709551621}}}})[1]
     lists = {"block_servers": [f"s{n}" for n in range(5000)]}

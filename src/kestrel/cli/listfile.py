@@ -1,32 +1,124 @@
-"""Reads a block list from a text file, with a value on each line."""
+"""Reads a block list: a text file with a value on each line, or a spreadsheet's column saved as CSV."""
 
+import csv
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
+from kestrel.cli.output import note
 from kestrel.counting.epoch import LISTS
+from kestrel.counting.lists import ADDRESSES, SUBSTRINGS
 from kestrel.errors import Invalid
 from kestrel.names import clean_name
 
+HEADING_LINES = 10
+"""A table's heading may have this many lines of titles above it."""
+
+_INVISIBLE = re.compile("[\ufeff\u200b]")
+_QUOTED = re.compile(r"""=?"((?:[^"]|"")*)"|“([^”]*)”|'([^']*)'(?=[\s,;]*(?:#|$))""")
+_AFTER_QUOTES = re.compile(r"[\s,;]*(?:#.*)?|\s+(?:;|//).*")
+_COMMENT = re.compile(r"(?:\s\s|\t)#|\s#(?:\s|$)|\s(?:;|//)\s")
+_COMMENT_IN_AGENT = re.compile(r"(?:\s\s|\t)#|\s#(?:\s|$)")
+_COMMENT_IN_ADDRESS = re.compile(r"[#;]|\s//")
+_DOUBTFUL_COMMENT = re.compile(r"\s#|#\s")
+_UNUSUAL = re.compile(r"""^['“=]|["#;,\t]|//|E\+""")
+_DOMAIN_AND_MORE = re.compile(r"[\w-]+(?:\.[\w-]+)+[,:]?\s")
+_ROUNDED = re.compile(r"\d[.,]\d+E\+\d+")
+
 
 def read_list(rule: str, path: Path) -> list[str]:
-    """Blank lines and those that begin with # are skipped. An address may also have a comment after it."""
+    """A line that could be read in two ways is an error, since the wrong way would block nothing, or too much."""
     try:
         text = path.read_text("utf-8-sig")
     except UnicodeDecodeError:
         text = "\0"
     if "\0" in text:
         raise Invalid(f"{path} is not UTF-8 text; save it as that, with one value on each line")
-    if rule == "block_ips":
-        text = re.sub(r"[#;].*", "", text)
-    return [value for line in text.split("\n") if (value := line.strip()) and not value.startswith("#")]
+    numbered = enumerate(map(str.strip, _INVISIBLE.sub("", text).split("\n")), 1)
+    lines = [(number, line) for number, line in numbered if line.strip(",;\t ") and not line.startswith("#")]
+    values = _column(rule, path, text.split("\n"), lines[:HEADING_LINES])
+    values = list(filter(None, _lines(rule, path, lines) if values is None else values))
+    if rounded := next(filter(_ROUNDED.fullmatch, values), None):
+        raise Invalid(f"{path} has {rounded}, a number that a spreadsheet has rounded; format the column as text")
+    if rule != SUBSTRINGS and (odd := [*filter(_DOMAIN_AND_MORE.match, values)]):
+        note(f"Warning: {path} has {len(odd):,} like {odd[0][:100]!r}, each read as one name; a comment needs a #.")
+    return values
+
+
+def _is_heading(rule: str, cell: str) -> bool:
+    """The rule's name or its field's, in any case, as in `block_ips`, `IP address` or `User-Agent`."""
+    field = rule.removeprefix("block_").removesuffix("s").replace("_", "")
+    return bool(re.fullmatch(f"(block(ed)?)?{field}(id|name|address|addresse)?s?", re.sub(r"[\W_]", "", cell.lower())))
+
+
+def _column(rule: str, path: Path, lines: list[str], first: Sequence[tuple[int, str]]) -> Iterable[str] | None:
+    """The rule's column, if the file is a table with several columns and a heading."""
+    for number in (number for number, line in first if " #" not in line):
+        for delimiter in ",;\t":
+            rows = csv.reader((f"{line}\n" for line in lines[number - 1 :]), delimiter=delimiter, strict=True)
+            try:
+                heading = next(rows)
+            except csv.Error:
+                continue
+            columns = [at for at, cell in enumerate(heading) if _is_heading(rule, cell)]
+            if len(heading) == 1 or not columns:
+                continue
+            if len(columns) > 1:
+                raise Invalid(f"{path}, line {number}: several columns could be {rule}; keep one of them")
+            note(f"{path}: reading the column {heading[columns[0]].strip()!r}, below line {number}.")
+            values = []
+            try:
+                for row in (row for row in rows if any(row) and not row[0].startswith("#")):
+                    if any(row[len(heading) :]):
+                        raise csv.Error("it has more cells than the heading; put its values in double quotes")
+                    values += row[columns[0] : columns[0] + 1]
+            except csv.Error as error:
+                raise Invalid(f"{path}, line {number + rows.line_num - 1}: {error}") from None
+            return (_INVISIBLE.sub("", value).strip() for value in values)
+    return None
+
+
+def _lines(rule: str, path: Path, lines: Sequence[tuple[int, str]]) -> Iterator[str]:
+    is_table = path.suffix.lower() in (".csv", ".tsv")
+    first = lines[: HEADING_LINES if is_table else 1]
+    heading = next((number for number, line in first if _is_heading(rule, line)), 0)
+    if heading:
+        note(f"{path}: reading the values below the heading on line {heading}.")
+    for number, line in lines:
+        try:
+            if number > heading:
+                yield _value(rule, line, is_table, bool(heading)) if _UNUSUAL.search(line) else line
+        except ValueError as error:
+            raise Invalid(f"{path}, line {number}: {line[:100]!r} {error}") from None
+
+
+def _value(rule: str, line: str, is_table: bool, one_column: bool) -> str:
+    columns = f"seems to have several columns; give the file a heading with {rule}, or put the value in double quotes"
+    if quoted := _QUOTED.match(line):
+        if not _AFTER_QUOTES.fullmatch(line, quoted.end()):
+            raise ValueError(columns)
+        return quoted[quoted.lastindex or 0].replace('""', '"').strip()
+    if line.startswith(('"', "“")):
+        raise ValueError("has no closing quote")
+    comment = {ADDRESSES: _COMMENT_IN_ADDRESS, SUBSTRINGS: _COMMENT_IN_AGENT}.get(rule, _COMMENT)
+    value = comment.split(line, 1)[0].strip()
+    if _DOUBTFUL_COMMENT.search(value):
+        raise ValueError("may or may not have a comment; put a space on both sides of #, or the value in double quotes")
+    # Under a single heading, or in a plain list of user agents, a comma or semicolon is part of the value.
+    if one_column or (rule == SUBSTRINGS and not is_table and "\t" not in value):
+        return value
+    value = value.rstrip(",;\t ")
+    # A user agent has commas and semicolons in brackets, and a company's name may have one before a space.
+    if re.search(r"[,;\t]" if is_table else r"[,;]\S|\t|[,;].*[,;]", re.sub(r"\([^()]*\)", "", value)):
+        raise ValueError(columns)
+    return value
 
 
 def as_sent(rule: str, values: Iterable[str]) -> list[str]:
     """Imported events have cleaned names, and those sent to the API have them byte for byte."""
     if rule in ("block_publishers", "block_servers", "block_users"):
         return list(dict.fromkeys(form for value in values for form in (value, clean_name(value) or value)))
-    return [value.strip() for value in values] if rule == "block_ips" else list(values)
+    return [value.strip() for value in values] if rule == ADDRESSES else list(values)
 
 
 def read_edits(flag: str, given: Iterable[str]) -> dict[str, list[str]]:
@@ -36,7 +128,9 @@ def read_edits(flag: str, given: Iterable[str]) -> dict[str, list[str]]:
         rule, _, name = argument.partition("=")
         if rule not in LISTS or not name:
             raise Invalid(f"{flag} takes RULE=FILE, and RULE is one of {', '.join(LISTS)}")
-        if not (values := read_list(rule, Path(name))) and flag == "--replace":
-            raise Invalid(f"{name} holds no values, and would lift all of {rule}; to do that, use a rules file")
-        edits.setdefault(rule, []).extend(as_sent(rule, values))
+        if not (values := read_list(rule, Path(name))):
+            if flag == "--replace":
+                raise Invalid(f"{name} holds no values, and would lift all of {rule}; to do that, use a rules file")
+            note(f"Warning: {name} holds no values.")
+        edits.setdefault(rule, []).extend(values)
     return edits

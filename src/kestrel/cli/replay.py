@@ -1,15 +1,16 @@
 """Recount history under new fraud rules: stage out of sight, preview the change, then switch.
 
   kestrel replay RULES --from TIME   stage a new epoch, show its preview, and ask before activating it
-  kestrel replay --definition V      the same with the rules in force, under another version of the definition
-  kestrel replay --add RULE=FILE     the same with the rules in force, and a text file's lines added to a list
+  kestrel replay --add RULE=FILE     the same, but add a file's values to one list; also --remove and --replace
+  kestrel replay --definition V      the same, but change only the version of the counting definition
   kestrel replay list                every epoch
   kestrel replay show [N]            one epoch, with its rules and preview (N: the unfinished one, or else the newest)
   kestrel replay watch|resume [N]    follow an epoch through staging, the question and the switch
   kestrel replay activate|pause|cancel [N]
   kestrel replay rollback [N]        give each minute the rules that it had after epoch N (default: the last but one)
 
-RULES is a JSON or TOML file with the whole rule set; only {} lifts them all. Ctrl-C stops watching, not the replay.
+RULES is a JSON or TOML file with the whole rule set; only {} lifts them all. Without RULES, each minute since --from
+keeps its own rules, but for the change. Ctrl-C stops watching, not the replay.
 
 example:
   echo '{"block_publishers": ["p7"], "max_clicks_per_user": 5}' > rules.json
@@ -27,7 +28,7 @@ from typing import Any
 import msgspec
 
 from kestrel.cli import options
-from kestrel.cli.listfile import read_edits
+from kestrel.cli.listfile import as_sent, read_edits
 from kestrel.cli.output import note, plural, print_json, print_table, say
 from kestrel.cli.progress import Progress
 from kestrel.cli.rulesfile import read_rules
@@ -38,21 +39,23 @@ from kestrel.times import format_minute
 _LISTED = 1000
 ACTIONS = ("list", "show", "watch", "activate", "pause", "resume", "cancel", "rollback")
 EDITS = {
-    "add": "add a text file's lines to a list in force",
-    "remove": "remove a text file's lines from a list in force",
-    "replace": "make a text file's lines the whole of one list, and keep the other rules",
+    "add": "add a file's values to a list",
+    "remove": "remove a file's values from a list",
+    "replace": "make a file's values the whole of one list, and keep the other rules",
 }
 CATCHES = {
     "history": "the replayed events",
     "current": "current traffic, under this epoch",
     "in_force": "current traffic, as it is counted now",
 }
+NOT_REMOVED = {"unlisted": "removed nothing: it is not in", "covered": "stays blocked by a wider value in"}
 ORDER_S = 300.0
 SHOWN_VALUES = 5
 POLL_S = 0.5
 PREVIEW_S = 600.0
 
 Epoch = dict[str, Any]
+Lists = dict[str, list[str]]
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -104,7 +107,8 @@ def run(args: argparse.Namespace) -> int:
         if order is not None:
             number = _create(client, args, _from_file(client, order))
         elif args.action is None:
-            number = _create(client, args, edits)
+            sent = {flag: {rule: as_sent(rule, lists[rule]) for rule in lists} for flag, lists in edits.items()}
+            number = _create(client, args, sent, edits.get("remove", {}))
         elif args.action == "rollback":
             number = _create(client, args, _rollback(_epochs(client), args.epoch))
         else:
@@ -148,22 +152,39 @@ def _act(client: Client, number: int, action: str, args: argparse.Namespace) -> 
     client.call("POST", f"/v1/epochs/{number}/{action}", body)
 
 
-def _create(client: Client, args: argparse.Namespace, body: dict[str, Any]) -> int:
+def _create(client: Client, args: argparse.Namespace, body: dict[str, Any], removed: Lists | None = None) -> int:
     given = {"note": args.note, "notice": args.notice, "definition": args.definition, "based_on": args.based_on}
     if args.start:
         given["replay_from"] = format_minute(options.minute_of(args.start, "--from"))
     body |= {key: value for key, value in given.items() if value is not None}
     body["activate"] = args.yes and (args.no_wait or not (args.start or "undo" in body))
-    number: int = client.call("POST", "/v1/epochs", body, repeatable=False, silence=ORDER_S)["epoch"]
+    answer = client.call("POST", "/v1/epochs", body, repeatable=False, silence=ORDER_S)
+    number: int = answer["epoch"]
+    if removed and "not_removed" in answer:
+        _warn_not_removed(removed, answer["not_removed"])
     reach = (
         f"undoes epoch {body['undo']} and all after it"
         if "undo" in body
         else "applies to open and new windows (no --from)"
     )
     if "replay_from" in body:
-        reach = f"recounts from {body['replay_from']}"
+        own = "" if "rules" in body or "undo" in body else ", with this change to each minute's own rules"
+        reach = f"recounts from {body['replay_from']}{own}"
     note(f"Epoch {number} {reach}.")
     return number
+
+
+def _warn_not_removed(removed: Lists, report: dict[str, Any]) -> None:
+    """A name is sent in two spellings if cleaning changes it, and it is enough that one was listed."""
+    reasons = {(each["rule"], each["value"]): each["reason"] for each in report["values"]}
+    for rule, values in removed.items():
+        for value in dict.fromkeys(values):
+            if (reason := reasons.get((rule, value))) and all(
+                (rule, form) in reasons for form in as_sent(rule, [value])
+            ):
+                note(f"Warning: {value!r} {NOT_REMOVED[reason]} {rule}.")
+    if more := report["total"] - len(report["values"]):
+        note(f"Warning: {plural(more, 'more value')} unblocked nothing.")
 
 
 def _rollback(epochs: list[Epoch], number: int | None) -> dict[str, Any]:
@@ -286,7 +307,12 @@ def _show(client: Client, epoch: Epoch, as_json: bool) -> Epoch:
     if not as_json:
         say(f"note:        {epoch['note']}")
         say(f"notice:      {epoch['notice']}")
+        for title, key in ("ordered by: ", "by"), ("activator:  ", "activated_by"):
+            if author := epoch.get(key):
+                say(f"{title} {_author(author)}")
         _print_rules(epoch["rules"])
+        if epoch["edits_history"]:
+            say("             (in new windows; each replayed minute has its own rules, with the same change)")
         say(f"definition:  {epoch['definition']}")
         say(f"replay from: {epoch['replay_from'] or 'open windows only'}")
         say(f"governs:     {epoch['from'] or '-'} to {epoch['until'] or '-'}")
@@ -294,6 +320,10 @@ def _show(client: Client, epoch: Epoch, as_json: bool) -> Epoch:
         if preview:
             _print_preview(preview, epoch)
     return {**epoch, "preview": preview}
+
+
+def _author(author: dict[str, str] | None) -> str:
+    return "-" if author is None else f"{author['name']} (token {author['id']})" if author["name"] else author["id"]
 
 
 def _print_rules(rules: dict[str, Any] | None) -> None:
@@ -319,7 +349,7 @@ def _print_list(epochs: list[Epoch], as_json: bool) -> None:
         print_json({"epochs": epochs})
         return
     print_table(
-        (">epoch", "state", "replay from", ">events done", ">of", "note"),
+        (">epoch", "state", "replay from", ">events done", ">of", "by", "note"),
         (
             (
                 each["epoch"],
@@ -327,6 +357,7 @@ def _print_list(epochs: list[Epoch], as_json: bool) -> None:
                 each["replay_from"] or "-",
                 each["events_done"],
                 each["events_total"],
+                _author(each.get("by")),
                 each["note"],
             )
             for each in epochs

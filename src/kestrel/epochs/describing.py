@@ -19,8 +19,11 @@ from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
 from kestrel.epochs.progress import AskProgress, Progress
 from kestrel.errors import KestrelError, NotFound, Unavailable
+from kestrel.files.slices import in_slices
 
 ASK_TIMEOUT_S = 3.0
+ORDERS_AT_ONCE = 128
+"""A cluster that is fed a list every few minutes has tens of thousands."""
 
 
 async def find_order(view: ClusterView, number: str) -> tuple[Order, int]:
@@ -45,9 +48,11 @@ async def all_orders(view: ClusterView, to_describe: bool = False) -> list[Order
             except NotFound:
                 return found
         found.append(order)
+        if number % ORDERS_AT_ONCE == 0:
+            await asyncio.sleep(0)
 
 
-async def describe(node: Host, some: Sequence[Order]) -> list[dict[str, Any]]:
+async def describe(node: Host, some: Sequence[Order], authors: bool = False) -> list[dict[str, Any]]:
     asked = [(order.epoch.number, order.replay_from is not None) for order in some if not order.cancelled]
 
     async def ask(partition: int) -> list[Progress]:
@@ -58,7 +63,12 @@ async def describe(node: Host, some: Sequence[Order]) -> list[dict[str, Any]]:
 
     answers = await asyncio.gather(*map(ask, range(node.view.settings.partitions) if asked else ()))
     parts = zip(*answers, strict=True)
-    return [await _describe(node.view, order, () if order.cancelled else next(parts)) for order in some]
+    return [
+        await _describe(node.view, order, () if order.cancelled else next(parts))
+        | ({"by": order.by, "activated_by": order.activated_by} if authors else {})
+        async for few in in_slices(some, ORDERS_AT_ONCE)
+        for order in few
+    ]
 
 
 async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) -> dict[str, Any]:
@@ -83,6 +93,8 @@ async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) 
         "note": order.epoch.note,
         "notice": order.notice,
         "undo": order.undo,
+        "based_on": order.based_on,
+        "edits_history": order.edit is not None,
         "rules": None if order.rules_dropped or order.epoch.lists else order.epoch.rules,
         "list_sizes": _list_sizes(order.epoch),
         "definition": order.epoch.definition,

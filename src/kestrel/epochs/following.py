@@ -13,9 +13,10 @@ from kestrel.counting.definition import COUNT_NAMES
 from kestrel.counting.epoch import Epoch
 from kestrel.epochs import orders, staging
 from kestrel.epochs.host import Host
+from kestrel.epochs.restating import restate
 from kestrel.partition.partition import RECOUNTING, Partition
 from kestrel.settings import END_OF_TIME
-from kestrel.slowpath.replay import restate, screen_range
+from kestrel.slowpath.replay import screen_range
 from kestrel.timeline.epochs import Replay
 from kestrel.timeline.records import Cancel, Enforce, Prepare, Screened, Switch
 
@@ -104,7 +105,7 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
         partition.screen.expect(number)
         await archive_all_written(partition)
     staged = await staging.staged_view(node, partition, replay)
-    restated = await node.workers.run("audit", restate, *staged, bool(order.notice))
+    restated = await node.workers.run("audit", restate, *staged)
     changed = tuple(restated.counts) if order.notice else ()
     async with staging.caught_up(node, partition, replay):
         return await partition.propose(Switch(number, changed, restated))

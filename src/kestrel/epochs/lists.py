@@ -6,18 +6,20 @@ import asyncio
 import os
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any, TypeVar
+from pickle import PickleBuffer
+from typing import TypeVar
 
-import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.archive.lists import file_of
 from kestrel.counting.epoch import Epoch, StoredList
-from kestrel.epochs.editing import Edited, edit, render_rules
+from kestrel.epochs.editing import INLINE_BYTES, Edited, edit, render_rules
 from kestrel.epochs.host import Host
+from kestrel.epochs.ordering import NewEpoch
 from kestrel.errors import KestrelError
+from kestrel.files.slices import in_slices
 from kestrel.storage import disk
 from kestrel.storage.store import FileStore, with_files
 from kestrel.timeline.files import FileRef
@@ -39,22 +41,33 @@ def install(node: Host) -> None:
     node.network.handle(KeepLists, partial(_keep, node))
 
 
-async def edited(node: Host, body: bytes, in_force: Epoch) -> Edited:
-    return await _run(node, edit, in_force, body)
+async def edited(node: Host, body: bytes, in_force: Epoch, history: Sequence[Epoch] | None) -> Edited | NewEpoch:
+    here, size = _here(node, in_force), len(body) + _size(in_force)
+    if history is not None:
+        history = [_here(node, epoch) async for some in in_slices(history) for epoch in some]
+        size += sum(_size(epoch) + INLINE_BYTES for epoch in history)
+    return await _run(node, size, edit, PickleBuffer(body), here, history)
 
 
-async def whole_rules(node: Host, epoch: Epoch) -> msgspec.Raw | None:
-    """None if its lists have expired, or can't be read at present."""
+async def whole_rules(node: Host, epoch: Epoch) -> list[bytes]:
+    """As pieces of JSON. It is null if its lists have expired, or can't be read at present."""
     try:
-        return msgspec.Raw(await _run(node, render_rules, epoch))
+        return [*map(bytes, await _run(node, _size(epoch), render_rules, _here(node, epoch)))]
     except KestrelError:
-        return None
+        return [b"null"]
 
 
-async def _run(node: Host, job: Callable[..., T], epoch: Epoch, *body: bytes) -> T:
-    """Reads the copies of a partition that this node has a replica of, if there is any."""
-    arguments: tuple[Any, ...] = *body, epoch.in_partition(min(node.partitions, default=0))
-    if sum(map(len, body)) + sum(stored.size + stored.values for stored in epoch.lists.values()) > SMALL_BYTES:
+def _here(node: Host, epoch: Epoch) -> Epoch:
+    """With the lists of a partition that this node has a replica of, if there is any."""
+    return replace(epoch, note="").in_partition(min(node.partitions, default=0))
+
+
+def _size(epoch: Epoch) -> int:
+    return sum(stored.size + stored.values for stored in epoch.lists.values())
+
+
+async def _run(node: Host, size: int, job: Callable[..., T], *arguments: object) -> T:
+    if size > SMALL_BYTES:
         return await node.workers.run("lists", job, *arguments)
     return await with_files(node.files, lambda: asyncio.to_thread(job, node.files.store, *arguments))
 

@@ -11,19 +11,22 @@ from msgspec.structs import replace
 from kestrel import limits, times
 from kestrel.counting.epoch import LISTS, Epoch, Rules, with_digits
 from kestrel.epochs import undo
-from kestrel.epochs.orders import Order, check_parameters
+from kestrel.epochs.edits import Edit
+from kestrel.epochs.orders import Order, Past, Source, check_parameters, resolve
 from kestrel.epochs.undo import Beginnings
 from kestrel.errors import Conflict, Invalid
 from kestrel.settings import MINUTE_MS
 
-UNDONE_BYTES = 16 * limits.MIB
-"""The most that the rule sets which an undo brings back may take in one partition's log."""
+PAST_BYTES = 16 * limits.MIB
+"""The most that the rule sets of an undo or an edit may take in one partition's log."""
+STORED_BYTES = limits.MIB
+"""Of an order in the metadata store. It is below etcd's limit on a request."""
 
 
 class NewEpoch(Struct, forbid_unknown_fields=True):
     rules: Rules | None = None
     """By default, those in force."""
-    replay_from: str | int | None = None
+    replay_from: Annotated[str, Meta(max_length=100)] | int | None = None
     activate: bool = True
     note: Annotated[str, Meta(max_length=2000)] = ""
     notice: Annotated[str, Meta(max_length=2000)] = ""
@@ -32,7 +35,7 @@ class NewEpoch(Struct, forbid_unknown_fields=True):
     based_on: int | None = None
     undo: int | None = None
     add: dict[str, list[str]] = {}
-    """By rule, values for the lists in force."""
+    """By rule, values for the lists in force. With `replay_from`, also for each minute's own lists."""
     remove: dict[str, list[str]] = {}
     replace: dict[str, list[str]] = {}
     """By rule, a whole list. The other rules stay."""
@@ -42,8 +45,13 @@ class NewEpoch(Struct, forbid_unknown_fields=True):
         return None if self.replay_from is None else times.parse_time(self.replay_from, "replay_from") // MINUTE_MS
 
     @property
-    def replays(self) -> bool:
-        return self.undo is not None or self.replay_from is not None
+    def edited_lists(self) -> tuple[str, ...]:
+        return tuple(dict.fromkeys([*self.add, *self.remove, *self.replace]))
+
+    @property
+    def edits(self) -> bool:
+        """Whether it names a change to the rules that are there, rather than a whole set."""
+        return self.rules is None and (self.definition is not None or bool(self.edited_lists))
 
     @property
     def needs_history(self) -> bool:
@@ -64,12 +72,14 @@ def read_order(body: bytes, document: dict[str, Any]) -> NewEpoch:
     try:
         new = msgspec.convert(document, NewEpoch)
     except msgspec.ValidationError as error:
-        raise Invalid(f"the body has the wrong shape: {error}") from None
+        raise Invalid(f"the body has the wrong shape: {str(error)[:500]}") from None
     if new.rules:
+        if (size := len(msgspec.json.encode(new.rules.custom))) > STORED_BYTES:
+            raise Invalid(f"the custom rules take {size:,} bytes as JSON, and the limit is {STORED_BYTES:,}")
         check_parameters(new.rules.custom)
     if new.undo is not None and (new.rules is not None or new.definition is not None):
         raise Invalid("undo brings back the earlier rules and definitions, so it does not go with rules or definition")
-    if edited := [*new.add, *new.remove, *new.replace]:
+    if edited := new.edited_lists:
         if unknown := [rule for rule in edited if rule not in LISTS]:
             raise Invalid(f"{unknown[0][:100]!r} is not a list; the lists are {', '.join(LISTS)}")
         if new.rules is not None or new.undo is not None:
@@ -85,37 +95,50 @@ def _refuse_repeats(pairs: list[tuple[str, Any]]) -> None:
         seen.add(key)
 
 
-def draft(new: NewEpoch, earlier: Sequence[Order], history: Sequence[Beginnings], edited: Epoch | None = None) -> Order:
+def rules_since(start: int, earlier: Sequence[Order], history: Sequence[Beginnings]) -> dict[Source, Epoch]:
+    """The rules and definitions that any partition's minutes have from `start` on."""
+    return _resolved(_present(start, earlier, history), earlier)
+
+
+def draft(
+    new: NewEpoch,
+    earlier: Sequence[Order],
+    history: Sequence[Beginnings],
+    asked: Epoch | None = None,
+    edit: Edit | None = None,
+) -> Order:
     """`earlier` is every order so far, and `history` has an item for each partition if the order `needs_history`.
 
-    `edited` holds its rules, if their lists have been worked out and stored.
+    `asked` holds its rules, once their lists have been worked out and stored. `edit` is given if the order `edits`.
     """
-    activated = [order for order in earlier if order.activated]
-    in_force, number = activated[-1].epoch, len(earlier) + 1
+    in_force, number = in_force_among(earlier).epoch, len(earlier) + 1
     if new.based_on is not None and new.based_on != in_force.number:
         raise Conflict(
             f"the order is based on epoch {new.based_on}, but the rules in force are those of epoch {in_force.number}; "
             "read them, and make your change again"
         )
-    asked = edited or (in_force if new.rules is None else Epoch(0, new.rules))
+    asked = asked or (in_force if new.rules is None else Epoch(0, new.rules))
     definition = in_force.definition if new.definition is None else new.definition
     epoch = Epoch(number, asked.rules, definition, new.note, lists=asked.lists)
-    order = Order(epoch, new.start, new.activate, notice=new.notice)
+    order = Order(epoch, new.start, new.activate, notice=new.notice, based_on=in_force.number, format=3)
     if new.undo is not None:
-        return _undoing(order, new.undo, earlier, history)
-    if new.rules is None and new.start is not None:
-        for partition, known in enumerate(history):
-            for _, source in undo.before(activated, known, partition, number, max(new.start, known.floor)).sources:
-                if not _same(earlier[source - 1].epoch, in_force):
-                    raise Invalid(
-                        f"the order names no rules, and some minutes since replay_from had those of epoch {source}, "
-                        f"not those in force (epoch {in_force.number}); give the rules for the whole range"
-                    )
+        order = _undoing(order, new.undo, earlier, history)
+    elif new.rules is None and new.start is not None:
+        past = _present(new.start, earlier, history)
+        if edit is None:
+            _require_one_rule_set(_resolved(past, earlier), in_force)
+        elif any(len(each.sources) > 1 for each in past):
+            order = replace(order, edit=edit, past=tuple(each.edited_by(number) for each in past))
+    _check_size(order, earlier)
     return order
 
 
+def in_force_among(everything: Sequence[Order]) -> Order:
+    return next(order for order in reversed(everything) if order.activated)
+
+
 def activate(order: Order, everything: Sequence[Order], history_only: bool) -> Order:
-    number = order.epoch.number
+    number, in_force = order.epoch.number, in_force_among(everything).epoch.number
     if order.cancelled:
         raise Conflict(f"epoch {number} was cancelled; create a new one")
     newer = [each.epoch.number for each in everything[number:] if each.activated]
@@ -126,7 +149,32 @@ def activate(order: Order, everything: Sequence[Order], history_only: bool) -> O
             f"epoch {newer[-1]} is in force and newer, so epoch {number} would not reach live traffic; to correct only "
             f'the minutes before epoch {newer[0]} began, activate it with "history_only": true (--history-only)'
         )
+    if not newer and order.based_on not in (None, in_force):
+        raise Conflict(
+            f"epoch {number} was made from the rules of epoch {order.based_on}, and epoch {in_force} is in force now, "
+            f"whose changes it would lift; cancel epoch {number}, and make your change again"
+        )
     return replace(order, activated=True, history_only=bool(newer))
+
+
+def _present(start: int, earlier: Sequence[Order], history: Sequence[Beginnings]) -> list[Past]:
+    activated, number = [order for order in earlier if order.activated], len(earlier) + 1
+    return [undo.before(activated, known, at, number, max(start, known.floor)) for at, known in enumerate(history)]
+
+
+def _resolved(past: Sequence[Past], everything: Sequence[Order]) -> dict[Source, Epoch]:
+    sources = dict.fromkeys(piece[1:] for each in past for piece in each.sources)
+    return {source: resolve(source, lambda number: everything[number - 1]) for source in sources}
+
+
+def _require_one_rule_set(found: dict[Source, Epoch], in_force: Epoch) -> None:
+    for source, epoch in found.items():
+        if not _same(epoch, in_force):
+            raise Invalid(
+                f"the order names no rules, and some minutes since replay_from had those of epoch {source[-1]}, not "
+                f"those in force (epoch {in_force.number}); give the rules for the whole range, or name a change to "
+                "each minute's own with add, remove, replace or definition"
+            )
 
 
 def _undoing(order: Order, number: int, earlier: Sequence[Order], history: Sequence[Beginnings]) -> Order:
@@ -137,13 +185,22 @@ def _undoing(order: Order, number: int, earlier: Sequence[Order], history: Seque
     for partition, known in enumerate(history):
         start = undo.reach(activated, known, number) if order.replay_from is None else order.replay_from
         past.append(undo.before(activated, known, partition, number, max(start, known.floor)))
-    sources = {source for each in past for _, source in each.sources}
-    sizes = {source: len(msgspec.msgpack.encode(earlier[source - 1].epoch.rules)) for source in sources}
-    if max(sum(sizes[source] for _, source in each.sources) for each in past) > UNDONE_BYTES:
-        raise Invalid(f"the rules to bring back take over {UNDONE_BYTES:,} bytes; undo less with a later replay_from")
-    last = earlier[past[0].sources[-1][1] - 1].epoch
+    last = resolve(past[0].sources[-1][1:], lambda number: earlier[number - 1])
     epoch = replace(order.epoch, rules=last.rules, definition=last.definition, lists=last.lists)
-    return replace(order, epoch=epoch, replay_from=min(p.start for p in past), undo=number, past=tuple(past), format=2)
+    return replace(order, epoch=epoch, replay_from=min(p.start for p in past), undo=number, past=tuple(past))
+
+
+def _check_size(order: Order, earlier: Sequence[Order]) -> None:
+    resolved = _resolved(order.past, [*earlier, order])
+    sizes = {source: len(msgspec.msgpack.encode(epoch.rules)) for source, epoch in resolved.items()}
+    logged = max((sum(sizes[piece[1:]] for piece in each.sources) for each in order.past), default=0)
+    stored = len(msgspec.json.encode(order))
+    if order.past and (logged > PAST_BYTES or stored > STORED_BYTES):
+        raise Invalid(
+            f"the range has had {len(resolved):,} rule sets, too many for one order; give a later replay_from"
+        )
+    if stored > STORED_BYTES:
+        raise Invalid(f"the custom rules take {stored:,} bytes as JSON, and the limit is {STORED_BYTES:,}")
 
 
 def _same(one: Epoch, other: Epoch) -> bool:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
@@ -12,7 +12,9 @@ from msgspec.structs import replace
 from kestrel import limits
 from kestrel.cluster.records import SHARED
 from kestrel.counting.epoch import Epoch, Rules
+from kestrel.epochs.edits import Edit
 from kestrel.errors import Invalid, Unavailable
+from kestrel.http.tokens import Author
 from kestrel.meta import codec
 from kestrel.timeline.records import BeginEpoch
 
@@ -26,12 +28,19 @@ DECODED = 16_384
 CANCELLED_RULES_BYTES = 4 * limits.KIB
 
 
+Source = tuple[int, ...]
+"""The number of an epoch, and then those of the orders that have edited its rules and definition, oldest first."""
+
+
 class Past(Struct, frozen=True, array_like=True):
-    """What an undo gives one partition's minutes from `start` on."""
+    """The rules that an undo or an edit gives one partition's minutes from `start` on."""
 
     start: int
-    sources: tuple[tuple[int, int], ...]
-    """(first minute after, the epoch whose rules and definition apply), in ascending order."""
+    sources: tuple[tuple[int, ...], ...]
+    """(first minute after, *the `Source` that applies), in ascending order."""
+
+    def edited_by(self, number: int) -> Past:
+        return Past(self.start, tuple((*each, number) for each in self.sources))
 
 
 class Order(Struct, frozen=True):
@@ -42,21 +51,33 @@ class Order(Struct, frozen=True):
     cancelled: bool = False
     finished_events: int | None = None
     """Set once every partition is known to have switched."""
-    format: Literal[1, 2] = 1
-    """2 is an undo, which a reader of 1 would take for one rule set."""
+    format: Literal[1, 2, 3] = 1
+    """2 adds `past`, and 3 adds `edit` and `based_on`. An older reader must not pass over any of them."""
     notice: str = ""
     undo: int | None = None
     past: tuple[Past, ...] = ()
-    """Of an undo, for each partition: epochs began at different minutes in each."""
+    """Of an undo or an edit, for each partition: epochs began at different minutes in each."""
     rules_dropped: bool = False
     history_only: bool = False
     """It was activated after a newer one, so it takes over no open window."""
     problem: str = ""
     """Why it was cancelled, if no operator did that."""
+    edit: Edit | None = None
+    """What it changes in each minute's own rules, if the minutes that it replays had several."""
+    based_on: int | None = None
+    """The epoch in force when it was ordered. Releases before 0.3.0 recorded neither this nor the authors."""
+    by: Author | None = None
+    activated_by: Author | None = None
 
     @property
     def ended(self) -> bool:
         return self.cancelled or self.finished_events is not None
+
+    @property
+    def names_files(self) -> bool:
+        """Whether it has a list that is a file, for any minute."""
+        edited = self.edit.lists.values() if self.edit else ()
+        return bool(self.epoch.lists) or any(new.stored for versions in edited for new in versions.values())
 
 
 FIRST = Order(Epoch(1), activated=True, finished_events=0)
@@ -79,7 +100,7 @@ def decode(value: bytes) -> Order:
     order = codec.parse(value, Order, "an epoch's order")
     if order.cancelled:
         return cancelled(order)
-    if order.finished_events is None:
+    if order.finished_events is None and order.based_on is None:  # Newer orders were checked when they were taken.
         try:
             check_parameters(order.epoch.rules.custom)
         except Invalid as error:
@@ -89,7 +110,7 @@ def decode(value: bytes) -> Order:
 
 def cancelled(order: Order) -> Order:
     """Every node holds every order for ever, so only rules that are as short as a note stay on record."""
-    order = replace(order, past=(), activated=False, cancelled=True)
+    order = replace(order, past=(), edit=None, activated=False, cancelled=True)
     if len(msgspec.json.encode(order.epoch.rules)) <= CANCELLED_RULES_BYTES and not order.epoch.lists:
         return order
     return replace(order, epoch=replace(order.epoch, rules=Rules(), lists={}), rules_dropped=True)
@@ -135,14 +156,26 @@ def in_force_after(view: ClusterView, number: int) -> Order | None:
     return next((each for each in reversed([*after(view, number)]) if each.activated and not each.history_only), None)
 
 
+def resolve(source: Source, order_of: Callable[[int], Order]) -> Epoch:
+    """An epoch with the source's rules and definition."""
+    epoch = order_of(source[0]).epoch
+    for number in source[1:]:
+        epoch = (order_of(number).edit or Edit()).apply(epoch)
+    return epoch
+
+
 def opening(view: ClusterView, order: Order, partition: int) -> BeginEpoch:
+    def order_of(number: int) -> Order:
+        if (found := first(view) if number == 1 else known(view, number)) is None:
+            raise Unavailable(f"this node has not yet heard of epoch {number}")
+        return found
+
     epoch = order.epoch.in_partition(partition)
     if not order.past:
         return BeginEpoch(epoch, order.replay_from)
     earlier = []
-    for until, number in order.past[partition].sources[:-1]:
-        if (source := first(view) if number == 1 else known(view, number)) is None:
-            raise Unavailable(f"this node has not yet heard of epoch {number}")
-        piece = Epoch(epoch.number, source.epoch.rules, source.epoch.definition, lists=source.epoch.lists)
-        earlier.append((until, piece.in_partition(partition)))
+    for each in order.past[partition].sources[:-1]:
+        source = resolve(each[1:], order_of)
+        piece = Epoch(epoch.number, source.rules, source.definition, lists=source.lists)
+        earlier.append((each[0], piece.in_partition(partition)))
     return BeginEpoch(replace(epoch, earlier=tuple(earlier)), order.past[partition].start)

@@ -63,9 +63,8 @@ async def _get(node: Host, request: Request) -> Response:
     ask = partial(AskPreview, epoch=order.epoch, replays=replays)
     parts = await node.leaders.each(ask, Preview, PREVIEW_TIMEOUT_S, bulk=True)
     changes, catches = [each for part in parts for each in part.changes], [part.catches for part in parts]
-    return json_response(
-        _describe_changes(changes) | _describe_catches(Catches.of_all(catches), replays and not order.activated)
-    )
+    described = await asyncio.to_thread(_describe_changes, changes)
+    return json_response(described | _describe_catches(Catches.of_all(catches), replays and not order.activated))
 
 
 def _describe_changes(changes: list[Change]) -> dict[str, object]:

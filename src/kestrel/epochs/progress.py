@@ -8,7 +8,6 @@ from functools import partial
 from itertools import accumulate, chain
 
 from msgspec import Struct, json
-from msgspec.structs import replace
 
 from kestrel.archive.sharing import ARCHIVE_PERIOD
 from kestrel.counting.epoch import Exemption
@@ -22,7 +21,6 @@ from kestrel.serving.source import confirmed
 from kestrel.settings import MINUTE_MS
 from kestrel.timeline.epochs import Replay
 from kestrel.timeline.files import FileRef
-from kestrel.timeline.records import Restatement
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
 from kestrel.troubles import DutyState
@@ -61,17 +59,6 @@ class AskBeginnings(Struct):
     partition: int
 
 
-class AskChanged(Struct):
-    partition: int
-    advertiser: str
-
-
-class Changed(Struct):
-    noticed: list[int]
-    """The epochs that have a notice for the advertiser."""
-    restated: dict[int, Restatement]
-
-
 class AskExemptions(Struct):
     partition: int
     epoch: int
@@ -80,7 +67,6 @@ class AskExemptions(Struct):
 def install(node: Host) -> None:
     node.network.handle(AskBeginnings, partial(_beginnings, node))
     node.network.handle(AskTime, partial(_time, node))
-    node.network.handle(AskChanged, partial(_changed, node))
     node.network.handle(AskExemptions, partial(_exemptions, node))
     node.network.handle(AskProgress, partial(_progress, node))
     node.network.handle(AskFiles, partial(_files, node))
@@ -93,10 +79,11 @@ async def _progress(node: Host, request: AskProgress) -> list[Progress]:
     began, found = partition.timeline.beginnings(), []
     numbers = sorted(began)
     earliest = [*accumulate((began[number] for number in reversed(numbers)), min)][::-1]
-    for number, replays in request.epochs:
-        found.append(progress := _progress_of(partition, number, replays))
-        progress.start = began.get(number)
-        progress.until = earliest[newer] if (newer := bisect_right(numbers, number)) < len(numbers) else None
+    async for some in in_slices(request.epochs):
+        for number, replays in some:
+            found.append(progress := _progress_of(partition, number, replays))
+            progress.start = began.get(number)
+            progress.until = earliest[newer] if (newer := bisect_right(numbers, number)) < len(numbers) else None
     return found
 
 
@@ -169,16 +156,6 @@ async def _time(node: Host, request: AskTime) -> int:
 async def _beginnings(node: Host, request: AskBeginnings) -> Beginnings:
     timeline = (await confirmed(node, request.partition)).timeline
     return Beginnings(timeline.floor, timeline.beginnings())
-
-
-async def _changed(node: Host, request: AskChanged) -> Changed:
-    timeline, name = (await confirmed(node, request.partition)).timeline, request.advertiser
-    restated = {
-        number: replace(each, counts={name: each.counts[name]})
-        for number, each in timeline.restated.items()
-        if name in each.counts
-    }
-    return Changed([number for number, advertisers in timeline.changed.items() if name in advertisers], restated)
 
 
 async def _exemptions(node: Host, request: AskExemptions) -> list[Exemption]:

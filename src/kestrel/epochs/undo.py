@@ -24,7 +24,7 @@ def reach(activated: Sequence[Order], known: Beginnings, number: int) -> int:
 def before(activated: Sequence[Order], known: Beginnings, partition: int, number: int, start: int) -> Past:
     """The rules that the minutes from `start` on had before epoch `number`."""
     replays = {order.epoch.number: order.replay_from for order in activated if order.replay_from is not None}
-    sources: list[tuple[int, int]] = []
+    sources: list[tuple[int, ...]] = []
     until = END_OF_TIME
     earlier = [order for order in activated if order.epoch.number < number]
     if earlier[-1].history_only:
@@ -42,11 +42,11 @@ def before(activated: Sequence[Order], known: Beginnings, partition: int, number
                 )
             first = until if max(replays, default=0) > order.epoch.number else 0
         own = order.past[partition].sources if order.past else ((END_OF_TIME, order.epoch.number),)
-        begins = (first, *(end for end, _ in own[:-1]))
+        begins = (first, *(each[0] for each in own[:-1]))
         pieces = [
-            (max(low, first, start), min(end, until), source) for low, (end, source) in zip(begins, own, strict=True)
+            (max(low, first, start), min(end, until), source) for low, (end, *source) in zip(begins, own, strict=True)
         ]
-        sources[:0] = [(end, source) for low, end, source in pieces if low < end]
+        sources[:0] = [(end, *source) for low, end, source in pieces if low < end]
         until = min(until, first)
     return Past(start, tuple(sources))
 

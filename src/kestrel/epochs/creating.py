@@ -1,0 +1,131 @@
+"""`POST /v1/epochs`: checks an order against the cluster's state, stores its lists, and then stores the order."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Iterable, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from kestrel import times
+from kestrel.cluster import changes
+from kestrel.cluster.issued import author_of
+from kestrel.counting.definition import check
+from kestrel.counting.epoch import Epoch
+from kestrel.counting.lists import without_lists
+from kestrel.epochs import lists, orders
+from kestrel.epochs.describing import all_orders, describe
+from kestrel.epochs.editing import Edited
+from kestrel.epochs.host import Host
+from kestrel.epochs.ordering import NewEpoch, draft, in_force_among, rules_since
+from kestrel.epochs.orders import Order
+from kestrel.epochs.progress import AskBeginnings, AskTime
+from kestrel.epochs.undo import Beginnings
+from kestrel.errors import Conflict, Invalid, Unavailable
+from kestrel.http.messages import Request, Response, json_response
+from kestrel.meta.store import ABSENT
+from kestrel.partition.screen import check_epoch
+from kestrel.settings import MINUTE_MS
+from kestrel.slowpath.loss_api import require_archives
+
+ATTEMPTS = 50
+
+
+async def create(node: Host, request: Request) -> Response:
+    by, edited, edited_from = await author_of(node.view, request), None, -1
+    for _ in range(ATTEMPTS):
+        _, turn = await node.view.read(orders.TURN)
+        earlier = await all_orders(node.view)
+        # Lists are worked out again only if they depend on rules that an activation has changed meanwhile.
+        activations, fresh = sum(order.activated for order in earlier), False
+        if edited is None or (edited.new.rules is None and edited_from != activations):
+            edited, edited_from, fresh = await _edit(node, request.body, earlier), activations, True
+        order = await _draft(node, edited, earlier)
+        if fresh:
+            await lists.distribute(node, edited.written)
+        order = replace(order, by=by, activated_by=by if order.activated else None)
+        if await orders.store(node.view, order, ABSENT, turn):
+            left = {"not_removed": edited.not_removed} if edited.not_removed.total else {}
+            return json_response({"epoch": order.epoch.number, **left}, 202)
+    raise Unavailable("other requests keep creating or activating epochs; try again")
+
+
+async def _edit(node: Host, body: bytes, earlier: list[Order]) -> Edited:
+    past: list[Epoch] | None = None
+    while isinstance(found := await lists.edited(node, body, in_force_among(earlier).epoch, past), NewEpoch):
+        past = await _rules_to_edit(found, earlier, await _admit(node, found, earlier))
+    return found
+
+
+async def _rules_to_edit(new: NewEpoch, earlier: list[Order], history: Sequence[Beginnings]) -> list[Epoch]:
+    if new.start is None:
+        return []
+    return [*(await asyncio.to_thread(rules_since, new.start, earlier, history)).values()]
+
+
+async def _draft(node: Host, edited: Edited, earlier: list[Order]) -> Order:
+    new = edited.new
+    history = await _admit(node, new, earlier)
+    order = await asyncio.to_thread(draft, new, earlier, history, edited.epoch, edited.edit)
+    edit = order.edit
+    past = map(edit.apply, await _rules_to_edit(new, earlier, history)) if edit else ()
+    for epoch in [order.epoch, *await asyncio.to_thread(_other_code, order.epoch, past)]:
+        if epoch.rules.custom:
+            await node.workers.run("rules", check_epoch, epoch)
+        await asyncio.to_thread(check, epoch)
+    if order.replay_from is not None and order.activated:
+        await require_archives(node.leaders, order.replay_from)
+    return order
+
+
+def _other_code(epoch: Epoch, past: Iterable[Epoch]) -> list[Epoch]:
+    """One for each further combination of a definition with custom rules."""
+
+    def code(each: Epoch) -> tuple[int, bytes]:
+        return each.definition, msgspec.json.encode(each.rules.custom)
+
+    found = {code(each): each for each in past}
+    found.pop(code(epoch), None)
+    return [*map(without_lists, found.values())]
+
+
+async def _admit(node: Host, new: NewEpoch, earlier: list[Order]) -> list[Beginnings]:
+    """Raises unless the order can be taken now. Returns where each partition's epochs began, if it needs that."""
+    if new.start is not None:
+        await _require_in_reach(node, new.start)
+    if new.start is not None or new.undo is not None:
+        await _require_ended(node, [order for order in earlier if order.replay_from is not None][-1:])
+    if not new.needs_history:
+        return []
+    await _require_ended(node, [in_force_among(earlier)])
+    return await node.leaders.each(AskBeginnings, Beginnings)
+
+
+async def _require_in_reach(node: Host, start: int) -> None:
+    """This node's clock may be wrong, so only a leader's log time can refuse an order."""
+    if (change := changes.newest(node.view.documents)) and start < change.floor:
+        raise Invalid(f"replay_from is older than the retention floor, {times.format_minute(change.floor)}")
+    retention = changes.in_force(node.view).retention_ms
+
+    def objection(now: int) -> str:
+        if (start + 1) * MINUTE_MS + retention <= now:
+            return f"replay_from is older than the retention of {times.format_duration(retention)}"
+        if start > node.view.settings.first_unreached(now):
+            return (
+                f"replay_from is in the future: the cluster's time is {times.format_time(now)}. New rules can't be "
+                "scheduled; leave it out to change the open windows and all later ones"
+            )
+        return ""
+
+    if objection(times.now_ms()) and (cause := objection(await node.leaders.call(0, AskTime(0), int))):
+        raise Invalid(cause)
+
+
+async def _require_ended(node: Host, some: list[Order]) -> None:
+    for each in await describe(node, [order for order in some if not order.ended]):
+        if each["state"] not in ("active", "cancelled"):
+            raise Conflict(
+                f"epoch {each['epoch']} is {each['state']}; let it finish, or cancel it. "
+                "Only an epoch without replay_from is taken meanwhile"
+            )

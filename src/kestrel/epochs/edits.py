@@ -1,0 +1,42 @@
+"""What an order changes in each minute's own rules, in the form in which it is stored. Pure."""
+
+from msgspec import Struct, json
+from msgspec.structs import replace
+from xxhash import xxh3_128_hexdigest
+
+from kestrel.counting.epoch import Epoch, StoredList
+
+
+class BlockList(Struct, frozen=True, array_like=True):
+    """One rule's values: in place if they are few, or else in a file."""
+
+    values: tuple[str, ...] = ()
+    stored: StoredList | None = None
+
+    @classmethod
+    def of(cls, epoch: Epoch, rule: str) -> "BlockList":
+        return cls(getattr(epoch.rules, rule), epoch.lists.get(rule))
+
+    @property
+    def fingerprint(self) -> str:
+        """Orders store this: never change it."""
+        return self.stored.digest.hex() if self.stored else xxh3_128_hexdigest(json.encode(self.values))
+
+    def put(self, epoch: Epoch, rule: str) -> Epoch:
+        others = {name: stored for name, stored in epoch.lists.items() if name != rule}
+        lists = others | {rule: self.stored} if self.stored else others
+        return replace(epoch, rules=replace(epoch.rules, **{rule: self.values}), lists=lists)
+
+
+class Edit(Struct, frozen=True):
+    """It holds each changed list once, however many epochs and partitions share the list that it replaces."""
+
+    lists: dict[str, dict[str, BlockList]] = {}
+    """By rule, and then by the fingerprint of the list that each replaces."""
+    definition: int | None = None
+
+    def apply(self, epoch: Epoch) -> Epoch:
+        for rule, replacements in self.lists.items():
+            if (new := replacements.get(BlockList.of(epoch, rule).fingerprint)) is not None:
+                epoch = new.put(epoch, rule)
+        return epoch if self.definition is None else replace(epoch, definition=self.definition)

@@ -1,0 +1,83 @@
+"""`GET /v1/epoch-notes`: why an advertiser's counts changed. Rules would help fraud, and a note may name others."""
+
+from __future__ import annotations
+
+from functools import partial
+
+from msgspec import Struct
+
+from kestrel.epochs import orders
+from kestrel.epochs.describing import all_orders
+from kestrel.epochs.host import Host
+from kestrel.files.slices import in_slices
+from kestrel.http.api import Access
+from kestrel.http.messages import Request, Response, json_response
+from kestrel.http.tokens import Kind, check_name
+from kestrel.names import partition_of
+from kestrel.serving.source import confirmed
+from kestrel.timeline.records import Restatement
+from kestrel.times import format_minute
+
+SEARCHED_AT_ONCE = 16
+"""Epochs, each of which may list all the advertisers of a partition."""
+
+
+class AskChanged(Struct):
+    partition: int
+    advertiser: str
+    campaign: str | None
+
+
+class Changed(Struct):
+    noticed: list[int]
+    """The epochs that have a notice for the advertiser."""
+    replays: dict[int, dict[str, object]]
+
+
+def install(node: Host) -> None:
+    node.network.handle(AskChanged, partial(_changed, node))
+    if node.api is not None:
+        node.api.route("GET", "/v1/epoch-notes", partial(_get, node), Access.ADVERTISER)
+
+
+async def _get(node: Host, request: Request) -> Response:
+    if request.token and request.token.kind == Kind.ADMIN and not request.query:
+        activated = [order.epoch for order in (await all_orders(node.view))[1:] if order.activated]
+        return json_response({"notes": {epoch.number: epoch.note for epoch in activated}})
+    campaign = check_name(request.query["campaign"], "campaign") if "campaign" in request.query else None
+    partition = partition_of(request.advertiser, node.view.settings.partitions)
+    changed = await node.leaders.call(partition, AskChanged(partition, request.advertiser, campaign), Changed)
+    known = [orders.known(node.view, number) async for some in in_slices(changed.noticed, 256) for number in some]
+    notes = {order.epoch.number: order.notice for order in known if order}
+    return json_response({"notes": notes, "replays": changed.replays})
+
+
+async def _changed(node: Host, request: AskChanged) -> Changed:
+    timeline, name = (await confirmed(node, request.partition)).timeline, request.advertiser
+    replays = {
+        number: describe(each, name, request.campaign)
+        for number, each in timeline.restated.items()
+        if name in each.counts
+    }
+    slices = in_slices([*timeline.changed.items()], SEARCHED_AT_ONCE)
+    return Changed([number async for some in slices for number, advertisers in some if name in advertisers], replays)
+
+
+def describe(restatement: Restatement, advertiser: str, campaign: str | None) -> dict[str, object]:
+    span = {"from": format_minute(restatement.start), "to": format_minute(restatement.end)}
+    described = span | _before_and_after(restatement.counts[advertiser])
+    if campaign is None:
+        return described
+    listed = restatement.campaigns.get(advertiser)
+    if listed and campaign in listed:
+        return described | {"campaign": {"changed": True, **_before_and_after(listed[campaign])}}
+    return described | {
+        "campaign": {"changed": None if listed is None or advertiser in restatement.abridged else False}
+    }
+
+
+def _before_and_after(counts: tuple[int, ...]) -> dict[str, object]:
+    return {
+        "before": {"impressions": counts[0], "clicks": counts[1]},
+        "after": {"impressions": counts[2], "clicks": counts[3]},
+    }

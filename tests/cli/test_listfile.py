@@ -1,0 +1,73 @@
+"""Block lists as people type them, and as spreadsheets save them."""
+
+import pytest
+
+from kestrel.cli.listfile import read_list
+from kestrel.errors import Invalid
+
+AGENT = "Mozilla/5.0 (X11; Linux) (KHTML, like Gecko) FarmBot/2"
+NAMES = ["prizes.example", "Acme, Inc."]
+
+
+def read(tmp_path, name, text):
+    """The file's name says which rule it is for."""
+    (tmp_path / name).write_bytes(text.encode())
+    return read_list(f"block_{name.partition('.')[0]}", tmp_path / name)
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "values"),
+    [
+        ("publishers.txt", "prizes.example   # click farm\nAcme, Inc. # bots\n", NAMES),
+        ("publishers.txt", "prizes.example\t#farm\rAcme, Inc. ; bots", NAMES),
+        ("publishers.txt", "'prizes.example',\n“Acme, Inc.” // bots\n", NAMES),
+        ("publishers.txt", "\ufeffprizes.example\u200b\n\ufeffAcme, Inc.\n", NAMES),
+        (
+            "publishers.txt",
+            '"Channel #5" # TV\na.example/#top\n\'t Hoekje',
+            ["Channel #5", "a.example/#top", "'t Hoekje"],
+        ),
+        ("publishers.csv", 'prizes.example,,\r\n"Acme, Inc.",,\r\n,,\r\n', NAMES),
+        ("publishers.csv", "Blocked in May\n\nPublisher\nprizes.example\nAcme, Inc.\n", NAMES),
+        ("publishers.csv", 'why,Publisher\n"a\nfarm",prizes.example\nbots,"Acme, Inc."\n', NAMES),
+        ("publishers.csv", "sep=;\npublisher_id;why\nprizes.example;farm\nAcme, Inc.;\n", NAMES),
+        ("publishers.txt", "publisher\twhy\nprizes.example\tfarm\nAcme, Inc.\n", NAMES),
+        ("users.csv", '="0012"\n"say ""hi"""\n', ["0012", 'say "hi"']),
+        ("user_agents.csv", f'user_agent\r\n"{AGENT}"\r\nplainbot\r\n', [AGENT, "plainbot"]),
+        ("user_agents.csv", f"{AGENT}\n", [AGENT]),
+        ("user_agents.txt", f"{AGENT}  # new\nbot;\na ; b", [AGENT, "bot;", "a ; b"]),
+        ("ips.txt", '10.0.0.0/8 ; SBL1\n::1#me\n"10.0.0.1"', ["10.0.0.0/8", "::1", "10.0.0.1"]),
+        ("ips.csv", "IP address,seen\n10.0.0.1,5\n", ["10.0.0.1"]),
+    ],
+)
+def test_a_list_is_read_as_it_was_meant(tmp_path, name, text, values):
+    assert read(tmp_path, name, text) == values
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "cause"),
+    [
+        ("publishers.txt", "p1\nChannel #5", "line 2: 'Channel #5' may or may not have a comment"),
+        ("publishers.txt", "prizes.example# farm", "may or may not have a comment"),
+        ("publishers.txt", "p1,p2", "several columns"),
+        ("publishers.txt", "p1, p2, p3", "several columns"),
+        ("publishers.txt", '"p1","farm"', "several columns"),
+        ("publishers.txt", '"p1', "no closing quote"),
+        ("publishers.csv", "prizes.example, farm", "several columns"),
+        ("publishers.csv", "publisher,why\nAcme, Inc.,bots", "line 2: it has more cells than the heading"),
+        ("publishers.csv", "publisher,publisher id\na,1", "several columns could be"),
+        ("user_agents.csv", "FarmBot,click farm", "several columns"),
+        ("users.csv", "1.23457E+17", "rounded"),
+    ],
+)
+def test_a_line_that_could_be_read_in_two_ways_is_refused(tmp_path, name, text, cause):
+    with pytest.raises(Invalid, match=cause):
+        read(tmp_path, name, text)
+
+
+def test_a_domain_with_words_after_it_gets_a_warning(tmp_path, capsys):
+    assert read(tmp_path, "publishers.txt", "prizes.example (farm)\nDaily News") == [
+        "prizes.example (farm)",
+        "Daily News",
+    ]
+    assert "1 like 'prizes.example (farm)'" in capsys.readouterr().err
