@@ -52,11 +52,15 @@ class Unconfirmed(Unavailable):
     """The request may or may not have taken effect."""
 
 
+class Unreadable(Unavailable):
+    """Stored bytes could not be read. That says nothing about them, so it is no reason to cut or delete them."""
+
+
 class JobFailed(KestrelError):
     """A background job raised an error that nobody expected."""
 
 
 class Damaged(KestrelError):
-    """Stored bytes failed their checksum."""
+    """Stored bytes were read and failed their checksum, or their file system says that they are gone."""
 
     title = "Damaged data"

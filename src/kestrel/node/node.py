@@ -42,6 +42,7 @@ from kestrel.log.timing import Now
 from kestrel.net.certificates import Certificates
 from kestrel.net.rpc import Network
 from kestrel.node import duties, relations, warming
+from kestrel.node.opening import open_log
 from kestrel.node.report import describe
 from kestrel.overload import Overload
 from kestrel.partition.partition import Partition
@@ -66,7 +67,9 @@ RECOVERY_S = 30.0
 
 
 class Node:
-    def __init__(self, config: NodeConfig, view: ClusterView, certificates: Certificates | None = None) -> None:
+    def __init__(
+        self, config: NodeConfig, view: ClusterView, wal: Wal, certificates: Certificates | None = None
+    ) -> None:
         self.config = config
         self.name = config.name
         self.view = view
@@ -86,7 +89,7 @@ class Node:
         self.overload = Overload()
         self.replication = Replication(self)
         self.partitions = self.replication.partitions
-        self.wal = Wal(config.dir / "log", self.replication.wake_all)
+        self.wal, wal.on_synced = wal, self.replication.wake_all
         self.leaders = Leaders(view, self.network)
         self.pacer = Pacer(self, config.pacing)
         self.files = Files(self)
@@ -217,6 +220,8 @@ class Node:
     def _shortage(self) -> str:
         if self.wal.full:
             return f"disk: {self.name} is nearly full"
+        if obstacle := self.wal.obstacle:
+            return f"disk: {self.name} can't write its log ({obstacle})"
         if self.wal.unsynced_bytes > UNSYNCED_BYTES:
             return f"disk: {self.name} is not keeping up"
         if self._memory.is_short():
@@ -246,7 +251,7 @@ async def run_node(config: NodeConfig) -> None:
             # From now, since the store may be refusing an expired certificate that is renewed while the node waits.
             cleanup.callback(asyncio.create_task(certificates.run()).cancel)
         await view.start(config)
-        node = Node(config, view, certificates)
+        node = Node(config, view, await open_log(config, view, certificates), certificates)
         cleanup.push_async_callback(node.stop)
         require_known_terms(view.routes, node.wal)
         fail_on_callback_errors(asyncio.get_running_loop(), node.fail)

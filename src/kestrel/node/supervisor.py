@@ -38,6 +38,10 @@ class Child:
     def fate(self) -> str:
         return f"was killed by signal {-self.status}" if self.status < 0 else f"exited with status {self.status}"
 
+    @property
+    def longer_pause_s(self) -> float:
+        return min(_LONGEST_PAUSE_S, 2 * self.pause_s + 0.25)
+
     def last_words(self) -> str:
         return "\n".join(self.log.read_text(errors="replace").splitlines()[-15:]) if self.log else ""
 
@@ -104,17 +108,22 @@ class Supervisor:
         now = time.monotonic()
         for child in self.reap():
             steady = now - child.started_at > _STEADY_S or child.status == -signal.SIGKILL
-            child.pause_s = 0.0 if steady else min(_LONGEST_PAUSE_S, 2 * child.pause_s + 0.25)
+            child.pause_s = 0.0 if steady else child.longer_pause_s
             child.start_at = now + child.pause_s if restart else None
             where = f" (see {child.log})" if child.log else ""
             say(f"node {child.name} {child.fate}{where}" + ("; starting it again" if restart else ""))
         due = [child for child in self.children if child.start_at is not None and child.start_at <= now]
         for child in due:
-            self.start(child)
+            try:
+                self.start(child)
+            except OSError as error:
+                child.pause_s = child.longer_pause_s
+                child.start_at = now + child.pause_s
+                say(f"node {child.name} can't be started, and will be tried again: {error}")
         for child in self.children:
             if child.log:
                 _trim(child.log)
-        return bool(due)
+        return any(child.process for child in due)
 
     def _ask_to_stop(self, *_: object) -> None:
         self.stopping = True

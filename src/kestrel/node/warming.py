@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING
 
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun
-from kestrel.errors import Damaged, KestrelError
+from kestrel.errors import Damaged, KestrelError, Unreadable
 from kestrel.fastpath.rebuild import Rebuild
 from kestrel.fastpath.runs import fetch_runs, keep_up
 from kestrel.slowpath.lost_files import PATIENCE_TRIES, unfetchable
@@ -27,6 +27,7 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
+FOLLOWING_RUNS = "fetching runs of ids"
 RETRY_S = 1.0
 STANDBY_WAIT_S = 5.0
 """New standbys are named just after a failure, when the nodes that are left have a backlog to work off."""
@@ -70,6 +71,10 @@ async def warm_up(node: Node, partition: Partition) -> None:
     try:
         await rebuild.catch_up(fold, partition.log, partial(_pace, partition), lambda: partition.fold_is_awaited)
     except DamagedRun:
+        return
+    except Unreadable as error:
+        partition.trouble.note("warming", error)
+        await asyncio.sleep(RETRY_S)
         return
     except Damaged as error:
         node.replication.rejoin(partition, error)
@@ -128,8 +133,11 @@ async def _rest(partition: Partition, seconds: float) -> None:
 async def _follow_runs(node: Node, partition: Partition, fold: Fold) -> None:
     """Ends soon after the partition has dropped the fold."""
     while partition.state.folding is fold:
-        await keep_up(node.files.fetch, node.files.store, fold, partition.timeline.runs, partition.replica.route.nodes)
+        with partition.trouble.attempt(FOLLOWING_RUNS):
+            runs, replicas = partition.timeline.runs, partition.replica.route.nodes
+            await keep_up(node.files.fetch, node.files.store, fold, runs, replicas)
         await asyncio.sleep(RUNS_EVERY_S)
+    partition.trouble.clear(FOLLOWING_RUNS)
 
 
 async def _go_on_without(node: Node, partition: Partition, names: tuple[str, ...]) -> None:

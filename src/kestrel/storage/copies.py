@@ -12,7 +12,7 @@ from typing import BinaryIO, TypeVar
 from kestrel.errors import NotFound, Unavailable
 from kestrel.limits import MIB
 from kestrel.storage import disk
-from kestrel.storage.store import Checksum, DamagedFile, FileStore
+from kestrel.storage.store import Checksum, DamagedFile, FileStore, UnreadableFile, reading
 from kestrel.timeline.files import RUN_SUFFIX, FileRef
 
 T = TypeVar("T")
@@ -64,7 +64,7 @@ class Copies:
         return await self.run(self._read, ref, offset, size)
 
     async def intact(self, ref: FileRef, pace: Callable[[int], Awaitable[None]]) -> bool:
-        """Whether there is a copy here, and it matches its checksum."""
+        """Whether there is a copy here, and it matches its checksum. Raises `UnreadableFile` if that can't be told."""
         digest = Checksum()
 
         def add(offset: int) -> None:
@@ -112,7 +112,8 @@ class Copies:
                 raise DamagedFile(ref.name)
             await self.run(publish)
         except BaseException:
-            partial.unlink(missing_ok=True)
+            with contextlib.suppress(OSError):
+                partial.unlink()
             raise
         finally:
             with contextlib.suppress(OSError):
@@ -126,7 +127,7 @@ class Copies:
         """Blocks. Those of some small files that are not plainly intact."""
         found = list(refs)
         for ref in refs:
-            with contextlib.suppress(NotFound, DamagedFile, OSError):
+            with contextlib.suppress(NotFound, DamagedFile, UnreadableFile):
                 if Checksum(self._read(ref, 0)).digest() == ref.checksum:
                     found.remove(ref)
         return found
@@ -165,7 +166,10 @@ class Copies:
                 file.write(data)
                 file.flush()
                 disk.sync_or_stop(file.fileno(), path)
-            end = file.tell()
+            if (end := file.tell()) >= ref.size:
+                # After an earlier piece's sync has failed, only the disk can say what it holds.
+                disk.sync_or_stop(file.fileno(), path)
+                disk.uncache(file.fileno())
         if end < ref.size:
             return end
         if self.store.checksum(name) != ref.checksum:
@@ -210,19 +214,15 @@ class Copies:
 
     def _read(self, ref: FileRef, offset: int, size: int = CHUNK_BYTES) -> bytes:
         try:
-            file = self.store.path(ref.name).open("rb", buffering=0)
+            with reading(ref.name), self.store.path(ref.name).open("rb", buffering=0) as file:
+                if os.fstat(file.fileno()).st_size != ref.size:
+                    raise DamagedFile(ref.name)
+                chunk = os.pread(file.fileno(), size, offset)
+                if _is_cold(ref):
+                    disk.uncache(file.fileno(), offset, size)
+                return chunk
         except FileNotFoundError:
             raise NotFound(f"{ref.name} is not on that node") from None
-        with file:
-            if os.fstat(file.fileno()).st_size != ref.size:
-                raise DamagedFile(ref.name)
-            try:
-                chunk = os.pread(file.fileno(), size, offset)
-            except OSError as error:
-                raise DamagedFile(ref.name) from error
-            if _is_cold(ref):
-                disk.uncache(file.fileno(), offset, size)
-            return chunk
 
 
 def _is_cold(ref: FileRef) -> bool:

@@ -22,6 +22,11 @@ def is_shortage(error: OSError) -> bool:
     return is_full(error) or error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.EAGAIN)
 
 
+def blames_file(error: BaseException | None) -> bool:
+    """Whether the cause of a failed read may lie in the file itself, so that another copy could help."""
+    return isinstance(error, OSError) and not is_shortage(error)
+
+
 def free_bytes(path: Path) -> int:
     stats = os.statvfs(path)
     return stats.f_bavail * stats.f_frsize
@@ -48,8 +53,12 @@ def make_directory(path: Path) -> None:
     """Create a directory and its parents, durably."""
     if not path.is_dir():
         make_directory(path.parent)
-        path.mkdir(exist_ok=True)
-        sync_path(path.parent)
+        parent = os.open(path.parent, os.O_RDONLY)  # Opened first, since a directory that exists counts as synced.
+        try:
+            path.mkdir(exist_ok=True)
+            os.fsync(parent)
+        finally:
+            os.close(parent)
 
 
 def lock(folder: Path) -> int | None:

@@ -5,14 +5,14 @@ import os
 import re
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from functools import lru_cache
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
 import xxhash
 
-from kestrel.errors import Damaged, Invalid, Unavailable
+from kestrel.errors import Damaged, Invalid, Unavailable, Unreadable
 from kestrel.storage import disk
 from kestrel.storage.missing import MissingFiles as MissingFiles
 from kestrel.storage.ranges import RangeCache, Remote
@@ -37,6 +37,28 @@ class DamagedFile(Damaged):
 
     def __str__(self) -> str:
         return f"this node's copy of {self.name} is damaged"
+
+
+class UnreadableFile(Unreadable):
+    """A local copy can't be read. It may be sound, and the last one: only a verified copy may take its place."""
+
+    def __init__(self, name: str, cause: str) -> None:
+        self.name, self.cause = name, cause
+        super().__init__(name, cause)
+
+    def __str__(self) -> str:
+        return f"this node's copy of {self.name} can't be read: {self.cause}"
+
+
+@contextlib.contextmanager
+def reading(name: str) -> Iterator[None]:
+    """Turns a failure that may lie in the file into `UnreadableFile`. A missing file and a shortage stay `OSError`."""
+    try:
+        yield
+    except OSError as error:
+        if isinstance(error, FileNotFoundError) or not disk.blames_file(error):
+            raise
+        raise UnreadableFile(name, str(error.strerror)) from error
 
 
 def new_name(partition: int, suffix: str) -> str:
@@ -119,7 +141,7 @@ class FileStore:
 
     def checksum(self, name: str) -> bytes:
         digest = Checksum()
-        with self.path(name).open("rb", buffering=0) as file:
+        with reading(name), self.path(name).open("rb", buffering=0) as file:
             while block := file.read(_READ_BYTES):
                 digest.update(block)
         return digest.digest()
@@ -138,8 +160,14 @@ class FileStore:
         return sorted(int(path.name) for path in self.root.glob("*") if path.name.isdecimal())
 
     def names(self, partition: int) -> set[str]:
+        """Raises `OSError` if a folder can't be listed, since its files would otherwise seem to be gone."""
+
+        def unless_missing(error: OSError) -> None:
+            if not isinstance(error, FileNotFoundError):
+                raise error
+
         found: set[str] = set()
-        for folder, _, names in os.walk(self.root / str(partition)):
+        for folder, _, names in os.walk(self.root / str(partition), onerror=unless_missing):
             prefix = os.path.relpath(folder, self.root)
             found.update(filter(_NAME.fullmatch, (f"{prefix}/{name}" for name in names)))
         return found

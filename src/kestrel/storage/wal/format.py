@@ -20,6 +20,7 @@ _FIELDS = struct.Struct("<4sBBxxIIQQQQqQ")
 _CHECKSUM = struct.Struct("<Q")
 HEADER_BYTES = _FIELDS.size + _CHECKSUM.size
 _MARK = struct.Struct("<4sBxxxQQ")
+_NO_END = 2**63
 _FILE_NAME = re.compile(r"(\d{12})-([0-9a-f]{16})\.wal", re.ASCII)
 
 
@@ -86,6 +87,8 @@ class Head(Struct):
     """Where the log ended before it was damaged, if that is known."""
     ended: tuple[str, ...] = ()
     """The replica's runs that stopped cleanly."""
+    remnant: tuple[tuple[int, int, int], ...] = ()
+    """(first position, end, run) of the entries that were set aside. They are still part of this term's log."""
 
     @classmethod
     def blank(cls, damaged: bool = False, dropped: bool = False) -> "Head":
@@ -99,6 +102,13 @@ class Head(Struct):
         """What an earlier damage took stays missing too."""
         earlier = self.held if self.damaged else 0
         self.damaged, self.held = True, None if held is None or earlier is None else max(held, earlier)
+
+    def set_aside(self, keep: int) -> None:
+        """A cut for damage, after which recovery still finds the entries beyond it."""
+        ends = [*(start for start, _ in self.runs[1:]), _NO_END]
+        spans = ((max(start, keep + 1), end, run) for (start, run), end in zip(self.runs, ends, strict=True))
+        self.remnant += tuple(span for span in spans if span[0] < span[1])
+        self.cut(keep)
 
     def cut(self, keep: int) -> None:
         self.runs = [*(run for run in self.runs if run[0] <= keep), (keep + 1, secrets.randbits(64))]

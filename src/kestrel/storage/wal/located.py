@@ -7,7 +7,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from kestrel.errors import Damaged
+from kestrel.errors import Damaged, Unreadable
 from kestrel.log.entry import Entry
 from kestrel.storage.wal.format import Segment, unpack_entry
 
@@ -33,7 +33,10 @@ class Located(Struct, frozen=True):
 
 
 def read_located(located: Located) -> Iterator[Entry]:
-    """Raises `Damaged` on a bad checksum, or if a file is gone, which also happens a while after a checkpoint."""
+    """Raises `Damaged` on a bad checksum, or if a file is gone, which also happens a while after a checkpoint.
+
+    Any other failure raises `Unreadable`.
+    """
     for extent in located.extents:
         with open_segment(Path(located.directory), extent.segment) as descriptor:
             for offset, size in extent.frames:
@@ -47,5 +50,7 @@ def open_segment(directory: Path, segment: Segment) -> Iterator[int]:
     try:
         with (directory / segment.name).open("rb", buffering=0) as file:
             yield file.fileno()
+    except FileNotFoundError as error:
+        raise Damaged(f"the log file {segment.name} is gone") from error
     except OSError as error:
-        raise Damaged(f"the log file {segment.name} can't be read: {error.strerror}") from error
+        raise Unreadable(f"the log file {segment.name} can't be read: {error.strerror}") from error

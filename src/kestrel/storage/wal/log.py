@@ -1,28 +1,36 @@
 """One partition's view of the shared log."""
 
 import contextlib
+import time
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
-from itertools import groupby
+from itertools import chain, groupby
 from operator import attrgetter
 from pathlib import Path
 
-from kestrel.errors import Damaged
+from kestrel.errors import Damaged, Unreadable
 from kestrel.log.entry import Entry, Snapshot
-from kestrel.storage.wal.format import Head, Segment, Slot
+from kestrel.storage import disk
+from kestrel.storage.wal.format import HEADER_BYTES, Head, Segment, Slot
 from kestrel.storage.wal.located import Extent, Located, read_located
 from kestrel.storage.wal.tail import Tail
 
 _position = attrgetter("position")
-_REMNANT_BYTES = 32 << 20
-"""Of the entries beyond a hole, this much of the end is kept. An undamaged replica has the earlier ones."""
+LASTING_S = 30.0
+"""Entries that can't be read for this long are set aside like damaged ones, so that the replica fetches them."""
+_SALVAGE_BYTES = 16 << 20
+"""For one call, which holds the loop. A takeover repeats it."""
 
 
 class PartitionLog:
-    """Implements `log.entry.Log`. Changes become durable with the node's next `Wal.flush`."""
+    """Implements `log.entry.Log`. Changes become durable with the node's next `Wal.flush`.
+
+    Damage shortens the log and destroys nothing. The entries from the damaged one on become its *remnant*, which keeps
+    its files, across restarts too, until the log is whole again or a later term has been opened without it.
+    """
 
     def __init__(
-        self, partition: int, directory: Path, tail: Tail, head: Head, slots: list[Slot], beyond: Sequence[Slot] = ()
+        self, partition: int, directory: Path, tail: Tail, head: Head, slots: list[Slot], remnant: Sequence[Slot] = ()
     ) -> None:
         self.partition = partition
         self.head = head
@@ -33,7 +41,10 @@ class PartitionLog:
         self._tail = tail
         self._slots = slots
         self._synced = head.last
-        self._remnant = self._read_remnant(beyond)
+        self._remnant: dict[int, list[Slot]] = {}
+        self._unreadable_since: dict[int, float] = {}
+        """By the first position of a read that has failed ever since."""
+        self._keep_remnant(remnant)
         for slot in slots:
             slot.segment.entries += 1
         self.write_head()
@@ -87,7 +98,8 @@ class PartitionLog:
 
     def adopt(self, term: int, keep: int) -> None:
         self._cut(min(keep, self.last))
-        self.head.term, self._synced, self._remnant = term, 0, {}
+        self._drop_remnant()
+        self.head.term, self._synced = term, 0
         self.write_head()
 
     def read(self, position: int, max_bytes: int) -> list[Entry]:
@@ -102,13 +114,23 @@ class PartitionLog:
         cached = [slot.entry for slot in slots[start:end] if slot.entry is not None]
         if len(cached) == end - start:
             return cached
-        return [*read_located(self._locate(slots[start : end - len(cached)])), *cached]
+        try:
+            entries = [*read_located(self._locate(slots[start : end - len(cached)])), *cached]
+        except Unreadable as error:
+            if disk.blames_file(error.__cause__):
+                self._unreadable_since.setdefault(position, time.monotonic())
+                if self._is_lasting(position):
+                    raise Damaged(f"for {LASTING_S:g} s, {error}") from error
+            raise
+        self._unreadable_since.pop(position, None)
+        return entries
 
     def snapshot(self) -> Snapshot | None:
         return self.head.snapshot
 
     def checkpoint(self, snapshot: Snapshot) -> None:
         self._release(0, self._index_after(min(snapshot.base, self.last)))
+        self._unreadable_since.clear()
         head = self.head
         head.snapshot, head.last = snapshot, max(head.last, snapshot.base)
         while len(head.runs) > 1 and head.runs[1][0] <= snapshot.base + 1:
@@ -130,23 +152,29 @@ class PartitionLog:
         return last
 
     def cut_damaged(self) -> bool:
-        """Reread the entries from disk, and drop them from the first damaged one on. Returns whether there was one."""
-        intact = self.base
+        """Reread the entries from disk, and set them aside from the first damaged one on. Returns whether it did."""
+        intact, is_lasting = self.base, any(map(self._is_lasting, self._unreadable_since))
+        self._unreadable_since.clear()
         try:
             for entry in read_located(self._locate(self._slots)):
                 intact = entry.last
-        except Damaged:
+        except (Damaged, Unreadable) as error:
+            if isinstance(error, Unreadable) and not (is_lasting and disk.blames_file(error.__cause__)):
+                return False
             self.head.damage(self.last)
-            self._remnant |= self._read_remnant(self._slots[self._index_after(intact) :])
-            self._cut(intact)
+            self._keep_remnant(self._slots[(kept := self._index_after(intact)) :])
+            self._release(kept, len(self._slots))
+            self.head.set_aside(intact)
             self._synced = min(self._synced, intact)
             self.write_head()
             return True
         return False
 
     def salvage(self) -> None:
-        while entry := self._remnant.pop(self.last + 1, None):
+        room = _SALVAGE_BYTES
+        while room > 0 and (entry := self._read_remnant(self.last + 1)):
             self.append(entry)
+            room -= HEADER_BYTES + len(entry.payload)
 
     def mark_damaged(self) -> None:
         self.head.damage(None)
@@ -159,14 +187,15 @@ class PartitionLog:
     def clear_damage(self) -> None:
         if self.head.damaged:
             self._cut(self.last)
-            self.head.damaged, self.head.held, self._synced, self._remnant = False, None, 0, {}
+            self._drop_remnant()
+            self.head.damaged, self.head.held, self._synced = False, None, 0
             self.write_head()
 
     def reset(self, dropped: bool) -> None:
         self._release(0, len(self._slots))
         # If the head that was recovered says "dropped", damage may have taken a later one.
         self.head, self._synced = Head.blank(self.damaged and not dropped, dropped), 0
-        self._remnant = {}
+        self._drop_remnant()
         self.write_head()
 
     def write_head(self) -> None:
@@ -177,14 +206,25 @@ class PartitionLog:
         if run == self.run:
             self._synced = last
 
-    def _read_remnant(self, slots: Sequence[Slot]) -> dict[int, Entry]:
-        remnant, room = {}, _REMNANT_BYTES
-        for slot in reversed(slots):
-            if (room := room - slot.size) < 0:
-                break
-            with contextlib.suppress(Damaged):
-                [remnant[slot.position]] = read_located(self._locate([slot]))
-        return remnant
+    def _is_lasting(self, position: int) -> bool:
+        return time.monotonic() - self._unreadable_since[position] >= LASTING_S
+
+    def _keep_remnant(self, slots: Sequence[Slot]) -> None:
+        for slot in slots:
+            self._remnant.setdefault(slot.position, []).append(slot)
+            slot.segment.entries += 1
+
+    def _drop_remnant(self) -> None:
+        for slot in chain.from_iterable(self._remnant.values()):
+            slot.segment.entries -= 1
+        self._remnant, self.head.remnant = {}, ()
+
+    def _read_remnant(self, position: int) -> Entry | None:
+        for slot in self._remnant.get(position, ()):
+            with contextlib.suppress(Damaged, Unreadable):
+                for entry in read_located(self._locate([slot])):
+                    return entry
+        return None
 
     def _index_after(self, position: int) -> int:
         """How many entries end at or before `position`, which must be the base or the end of one."""

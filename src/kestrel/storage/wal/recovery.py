@@ -1,6 +1,5 @@
 """Reads the log's files after a restart, and tells a torn last write from damage."""
 
-import errno
 import logging
 import os
 from bisect import bisect_right
@@ -10,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from kestrel.errors import Unreadable
 from kestrel.storage import disk
 from kestrel.storage.wal import format
 from kestrel.storage.wal.format import Frame, Head, Kind, Manifest, Segment, Slot
@@ -20,23 +20,32 @@ Place = tuple[int, int]
 """A file's number and an offset in it."""
 
 
+class UnreadableLog(Unreadable):
+    def __init__(self, path: Path, error: OSError) -> None:
+        self.path = path
+        super().__init__(f"the log file {path} can't be read: {error.strerror}")
+
+
 @dataclass
 class Recovered:
     segments: list[Segment]
     next_number: int
     logs: dict[int, tuple[Head, list[Slot], list[Slot]]]
-    """The head, the entries, and those beyond a hole."""
+    """The head, the entries, and the remnant: the sound entries beyond a hole."""
     damaged: bool
 
 
 def recover(directory: Path) -> Recovered:
-    """Each partition gets its latest readable head, and the entries that follow from it without a gap."""
+    """Each partition gets its latest readable head, and the entries that follow from it without a gap.
+
+    Raises `UnreadableLog` or `OSError` if it can't see all that is on the disk. It may then be tried again.
+    """
     segments = sorted(filter(None, map(Segment.named, os.listdir(directory))), key=lambda segment: segment.number)
     mark = format.unpack_mark(_read(directory / format.MARK_NAME))
     findings = _Findings()
     for segment in segments:
         path = directory / segment.name
-        data = _read(path)
+        data = _read(path, from_disk=segment is segments[-1])
         frames, holes = _scan(data, segment.salt)
         segment.size = len(data)
         if segment is segments[-1] and segment.number >= mark[0]:
@@ -45,8 +54,7 @@ def recover(directory: Path) -> Recovered:
             if torn is not None:
                 segment.size = torn
                 os.truncate(path, torn)
-        # What a crashed process wrote may so far be only in the page cache.
-        disk.sync_path(path)
+                disk.sync_path(path)
         findings.add(segment, frames, holes)
     disk.sync_path(directory)
 
@@ -57,14 +65,18 @@ def recover(directory: Path) -> Recovered:
     return Recovered(segments, max([mark[0], *(segment.number for segment in segments)]) + 1, logs, bool(damage))
 
 
-def _read(path: Path) -> bytes:
-    """A file that the disk can't read counts as missing."""
+def _read(path: Path, from_disk: bool = False) -> bytes:
+    """The page cache may hold what a crashed process never synced, and what a failed sync has left marked as clean."""
     try:
-        return path.read_bytes()
-    except OSError as error:
-        if error.errno not in (errno.ENOENT, errno.EIO):
-            raise
+        with path.open("rb", buffering=0) as file:
+            os.fsync(file.fileno())
+            if from_disk:
+                disk.uncache(file.fileno())
+            return file.readall()
+    except FileNotFoundError:
         return b""
+    except OSError as error:
+        raise UnreadableLog(path, error) from error
 
 
 def _scan(data: bytes, salt: int) -> tuple[dict[int, Frame], list[int]]:
@@ -140,6 +152,12 @@ class _Findings:
         # A lost frame before the partition's newest can't matter: it would have broken the chain or changed the run.
         if last < head.last or (damage is not None and damage > newest):
             head.damage(self._end_before(damage, partition))
-        beyond = [slot for (run, at), slot in self._slots[partition].items() if at > last and run == run_at(at)]
-        head.cut(last)
-        return head, slots, beyond
+            head.set_aside(last)
+        else:
+            head.cut(last)
+        remnant = [
+            slot
+            for (run, at), slot in (self._slots[partition].items() if head.remnant else ())
+            if at > last and any(run == its_run and start <= at < end for start, end, its_run in head.remnant)
+        ]
+        return head, slots, remnant

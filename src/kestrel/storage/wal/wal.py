@@ -26,7 +26,7 @@ class Wal:
     def __init__(self, directory: str | Path, on_synced: Callable[[], None], file_bytes: int = FILE_BYTES) -> None:
         self.directory = Path(directory).absolute()
         self.syncs = 0
-        self._on_synced = on_synced
+        self.on_synced = on_synced
         self._file_bytes = file_bytes
         self._sync_s = 0.0
         self._syncing_since: float | None = None
@@ -39,22 +39,31 @@ class Wal:
         if (lock := disk.lock(self.directory)) is None:
             raise Conflict(f"another process is using {self.directory}; stop it, or choose another folder")
         self._lock = lock
-        recovered = recover(self.directory)
+        try:
+            recovered = recover(self.directory)
+            self._space = Space(self.directory)
+        except BaseException:
+            os.close(lock)
+            raise
         self._segments = recovered.segments
         """The finished files."""
         self.found_damage = recovered.damaged
         self._tail = Tail(Segment.new(recovered.next_number))
         self._logs = {
-            partition: PartitionLog(partition, self.directory, self._tail, head, slots, beyond)
-            for partition, (head, slots, beyond) in recovered.logs.items()
+            partition: PartitionLog(partition, self.directory, self._tail, head, slots, remnant)
+            for partition, (head, slots, remnant) in recovered.logs.items()
         }
-        self._space = Space(self.directory)
         self._writer = Writer(self.directory, self._space, file_bytes, self._wake_loop)
 
     @property
     def full(self) -> bool:
         """Whether to refuse events. It turns true while there is still room to archive and trim."""
         return self._space.low or bool((error := self._writer.obstacle) and disk.is_full(error))
+
+    @property
+    def obstacle(self) -> str:
+        """Why nothing can be written at present, or empty."""
+        return str(error.strerror) if (error := self._writer.obstacle) else ""
 
     @property
     def free_bytes(self) -> int:
@@ -130,7 +139,7 @@ class Wal:
         if self._flush_again:
             self._flush_again = False
             self.flush()
-        self._on_synced()
+        self.on_synced()
 
     def _take_batch(self) -> GroupCommit:
         batch = self._tail.batch
