@@ -7,7 +7,8 @@ import threading
 import time
 from collections.abc import Sequence
 
-_children: set[int] = set()
+children: set[int] = set()
+"""The ids of the processes that work for this one."""
 
 
 def python_module(module: str, *arguments: str) -> list[str]:
@@ -22,13 +23,13 @@ def start_child(command: list[str], descriptors: Sequence[int], line: int | None
     """
     stdin = subprocess.DEVNULL if line is None else line
     child = subprocess.Popen(command, stdin=stdin, stdout=line, pass_fds=descriptors)
-    _children.add(child.pid)
+    children.add(child.pid)
     return child
 
 
 def end_child(child: subprocess.Popen[bytes]) -> None:
     """Kills it, and reaps it without holding up the caller."""
-    _children.discard(child.pid)
+    children.discard(child.pid)
     child.kill()
     threading.Thread(target=child.wait, daemon=True).start()
 
@@ -39,14 +40,14 @@ def cpu_s(pid: int) -> float:
 
 
 class ChildrenTime:
-    """The CPU time of the processes that `start_child` started."""
+    """The CPU time of `children`."""
 
     def __init__(self) -> None:
         self._seen: dict[int, float] = {}
 
     def since_last(self) -> float:
         before, self._seen = self._seen, {}
-        for pid in _children:
+        for pid in children:
             with contextlib.suppress(OSError):
                 self._seen[pid] = cpu_s(pid)
         return sum(max(0.0, used_s - before.get(pid, 0.0)) for pid, used_s in self._seen.items())

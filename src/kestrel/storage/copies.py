@@ -12,6 +12,7 @@ from typing import BinaryIO, TypeVar
 from kestrel.errors import NotFound, Unavailable
 from kestrel.limits import MIB
 from kestrel.storage import disk
+from kestrel.storage.direct import write_direct
 from kestrel.storage.store import Checksum, DamagedFile, FileStore, UnreadableFile, reading
 from kestrel.timeline.files import RUN_SUFFIX, FileRef
 
@@ -84,18 +85,13 @@ class Copies:
 
         def create() -> BinaryIO:
             disk.make_directory(partial.parent)
-            return partial.open("wb")
+            return partial.open("wb", buffering=0)
 
         def add(chunks: memoryview) -> None:
-            for start in range(0, len(chunks), CHUNK_BYTES):
-                digest.update(chunk := chunks[start : start + CHUNK_BYTES])
-                file.write(chunk)
-                file.flush()
-                # Syncing as it goes keeps a large file from holding up the log's next sync.
-                disk.sync_or_stop(file.fileno(), partial)
-            # Only the node that wrote an archive reads it soon.
-            if ref.kind == "archive" or _is_cold(ref):
-                disk.uncache(file.fileno())
+            digest.update(chunks)
+            write_direct(file.fileno(), chunks)
+            # Syncing as it goes keeps a large file from holding up the log's next sync.
+            disk.sync_or_stop(file.fileno(), partial)
 
         def publish() -> None:
             with self._naming:
