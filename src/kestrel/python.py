@@ -1,4 +1,4 @@
-"""How one of Kestrel's processes starts another."""
+"""How one of Kestrel's processes starts another, or threads."""
 
 import contextlib
 import subprocess
@@ -6,6 +6,7 @@ import sys
 import threading
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 children: set[int] = set()
 """The ids of the processes that work for this one."""
@@ -31,7 +32,20 @@ def end_child(child: subprocess.Popen[bytes]) -> None:
     """Kills it, and reaps it without holding up the caller."""
     children.discard(child.pid)
     child.kill()
-    threading.Thread(target=child.wait, daemon=True).start()
+    with contextlib.suppress(RuntimeError):  # With no thread to be had, the next `Popen` reaps it.
+        threading.Thread(target=child.wait, daemon=True).start()
+
+
+class Threads(ThreadPoolExecutor):
+    """A pool that makes do with the threads that it has when the system refuses another."""
+
+    def __init__(self, most: int | None, name: str) -> None:
+        super().__init__(most, name)
+        super()._adjust_thread_count()
+
+    def _adjust_thread_count(self) -> None:
+        with contextlib.suppress(RuntimeError):
+            super()._adjust_thread_count()
 
 
 def cpu_s(pid: int) -> float:

@@ -29,6 +29,7 @@ FIRST_PORT = 7400
 SETTINGS = ("--partitions", "3", "--lateness", "5s", "--ahead", "2s")
 PATIENCE_S = 86_400.0
 """People stop nodes to see what happens. The story goes on when the cluster is back."""
+LAST_LINES = 20
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 
@@ -70,8 +71,17 @@ async def _until_signalled(folder: Path, port: int, once: bool) -> None:
     if story in done and not stop.is_set():
         story.result()
     elif not stop.is_set():
-        last_lines = (folder / "up.log").read_text(errors="replace").strip().splitlines()[-1:]
-        raise KestrelError(f"the cluster stopped: {''.join(last_lines).removeprefix('kestrel: ')}")
+        said, kept = (folder / "up.log").read_text(errors="replace").strip(), _keep_logs(folder)
+        *before, last = said.replace(str(folder / "data" / "logs"), str(kept)).splitlines()[-LAST_LINES:] or [""]
+        for line in before:
+            say(line)
+        raise KestrelError(f"the cluster stopped: {last.removeprefix('kestrel: ')}")
+
+
+def _keep_logs(folder: Path) -> Path:
+    """Moves the nodes' logs, if there are any, out of the folder that is about to be deleted."""
+    logs = folder / "data" / "logs"
+    return logs.rename(tempfile.mkdtemp(prefix="kestrel-demo-logs-")) if logs.exists() else logs
 
 
 @asynccontextmanager

@@ -20,10 +20,14 @@ class Bell:
         self._rung: asyncio.Event | None = None
 
     def ring(self, revision: int) -> None:
-        os.pwrite(self._file, revision.to_bytes(8), 0)
+        """A failure only delays the listeners until their time is up."""
+        with contextlib.suppress(OSError):
+            os.pwrite(self._file, revision.to_bytes(8), 0)
 
     def listen(self) -> bytes:
-        return os.pread(self._file, 8, 0)
+        with contextlib.suppress(OSError):
+            return os.pread(self._file, 8, 0)
+        return b""
 
     async def wait(self, heard: bytes, timeout_s: float) -> None:
         """Returns once it has been rung since `listen` gave `heard`, or when the time is up."""
@@ -44,7 +48,8 @@ class Bell:
         notices = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
 
         def notify() -> None:
-            os.read(notices, 4096)
+            with contextlib.suppress(OSError):
+                os.read(notices, 4096)
             rung.set()
             rung.clear()
 

@@ -48,6 +48,7 @@ from kestrel.overload import Overload
 from kestrel.partition.partition import Partition
 from kestrel.partition.replication import Replication
 from kestrel.partition.scrub import scrub_logs
+from kestrel.python import Threads
 from kestrel.serving import direct, publish, source
 from kestrel.slowpath import loss_api
 from kestrel.storage.wal import Wal
@@ -243,6 +244,7 @@ def fail_on_callback_errors(loop: asyncio.AbstractEventLoop, fail: Callable[[Bas
 async def run_node(config: NodeConfig) -> None:
     """Runs until it is cancelled, or until something fails that a restart may cure."""
     relations.check()
+    asyncio.get_running_loop().set_default_executor(Threads(None, "asyncio"))
     async with contextlib.AsyncExitStack() as cleanup:
         certificates = Certificates(config.tls, config.advertise) if config.tls else None
         view = ClusterView(config.open_meta(certificates))

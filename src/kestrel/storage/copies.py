@@ -6,11 +6,11 @@ import os
 import threading
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import BinaryIO, TypeVar
 
 from kestrel.errors import NotFound, Unavailable
 from kestrel.limits import MIB
+from kestrel.python import Threads
 from kestrel.storage import disk
 from kestrel.storage.direct import write_direct
 from kestrel.storage.store import Checksum, DamagedFile, FileStore, UnreadableFile, reading
@@ -31,7 +31,7 @@ _SCANNED_AT_ONCE = 512
 class Copies:
     def __init__(self, store: FileStore) -> None:
         self.store = store
-        self._threads = ThreadPoolExecutor(4, "files")
+        self._threads = Threads(4, "files")
         self._scanning = asyncio.Lock()
         self._naming = threading.Lock()
         """Orders a deletion against the arrival or the claim of the same name."""
