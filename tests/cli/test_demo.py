@@ -4,6 +4,7 @@ import signal
 import subprocess
 import time
 import urllib.request
+from pathlib import Path
 
 import psutil
 import pytest
@@ -75,3 +76,12 @@ def test_the_demo_outlasts_an_outage_longer_than_the_clients_time_out(demo, tmp_
         node.resume()
     read_until(demo, "adjusts it by")
     press_ctrl_c(demo, tmp_path)
+
+
+def test_a_demo_whose_nodes_cant_start_says_why_and_keeps_their_logs(tmp_path, monkeypatch, request):
+    monkeypatch.setenv("KESTREL_PACING", "sometimes")
+    demo = request.getfixturevalue("demo")
+    told = demo.stdout.read()
+    assert demo.wait(60) != 0 and "KESTREL_PACING is 'sometimes'" in told
+    log = Path(re.search(r"from (\S+\.log)", told)[1])
+    assert "KESTREL_PACING" in log.read_text() and list(tmp_path.iterdir()) == [log.parent]
