@@ -17,6 +17,7 @@ from kestrel.billing import advertisers, filing
 from kestrel.billing import endpoints as invoices
 from kestrel.billing import leader as books
 from kestrel.breakdown import endpoint as breakdown
+from kestrel.changes import endpoint as changes
 from kestrel.cluster.config import NodeConfig, Role
 from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.recovery import require_known_terms
@@ -107,7 +108,7 @@ class Node:
             area.install(self)
         if self.api is not None:
             invoices.install(self, self.api)
-        for area in breakdown, epochs, staging, control_api, dashboard, backup:
+        for area in breakdown, changes, epochs, staging, control_api, dashboard, backup:
             area.install(self)
 
     @property
