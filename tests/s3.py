@@ -9,6 +9,7 @@ import http.client
 import os
 import secrets
 import shutil
+import ssl
 import subprocess
 import sys
 import threading
@@ -24,6 +25,7 @@ from botocore.config import Config
 from tests.cluster import Ports, wait_until
 
 KEY, SECRET, REGION = "kestrel-test", "kestrel-test-secret", "us-east-1"
+_QUICK = Path(__file__).parent / "bucket" / "quick"
 
 
 class Fault(enum.Enum):
@@ -36,10 +38,17 @@ class Fault(enum.Enum):
     """Hangs up halfway through each answer's body."""
     GARBLING = enum.auto()
     """Changes a byte in the middle of what each read returns."""
+    PLAIN_404 = enum.auto()
+    """A proxy that has no route to the store."""
+    MAINTENANCE_PAGE = enum.auto()
+    """A proxy that answers everything with a page of its own, and status 200."""
+    NO_BULK_DELETE = enum.auto()
+    OBJECT_LOCK = enum.auto()
+    """Takes no upload without a checksum."""
 
 
 def environment(endpoint: str) -> dict[str, str]:
-    """Leaves a client no cause to look anywhere else, for an address or for keys."""
+    """Leaves a client no cause to look anywhere else, for an address or for keys. Nodes then obey KESTREL_SETTLE."""
     return {
         "AWS_ENDPOINT_URL": endpoint,
         "AWS_ACCESS_KEY_ID": KEY,
@@ -48,6 +57,7 @@ def environment(endpoint: str) -> dict[str, str]:
         "AWS_EC2_METADATA_DISABLED": "true",
         "AWS_METADATA_ENDPOINT": endpoint,
         "NO_PROXY": "127.0.0.1",
+        "PYTHONPATH": os.pathsep.join(filter(None, [str(_QUICK), os.environ.get("PYTHONPATH")])),
     }
 
 
@@ -92,7 +102,7 @@ class Server:
 class S3:
     """A new bucket. The methods go straight to the server, and `endpoint` through the proxy."""
 
-    def __init__(self, server: Server) -> None:
+    def __init__(self, server: Server, tls: ssl.SSLContext | None = None) -> None:
         self.server, self.name = server, f"test-{secrets.token_hex(6)}"
         self.url = f"s3://{self.name}/history"
         self.fault = Fault.NONE
@@ -105,7 +115,9 @@ class S3:
         self._proxy.handle_error = lambda *_: None
         self._proxy.server_bind()
         self._proxy.server_activate()
-        self.endpoint = f"http://127.0.0.1:{self._proxy.server_port}"
+        if tls:
+            self._proxy.socket = tls.wrap_socket(self._proxy.socket, server_side=True)
+        self.endpoint = f"{'https' if tls else 'http'}://127.0.0.1:{self._proxy.server_port}"
         threading.Thread(target=self._proxy.serve_forever, args=(0.05,), daemon=True).start()
 
     def close(self) -> None:
@@ -142,9 +154,8 @@ class _Forward(BaseHTTPRequestHandler):
         self.close_connection = fault in (Fault.DOWN, Fault.CUTTING)
         if fault is Fault.DOWN:
             return
-        if fault is Fault.THROTTLING:
-            body = b"<Error><Code>SlowDown</Code><Message>Please reduce your request rate.</Message></Error>"
-            status, headers = 503, []
+        if own := self._own_answer(fault):
+            (status, body), headers = own, []
         else:
             with contextlib.closing(http.client.HTTPConnection("127.0.0.1", s3.server.port, timeout=60)) as connection:
                 connection.request(self.command, self.path, sent, dict(self.headers))
@@ -163,6 +174,22 @@ class _Forward(BaseHTTPRequestHandler):
             body = body[:half] + bytes([body[half] ^ 1]) + body[half + 1 :]
         s3.bytes_read += len(body)
         self.wfile.write(b"" if self.command == "HEAD" else body[:half] if fault is Fault.CUTTING else body)
+
+    def _own_answer(self, fault: Fault) -> tuple[int, bytes] | None:
+        error = b"<Error><Code>%b</Code><Message>%b</Message></Error>"
+        summed = any(name.lower().startswith(("content-md5", "x-amz-checksum-")) for name in self.headers)
+        match fault:
+            case Fault.THROTTLING:
+                return 503, error % (b"SlowDown", b"Please reduce your request rate.")
+            case Fault.PLAIN_404:
+                return 404, b"no route to a backend"
+            case Fault.MAINTENANCE_PAGE:
+                return 200, b"<html><body>Back soon</body></html>"
+            case Fault.NO_BULK_DELETE if self.command == "POST" and "?delete" in self.path:
+                return 501, error % (b"NotImplemented", b"Delete objects one by one.")
+            case Fault.OBJECT_LOCK if self.command == "PUT" and not summed:
+                return 400, error % (b"InvalidRequest", b"Object Lock needs a checksum.")
+        return None
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
 

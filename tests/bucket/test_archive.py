@@ -163,6 +163,30 @@ def test_a_copy_of_a_running_cluster_deletes_none_of_its_objects(start_cluster, 
     wait_until(lambda: cluster.status()["state"] == "healthy", "the alarm to end")
 
 
+def test_a_copy_with_another_archive_outlives_the_originals_objects(start_cluster, s3: S3, tmp_path):
+    cluster = start_cluster(*QUICK, "--archive", s3.url)
+    save(cluster, story.history(START))
+    files, log = offload(cluster), story.raw_log(cluster, START, END)
+    cluster.stop()
+    shutil.copytree(cluster.dir, tmp_path / "copy")
+    cluster.start()
+    # The copy's bucket does not exist yet, so it stays dependent for as long as the test likes.
+    with Cluster(tmp_path / "copy", *QUICK, "--archive", f"s3://{s3.name}-copy") as copy:
+        wait_until(lambda: "have yet to be copied" in problems(copy), "the copy to warn")
+        wait_until(lambda: "a copy of this cluster" in problems(cluster), "the original to notice")
+        assert cluster.cli("cluster", "set", "--retention", "2d", "--yes").returncode == 0
+        wait_until(lambda: not old_files(cluster), "the original to drop its history")
+        time.sleep(5)
+        assert all(key_of(file) in s3.sizes() for file in files)
+
+        s3.server.client.create_bucket(Bucket=f"{s3.name}-copy")
+        wait_until(lambda: not any(key.endswith((".parquet", ".index")) for key in s3.sizes()), "the deletions")
+        copy.stop()
+        copy.start()
+        assert story.raw_log(copy, START, END) == log
+        wait_until(lambda: copy.status()["state"] == "healthy", "the copy to be healthy")
+
+
 def test_a_trickle_whose_files_keep_being_merged_still_reaches_the_bucket(start_cluster, s3: S3, monkeypatch):
     monkeypatch.setenv("KESTREL_SETTLE", "20s")
     cluster, numbers = start_cluster(*QUICK, "--archive", s3.url), itertools.count()

@@ -28,7 +28,7 @@ from kestrel.storage.missing import Fetching, MissingFiles
 from kestrel.storage.ranges import RangeCache, Remote
 from kestrel.storage.store import Checksum
 from kestrel.timeline.files import FileRef
-from kestrel.timeline.records import Deleted, Expire, Missing, Placed, Rewrite, Uploaded, Uploading
+from kestrel.timeline.records import AcceptLoss, Deleted, Expire, Missing, Placed, Rewrite, Uploaded, Uploading
 from tests.s3 import S3, Fault
 from tests.slowpath.test_against_recount import Story
 from tests.slowpath.world import MIDNIGHT, SETTINGS, World, event
@@ -276,3 +276,18 @@ def test_an_object_is_deleted_only_when_dropped_and_succeeded(tmp_path: Path):
     world.settle()
     world.publish(Expire(timeline.expirable()))
     assert deletable() == {merged.name}
+
+
+def test_an_object_whose_loss_was_accepted_stays_until_retention_passes_it(tmp_path: Path):
+    world = World(tmp_path, replace(SETTINGS, retention_ms=20 * DAY_MINUTES * 60_000))
+    world.send(event("old", MIDNIGHT - 10 * DAY_MINUTES))
+    world.settle()
+    archive, index = offloading.waiting(timeline := world.timeline)
+    world.publish(Uploaded(URL, (archive.name, index.name)))
+    world.publish(Missing((archive.name,)))
+    world.publish(AcceptLoss((archive.name, index.name), ()))
+    assert [ref.name for ref in offloading.deletable(timeline, (), 100)] == [index.name]
+    world.wait(11 * DAY_MINUTES)
+    world.settle()
+    world.publish(Expire(timeline.expirable()))
+    assert archive.name in {ref.name for ref in offloading.deletable(timeline, (), 100)}

@@ -50,6 +50,8 @@ def envelope_of(manifest: Manifest) -> bytes:
 
 class Destination(ABC):
     name: str
+    warning = ""
+    """For the operator, after a commit."""
 
     @abstractmethod
     def writing(self) -> AbstractContextManager[None]:

@@ -6,12 +6,14 @@ objects that were there before it began, which no later backup can need.
 
 import asyncio
 import contextlib
+import re
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
 from kestrel.backup.destination import MANIFEST, Chunks, Destination, Manifest, envelope_of
 from kestrel.errors import Conflict, Damaged, NotFound
+from kestrel.storage import versions
 from kestrel.storage.bucket import Bucket, BucketTrouble
 from kestrel.timeline.files import FileRef
 
@@ -19,6 +21,8 @@ T = TypeVar("T")
 
 RETRY_S = 1.0
 _MARK = "kestrel-backup"
+_VERSION_PROBE = "versions"
+_OWN_FILE = re.compile(r"\d+/.+")
 
 
 class InBucket(Destination):
@@ -36,7 +40,8 @@ class InBucket(Destination):
     @contextlib.contextmanager
     def writing(self) -> Iterator[None]:
         if self._envelope is None and _MARK not in (found := self._wait(self._root.sizes)):
-            if found:
+            # A console makes a folder by putting an empty object there.
+            if any(found.values()):
                 raise Conflict(f"{self.name} holds other objects and no backup; name a new prefix")
             self._wait(lambda: self._swap(_MARK, b"", None))
         yield
@@ -65,19 +70,23 @@ class InBucket(Destination):
         return True
 
     def commit(self, manifest: Manifest, refs: list[FileRef]) -> None:
-        unneeded = sorted(self._sizes.keys() - {ref.name for ref in refs})
+        unneeded = sorted(filter(_OWN_FILE.fullmatch, self._sizes.keys() - {ref.name for ref in refs}))
         self._sizes = self._wait(self._files.sizes)
         self.check(refs, contents=False)
-        self._wait(lambda: self._swap(MANIFEST, envelope_of(manifest), self._tag))
+        versioned = self._wait(lambda: self._swap(MANIFEST, envelope_of(manifest), self._tag))
         self._wait(lambda: self._files.delete(unneeded))
+        if versioned and self._wait(lambda: versions.days_kept(self._root, _VERSION_PROBE)) is not None:
+            self.warning = f"{self.name} {versions.WHAT}. {versions.CURE}"
 
-    async def _swap(self, name: str, content: bytes, tag: str | None) -> None:
+    async def _swap(self, name: str, content: bytes, tag: str | None) -> bool:
+        """Returns whether the bucket is known to keep versions."""
         try:
-            await self._root.swap(name, content, tag)
+            return bool(await self._root.swap(name, content, tag))
         except Conflict:
             # A retry conflicts with an attempt of its own whose answer was lost.
             if (await self._root.get(name))[0] != content:
                 raise Conflict(f"another backup was written to {self.name} meanwhile, and stands") from None
+        return False
 
     def _wait(self, request: Callable[[], Awaitable[T]]) -> T:
         return asyncio.run(self._patiently(request))

@@ -14,7 +14,7 @@ import time
 from kestrel.backup.destination import Destination
 from kestrel.backup.take import Backup
 from kestrel.cli import backup_progress
-from kestrel.cli.output import print_json, say
+from kestrel.cli.output import note, print_json, say
 from kestrel.client import AsyncClient
 
 
@@ -44,4 +44,6 @@ async def _take(args: argparse.Namespace, client: AsyncClient, destination: Dest
         say(f"{destination.name} holds {extent} acknowledged before {manifest.began}: {contents}.")
         backup_progress.say_lacking(manifest)
         say(f"Copied {backup_progress.size(facts['copied_bytes'])} in {facts['seconds']:.1f} s.")
+    if destination.warning:
+        note(f"Warning: {destination.warning}")
     return 1 if manifest.lacking else 0

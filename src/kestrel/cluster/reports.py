@@ -48,6 +48,10 @@ class Offload(Struct, frozen=True, kw_only=True, gc=False):
     waiting_bytes: int = 0
     waited_ms: int = 0
     """By the file that has waited longest, under this leader."""
+    elsewhere: int = 0
+    """Objects that are still under an earlier --archive. They count as waiting."""
+    versions_kept_days: int | None = None
+    """For how long the bucket has kept a deleted version. None if it keeps none, or expires them."""
 
 
 class PartitionReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):

@@ -8,13 +8,14 @@ from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.cluster.config import Role
-from kestrel.cluster.reports import PartitionReport, Shortfall
+from kestrel.cluster.reports import Offload, PartitionReport, Shortfall
 from kestrel.cluster.view import ClusterView
 from kestrel.control.roster import Liveness, Record, Roster
 from kestrel.control.status import NodeState, PartitionStatus, Problem, Severity
 from kestrel.log.candidate import Obstacle
 from kestrel.log.route import COPIES
 from kestrel.meta.store import Quorum
+from kestrel.storage import versions
 
 _NAMED = 5
 _NAMED_IN_COMMAND = 20
@@ -43,6 +44,7 @@ def about_everything(
     awaited = {replica.node for partition in unavailable for replica in partition.replicas}
     problems = [
         *about_cluster(view, roster, others, no_coordinator),
+        *about_bucket([partition.bucket for partition in partitions]),
         *about_nodes(roster, states, view.voting(), now, awaited),
         *(problem for partition in partitions for problem in about_partition(partition, roster, others)),
     ]
@@ -100,6 +102,15 @@ def about_quorum(quorum: Quorum) -> Problem:
         what += ". One more failure would stop all takeovers"
         action += " Stop no machine that runs etcd until then."
     return Problem("warning", "metadata store", what, action)
+
+
+def about_bucket(offloads: Sequence[Offload]) -> Iterator[Problem]:
+    if elsewhere := sum(each.elsewhere for each in offloads):
+        what = f"{elsewhere:,} objects have yet to be copied from an earlier --archive"
+        yield Problem("warning", "bucket", what, "Keep the earlier one, and this cluster running, until this ends.")
+    if kept := [each.versions_kept_days for each in offloads if each.versions_kept_days is not None]:
+        severity: Severity = "warning" if max(kept) >= versions.OVERDUE_DAYS else "notice"
+        yield Problem(severity, "bucket", versions.WHAT, versions.CURE)
 
 
 def _is_store(record: Record) -> bool:

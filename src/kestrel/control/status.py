@@ -22,7 +22,7 @@ PartitionState = Literal["healthy", "moving", "degraded", "unavailable", "unknow
 class Problem(Struct, frozen=True):
     severity: Severity
     subject: str
-    """"partition 3", "node n1", "12 nodes", "metadata store", "coordinator" or "cluster"."""
+    """"partition 3", "node n1", "12 nodes", "metadata store", "bucket", "coordinator" or "cluster"."""
     what: str
     action: str = ""
     """What an operator can do. Commands stand between backticks, and run as they are."""

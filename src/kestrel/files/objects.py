@@ -5,13 +5,13 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import os
 import random
 import secrets
 import time
-from collections import deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections import Counter, deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from itertools import chain
+from operator import attrgetter
 from typing import Protocol
 
 from kestrel.cluster.reports import Offload
@@ -19,28 +19,29 @@ from kestrel.errors import Damaged, KestrelError, NotFound, Unavailable
 from kestrel.files import offloading
 from kestrel.files.slices import in_slices, summaries
 from kestrel.limits import MIB
-from kestrel.storage.bucket import Bucket, BucketTrouble
+from kestrel.storage import versions
+from kestrel.storage.bucket import PART_BYTES, Bucket, BucketTrouble
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Deleted, Record, Uploaded, Uploading
 from kestrel.timeline.timeline import Timeline
-from kestrel.times import parse_duration
 from kestrel.troubles import Troubles
 
 log = logging.getLogger(__name__)
 
 ROUND_S = 10.0
-SETTLE = "90s"
+SETTLE_S = 90.0
 """Files wait about this long for an upload, because compaction will probably merge them."""
 GRACE_ROUNDS = 12
 """How many rounds a dropped object stays, so that reads in flight finish first."""
 SIGN_EVERY_ROUNDS = 3
 """Well within the grace, so that a leader sees a rival's signature before it deletes."""
 LIST_EVERY_ROUNDS = 6
+VERSIONS_EVERY_ROUNDS = 60
 LISTED_IN_ROUND = 500
 """A long list is asked for more seldom, so that it costs a request for every two rounds."""
-SCRUB_BYTES_PER_S = 2 * MIB
+SCRUB_BYTES_IN_ROUND = 20 * MIB
 """About what a partition of the standard load uploads, so a pass takes as long as retention."""
-SCRUB_REST_S = 60.0
+SCRUB_REST_ROUNDS = 6
 UPLOADS_AT_ONCE = 8
 _BATCH_FILES = 256
 _BATCH_BYTES = 4096 * MIB
@@ -59,10 +60,13 @@ class Led(Protocol):
     async def propose(self, record: Record) -> bool: ...
 
 
-def _objects_among(files: Iterable[FileRef]) -> tuple[int, int]:
-    """Their number and size."""
-    sizes = [file.size for file in files if file.bucket]
-    return len(sizes), sum(sizes)
+def _objects_among(files: Iterable[FileRef]) -> dict[str, tuple[int, int]]:
+    """Their number and size, in each bucket."""
+    found: dict[str, tuple[int, int]] = {}
+    for file in _in_bucket(files):
+        count, size = found.get(file.bucket, (0, 0))
+        found[file.bucket] = count + 1, size + file.size
+    return found
 
 
 def _in_bucket(files: Iterable[FileRef]) -> list[FileRef]:
@@ -86,14 +90,16 @@ class Objects:
         self.uploads_fail = False
         self.offload = Offload()
         self._partition, self._upload, self._pace = partition, upload, pace
-        self._settle_s = parse_duration(os.environ.get("KESTREL_SETTLE", SETTLE), "KESTREL_SETTLE") / 1000
-        self._round_s = min(ROUND_S, max(0.1, self._settle_s / 4))
+        self._earlier: set[str] = set()
+        """The other buckets that still hold objects: an earlier --archive, perhaps that of this cluster's original."""
+        self._versioned = False
+        self._versions_kept_days: int | None = None
         self._waiting: list[FileRef] = []
         self._since: float | None = None
         """Since when files have waited for an upload. It goes by no one file, as compaction may keep replacing them."""
         self._rounds: dict[str, int] = {}
         self._damaged: set[str] = set()
-        self._rounds_to_list = self._rounds_to_sign = 0
+        self._rounds_to_list = self._rounds_to_sign = self._rounds_to_versions = 0
         self._signature_name, self._signature = f"leaders/{partition.number}", secrets.token_hex(16).encode()
         self._found_rival = deque([False], maxlen=GRACE_ROUNDS // SIGN_EVERY_ROUNDS)
         """Whether each of the last signings found another's signature. One may be the last leader's."""
@@ -101,22 +107,29 @@ class Objects:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repeat("uploading to the bucket", self._upload_waiting))
+            tasks.create_task(self._repeat("copying from an earlier --archive", self._copy_earlier))
+            tasks.create_task(self._repeat("keeping an earlier --archive from deleting", self._sign_earlier))
+            tasks.create_task(self._repeat("checking the bucket's versions", self._check_versions))
             tasks.create_task(self._repeat("deleting from the bucket", self._delete_dropped))
             tasks.create_task(self._repeat("checking the bucket", self._watch))
             tasks.create_task(self._scrub())
             while True:
                 await self._survey()
-                await asyncio.sleep(self._round_s)
+                await asyncio.sleep(ROUND_S)
 
     async def recount(self) -> None:
         """Brings `lost` up to date, by lists that are made after this call began."""
         self._damaged &= self._partition.timeline.files.keys()
-        held, missing = await self._held(), set()
+        held, unlisted = await self._held(), list[FileRef]()
         sizes: dict[str, dict[str, int]] = {}
         async for refs in in_slices(held):
             for url in {ref.bucket for ref in refs} - sizes.keys():
                 sizes[url] = await Bucket(url).sizes(str(self._partition.number))
-            missing |= {ref.name for ref in refs if sizes[ref.bucket].get(ref.name) != ref.size}
+            unlisted += [ref for ref in refs if sizes[ref.bucket].get(ref.name) != ref.size]
+        # A proxy's own page reads as an empty list, so the store itself must confirm that it lacks one of them.
+        while unlisted and await Bucket(unlisted[-1].bucket).has(unlisted[-1]):
+            unlisted.pop()
+        missing = {ref.name for ref in unlisted}
         self._rounds_to_list = max(LIST_EVERY_ROUNDS, len(held) // LISTED_IN_ROUND)
         self.lost = (missing | self._damaged) & self._partition.timeline.files.keys()
 
@@ -129,23 +142,30 @@ class Objects:
         while True:
             with self._partition.trouble.attempt(duty):
                 await work()
-            await asyncio.sleep(self._round_s)
+            await asyncio.sleep(ROUND_S)
 
     async def _held(self) -> list[FileRef]:
         return list(chain.from_iterable(await summaries(self._partition.timeline.table, _in_bucket)))
 
     async def _survey(self) -> None:
-        held = await summaries(self._partition.timeline.table, _objects_among)
+        counts, sizes = Counter[str](), Counter[str]()
+        for day in await summaries(self._partition.timeline.table, _objects_among):
+            for url, (count, size) in day.items():
+                counts[url] += count
+                sizes[url] += size
+        self._earlier = counts.keys() - {self.url} if self.url else set()
+        elsewhere = sum(counts[url] for url in self._earlier)
         timeline, now = self._partition.timeline, time.monotonic()
-        objects = sum(count for count, _ in held)
-        waiting = offloading.waiting(timeline) if self.url or objects else []
+        waiting = offloading.waiting(timeline) if self.url or counts else []
         self._waiting, self._since = waiting, (self._since or now) if waiting else None
         self.offload = Offload(
-            objects=objects,
-            object_bytes=sum(size for _, size in held),
-            waiting=len(waiting),
-            waiting_bytes=sum(ref.size for ref in waiting),
+            objects=counts.total(),
+            object_bytes=sizes.total(),
+            waiting=len(waiting) + elsewhere,
+            waiting_bytes=sum(ref.size for ref in waiting) + sum(sizes[url] for url in self._earlier),
             waited_ms=int(1000 * (now - (self._since or now))),
+            elsewhere=elsewhere,
+            versions_kept_days=self._versions_kept_days,
         )
 
     async def _upload_waiting(self) -> None:
@@ -153,21 +173,50 @@ class Objects:
         waiting = [ref for ref in self._waiting if ref.name in files and not files[ref.name].bucket]
         if not self.url and waiting:
             raise Unavailable("this node has no --archive, though the cluster keeps history in a bucket; give it one")
-        if not (settled := self._since is not None and time.monotonic() >= self._since + self._settle_s):
+        if not (settled := self._since is not None and time.monotonic() >= self._since + SETTLE_S):
             waiting = [ref for ref in waiting if offloading.is_final(ref)]
-        failure = None
-        for batch in offloading.batches(waiting, _BATCH_FILES, _BATCH_BYTES):
-            try:
-                await self._upload_batch(batch)
-            except Unavailable as error:
-                failure = error
-                if isinstance(error, BucketTrouble):
-                    break
+        failure = await self._upload_all(sorted(waiting, key=offloading.largest_first))
         self.uploads_fail = isinstance(failure, BucketTrouble)
         if failure:
             raise Unavailable(f"{failure}; old files stay on the disks meanwhile")
         if settled:
             self._since = None
+
+    async def _copy_earlier(self) -> None:
+        """A copy of a cluster must not depend on objects that its original will delete. The oldest expire first."""
+        if self._earlier:
+            held = [ref for ref in await self._held() if ref.bucket != self.url and ref.name not in self.lost]
+            if failure := await self._upload_all(sorted(held, key=attrgetter("end"))):
+                raise failure
+
+    async def _sign_earlier(self) -> None:
+        """The original then takes this cluster for a rival, and deletes nothing until the copying has ended."""
+        for url in self._earlier:
+            await Bucket(url).set(self._signature_name, self._signature)
+
+    async def _upload_all(self, refs: list[FileRef]) -> Unavailable | None:
+        """Returns the last failure. One of the bucket's ends the attempt."""
+        failure = None
+        for batch in offloading.batches(refs, _BATCH_FILES, _BATCH_BYTES):
+            try:
+                await self._upload_batch(batch)
+            except BucketTrouble as error:
+                return error
+            except Unavailable as error:
+                failure = error
+        return failure
+
+    async def _copy_object(self, ref: FileRef) -> None:
+        async def chunks() -> AsyncIterator[bytes]:
+            for offset in range(0, ref.size, PART_BYTES):
+                await self._pace(size := min(PART_BYTES, ref.size - offset))
+                yield bytes(await Bucket(ref.bucket).read(ref, offset, size))
+
+        try:
+            await Bucket(self.url).put(ref, chunks())
+        except (NotFound, Damaged):
+            self.found_lost(ref.name)
+            raise
 
     async def _upload_batch(self, batch: list[FileRef]) -> None:
         """The log hears of each object before it can exist, so nothing ever has to be deleted for being unknown."""
@@ -181,7 +230,7 @@ class Objects:
             for name in remaining:
                 if (ref := timeline.files.get(name)) and not any(isinstance(f, BucketTrouble) for f in failures):
                     try:
-                        await self._upload(ref, self.url)
+                        await (self._copy_object(ref) if ref.bucket else self._upload(ref, self.url))
                         done.append(name)
                     except KestrelError as error:
                         failures.append(error)
@@ -206,14 +255,17 @@ class Objects:
             await Bucket(self.url).set(self._signature_name, self._signature)
         self._rounds_to_sign -= 1
         if sum(self._found_rival) > 1:
-            raise Unavailable(f"a copy of this cluster is using {self.url} too; give the copy another --archive")
+            raise Unavailable(
+                f"a copy of this cluster is using {self.url} too; give the copy another --archive, "
+                "and let it run until it has copied the objects"
+            )
         if not self._partition.timeline.unheld:
             return
         dropped = offloading.deletable(self._partition.timeline, self.lost, _DELETES_IN_ROUND)
         self._rounds = {ref.name: self._rounds.get(ref.name, 0) + 1 for ref in dropped}
         if due := [ref for ref in dropped if self._rounds[ref.name] > GRACE_ROUNDS]:
-            # Objects elsewhere may belong to the cluster that this one is a copy of.
-            await Bucket(self.url).delete([ref.name for ref in due if ref.bucket == self.url])
+            # Only here: an object elsewhere may belong to this cluster's original, and may have been copied here.
+            await Bucket(self.url).delete([ref.name for ref in due])
             await self._partition.propose(Deleted(tuple(ref.name for ref in due)))
 
     async def _sign(self) -> None:
@@ -223,9 +275,17 @@ class Objects:
             found, _ = await bucket.get(self._signature_name)
         if found != self._signature:
             self._rounds.clear()
-        await bucket.set(self._signature_name, self._signature)
+        self._versioned = bool(await bucket.set(self._signature_name, self._signature))
         self._found_rival.append(found != self._signature)
         self._rounds_to_sign = SIGN_EVERY_ROUNDS
+
+    async def _check_versions(self) -> None:
+        self._rounds_to_versions -= 1
+        if not self._versioned:
+            self._versions_kept_days = None
+        elif self._rounds_to_versions <= 0:
+            self._versions_kept_days = await versions.days_kept(Bucket(self.url), f"versions/{self._partition.number}")
+            self._rounds_to_versions = VERSIONS_EVERY_ROUNDS
 
     async def _watch(self) -> None:
         self._rounds_to_list -= 1
@@ -247,12 +307,12 @@ class Objects:
     async def _scrub(self) -> None:
         """In a random order, so that a change of leader doesn't keep it to the same objects."""
         while True:
-            await asyncio.sleep(SCRUB_REST_S * self._round_s / ROUND_S)
+            await asyncio.sleep(SCRUB_REST_ROUNDS * ROUND_S)
             held = await self._held()
             while held:
                 for ref in self._current([held.pop(random.randrange(len(held))).name]):
                     await self._check(ref)
-                    await asyncio.sleep((ref.size / SCRUB_BYTES_PER_S + ROUND_S) * self._round_s / ROUND_S)
+                    await asyncio.sleep((ref.size / SCRUB_BYTES_IN_ROUND + 1) * ROUND_S)
 
     async def _check(self, ref: FileRef) -> None:
         try:

@@ -38,10 +38,14 @@ def waiting(timeline: Timeline) -> list[FileRef]:
     ]
 
 
+def largest_first(ref: FileRef) -> tuple[int, str]:
+    """An order for uploads: the smallest may yet be merged."""
+    return -ref.rows, ref.name
+
+
 def batches(refs: Iterable[FileRef], most_files: int, most_bytes: int) -> Iterator[list[FileRef]]:
-    """The largest files first: the smallest may yet be merged."""
     batch: list[FileRef] = []
-    for ref in sorted(refs, key=lambda ref: (-ref.rows, ref.name)):
+    for ref in refs:
         batch.append(ref)
         if len(batch) >= most_files or sum(each.size for each in batch) >= most_bytes:
             yield batch
@@ -55,14 +59,19 @@ def unannounced(timeline: Timeline, names: Iterable[str], url: str) -> tuple[str
 
 
 def deletable(timeline: Timeline, lost: Collection[str], most: int) -> list[FileRef]:
-    """Objects that the log has dropped. One that was merged stays until the bucket holds the result instead."""
+    """Objects that the log has dropped.
+
+    One that was merged stays until the bucket holds the result instead. One whose loss was accepted stays until
+    retention passes it: if it exists after all, it is the last copy.
+    """
     unsafe = defaultdict(list)
     doubted = (timeline.files[name] for name in (*lost, *timeline.absent) if name in timeline.files)
     for ref in (*timeline.table.on_disks(), *doubted):
         if ref.kind == "archive":
             for day in _days(ref):
                 unsafe[day].append(ref)
-    dropped = islice((ref for ref in timeline.unheld.values() if ref.name not in timeline.files), most)
+    unlisted = (ref for ref in timeline.unheld.values() if ref.name not in timeline.files)
+    dropped = islice((ref for ref in unlisted if ref.name not in timeline.absent), most)
     return [ref for ref in dropped if not any(_may_succeed(new, ref) for day in _days(ref) for new in unsafe[day])]
 
 

@@ -7,10 +7,11 @@ import os
 import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from datetime import timedelta
 from functools import cache
+from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 from xxhash import xxh3_128
@@ -20,8 +21,8 @@ from kestrel.limits import MIB
 from kestrel.timeline.files import FileRef
 
 if TYPE_CHECKING:
-    from obstore import WritableFile
-    from obstore.store import S3Store
+    from obstore import PutResult, WritableFile
+    from obstore.store import ClientConfig, S3Config, S3Store
 
 T = TypeVar("T")
 
@@ -29,6 +30,9 @@ PART_BYTES = 16 * MIB
 """S3 takes up to 10,000 parts of at least 5 MiB."""
 SILENCE_S = 15
 REQUEST_S = 120
+_DELETES_AT_ONCE = 8
+_NO_SUCH_OBJECT = ("NoSuchKey", "NoSuchVersion")
+"""Only these codes are the store's word. A bare 404 may come from a proxy that has lost its way to the store."""
 _URL = re.compile(r"s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])((?:/[\w=-][\w.=-]*)*)/?", re.ASCII)
 _LONGEST_URL = 500
 """S3's keys have at most 1,024 bytes."""
@@ -83,14 +87,25 @@ def _client(url: str) -> S3Store:
 
     name, _, prefix = url.removeprefix("s3://").partition("/")
     endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL", "")
+    options: ClientConfig = {
+        "allow_http": endpoint.startswith("http://"),
+        "read_timeout": timedelta(seconds=SILENCE_S),
+        "timeout": timedelta(seconds=REQUEST_S),
+    }
+    if authority := os.environ.get("AWS_CA_BUNDLE"):
+        try:
+            options["root_certificate"] = Path(authority).read_bytes()
+        except OSError as error:
+            raise BucketTrouble(f"AWS_CA_BUNDLE names {authority}, which can't be read: {error.strerror}") from error
+    # Not every store has the bulk request for deleting, and one with Object Lock takes no upload without a checksum.
+    config: S3Config = {"disable_bulk_delete": True}
+    if os.environ.get("AWS_REQUEST_CHECKSUM_CALCULATION", "").lower() != "when_required":
+        config["checksum_algorithm"] = "SHA256"
     return S3Store(
         name,
         prefix=prefix or None,
-        client_options={
-            "allow_http": endpoint.startswith("http://"),
-            "read_timeout": timedelta(seconds=SILENCE_S),
-            "timeout": timedelta(seconds=REQUEST_S),
-        },
+        config=config,
+        client_options=options,
         retry_config={"max_retries": 5, "retry_timeout": timedelta(seconds=SILENCE_S)},
     )
 
@@ -161,10 +176,12 @@ class Bucket:
             raise BucketTrouble(f"an upload did not read back as it was sent: {error}") from error
 
     async def has(self, ref: FileRef) -> bool:
+        """Whether there is an object of the file's size. It reads a byte, as an answer to HEAD has no error code."""
         try:
-            return await self._ask(lambda client: client.head(ref.name)["size"], ref.name) == ref.size
-        except NotFound:
+            await self.read(ref, 0, 1)
+        except (NotFound, Damaged):
             return False
+        return True
 
     async def sizes(self, folder: str = "") -> dict[str, int]:
         """By name, of all the objects in the folder and below it."""
@@ -177,25 +194,34 @@ class Bucket:
 
     async def delete(self, names: Sequence[str]) -> None:
         """Names that don't exist are no error."""
-        if names:
-            await self._ask(lambda client: client.delete(names))
 
-    async def get(self, name: str) -> tuple[bytes, str | None]:
+        async def delete(name: str) -> None:
+            with suppress(NotFound):
+                await self._ask(lambda client: client.delete(name), name)
+
+        for start in range(0, len(names), _DELETES_AT_ONCE):
+            await asyncio.gather(*map(delete, names[start : start + _DELETES_AT_ONCE]))
+
+    async def get(self, name: str, version: str = "") -> tuple[bytes, str]:
         """A small object, and the tag that `swap` needs."""
 
-        def tagged(client: S3Store) -> tuple[bytes, str | None]:
-            reply = client.get(name)
-            tag = reply.meta["e_tag"]
+        def tagged(client: S3Store) -> tuple[bytes, str]:
+            reply = client.get(name, options={"version": version} if version else {})
+            if (tag := reply.meta["e_tag"]) is None:
+                raise ValueError("it answered without an ETag, as a proxy's own page does")
             return bytes(reply.bytes()), tag
 
         return await self._ask(tagged, name)
 
-    async def set(self, name: str, content: bytes) -> None:
-        await self._ask(lambda client: client.put(name, content))
+    async def set(self, name: str, content: bytes) -> str:
+        """Returns the id of the new version, if the bucket keeps versions."""
+        return _version(await self._ask(lambda client: client.put(name, content)))
 
-    async def swap(self, name: str, content: bytes, tag: str | None) -> None:
-        """Raises `Conflict` unless the object still has the tag, or for None, is still absent."""
-        await self._ask(lambda client: client.put(name, content, mode={"e_tag": tag} if tag else "create"))
+    async def swap(self, name: str, content: bytes, tag: str | None) -> str:
+        """`set`, but raises `Conflict` unless the object still has the tag, or for None, is still absent."""
+        return _version(
+            await self._ask(lambda client: client.put(name, content, mode={"e_tag": tag} if tag else "create"))
+        )
 
     async def _ask(self, request: Callable[[S3Store], T], name: str = "") -> T:
         def run() -> T:
@@ -222,19 +248,36 @@ class Bucket:
         except (exceptions.PreconditionError, exceptions.AlreadyExistsError) as error:
             raise Conflict(f"somebody else has just written to {self.url}") from error
         except (exceptions.BaseError, OSError, ValueError) as error:
-            cause = str(error).partition("\n\nDebug source")[0]
-            if name and isinstance(error, FileNotFoundError) and "NoSuchBucket" not in cause:
+            code = _element("Code", str(error))
+            if name and isinstance(error, FileNotFoundError) and code in _NO_SUCH_OBJECT:
                 raise NotFound(f"{self.url} has no object {name}") from error
-            if name and "InvalidRange" in cause:
+            if name and code == "InvalidRange":
                 raise Damaged(f"{self.url}/{name} is shorter than it should be") from error
             TRAFFIC.failures += 1
-            raise BucketTrouble(f"the bucket {self.url} failed: {_brief(cause)}") from error
+            raise BucketTrouble(f"the bucket {self.url} failed: {_brief(str(error))}") from error
         finally:
             TRAFFIC.changed()
 
 
-def _brief(cause: str) -> str:
+def _version(result: PutResult) -> str:
+    """A bucket whose versioning is suspended calls each version "null"."""
+    return "" if result["version"] == "null" else result["version"] or ""
+
+
+def _element(name: str, error: str) -> str:
+    """From the store's XML, which the library quotes in its error."""
+    found = re.search(f"<{name}>([^<]*)</{name}>", error)
+    return found[1] if found else ""
+
+
+def _brief(error: str) -> str:
     """Without the parts that differ for each request, so that status shows one problem and not many."""
-    if code := re.search(r"<Code>(\w+)</Code>", cause):
-        return f"it answered {code[1]}"
-    return cause.rpartition(" - ")[2].partition("\n")[0][:200]
+    if code := _element("Code", error):
+        return f"it answered {code}: {' '.join(_element('Message', error).split())[:200]}".removesuffix(": ")
+    if refusal := re.search(r"InvalidCertificate\(\s*(\w+)", error):
+        return (
+            f"its certificate was refused ({refusal[1]}). It must name the endpoint's host; "
+            "if a private authority signed it, name that authority's PEM file in AWS_CA_BUNDLE"
+        )
+    summary = error.partition("\n")[0]
+    return re.sub(r"^.*?Error performing \w+ http.*? - ", "", summary)[:200]
