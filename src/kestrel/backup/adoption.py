@@ -106,7 +106,7 @@ async def _adopt(node: Host, request: Adopt) -> bool:
         return True
     state = await _read_uploaded(node, partition, request.timeline.name)
     try:
-        backup = Timeline.restore(Snapshot(0, 0, state))
+        backup = await asyncio.to_thread(Timeline.restore, Snapshot(0, 0, state))
     except msgspec.DecodeError as error:
         raise Invalid(f"{request.timeline.name} is not a partition's timeline: {error}") from None
     if partition.timeline.restored:

@@ -9,6 +9,7 @@ from contextlib import AbstractContextManager
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel.backup.wire import Shared
 from kestrel.errors import Conflict, Damaged, NotFound
@@ -18,7 +19,8 @@ from kestrel.storage.store import Checksum
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 
-FORMAT = 1
+FORMAT = 2
+"""2 records the definition of epoch 1."""
 MANIFEST = "manifest.json"
 
 Chunks = Callable[[int], AsyncIterator[bytes]]
@@ -46,6 +48,14 @@ class _Envelope(Struct, frozen=True):
 def envelope_of(manifest: Manifest) -> bytes:
     body = msgspec.json.encode(manifest)
     return msgspec.json.encode(_Envelope(FORMAT, Checksum(body).hexdigest(), msgspec.Raw(body))) + b"\n"
+
+
+def _decode_manifest(body: msgspec.Raw) -> Manifest:
+    manifest = msgspec.json.decode(body, type=Manifest)
+    if "lacking" not in msgspec.json.decode(body, type=dict[str, msgspec.Raw]):
+        # Only 0.1.0 wrote no such key, and its epoch 1 always named the first definition.
+        return replace(manifest, shared=replace(manifest.shared, definition=1))
+    return manifest
 
 
 class Destination(ABC):
@@ -87,10 +97,10 @@ class Destination(ABC):
             raise NotFound(f"{self.name} holds no complete backup; take or finish one with `kestrel backup`")
         try:
             envelope = msgspec.json.decode(content, type=_Envelope)
-            if envelope.format != FORMAT:
+            if not 1 <= envelope.format <= FORMAT:
                 raise Conflict(f"{self.name} has backup format {envelope.format}, which needs a newer Kestrel")
             if Checksum(bytes(envelope.backup)).hexdigest() == envelope.checksum:
-                return envelope.checksum, msgspec.json.decode(envelope.backup, type=Manifest)
+                return envelope.checksum, _decode_manifest(envelope.backup)
         except (msgspec.DecodeError, UnicodeDecodeError):
             pass
         raise Damaged(

@@ -59,7 +59,7 @@ async def _get_outline(node: Host, request: Request) -> Response:
     view, began = node.view, times.now_ms()
     positions = await node.leaders.each(AskPosition, int)
     revoked = [item.key.removeprefix(REVOKED) for item in await view.meta.list(REVOKED)]
-    shared = Shared(await stored_orders(node), revoked)
+    shared = Shared(await stored_orders(node), revoked, view.cluster.definition)
     await changes.read(view)
     await view.meta.check()
     return json_response(Outline(view.cluster.id, changes.in_force(view), began, positions, shared))
@@ -96,6 +96,9 @@ async def _archived_timeline(node: Host, request: AskTimeline) -> bytes:
         if timeline.position < request.through or timeline.has_lost(request.through):
             raise Conflict(f"partition {request.partition} does not hold position {request.through}; start again")
         if timeline.archived >= request.through or not partition.state.unarchived_events:
-            return timeline.snapshot().state
-        await asyncio.sleep(_LOOK_EVERY_S)
+            if timeline.table.encode_some():
+                return timeline.snapshot().state
+            await asyncio.sleep(0)
+        else:
+            await asyncio.sleep(_LOOK_EVERY_S)
     raise Unavailable(f"partition {request.partition} has not yet archived its latest events; see `kestrel status`")

@@ -30,7 +30,7 @@ class Folder(Destination):
 
     @contextlib.contextmanager
     def writing(self) -> Iterator[None]:
-        ours = self._manifest.exists() or self.unfinished.root.is_dir() or not self.root.exists()
+        ours = self.has_backup or self.unfinished.root.is_dir() or not self.root.exists()
         if not ours and {path.name for path in self.root.iterdir()} - _OWN_NAMES:
             raise Conflict(f"{self.root} holds other files and no backup; name a new or empty folder")
         os.umask(0o077)
@@ -39,7 +39,10 @@ class Folder(Destination):
             yield
 
     def envelope(self) -> bytes | None:
-        return self._manifest.read_bytes() if self._manifest.exists() else None
+        try:
+            return self._manifest.read_bytes()
+        except (FileNotFoundError, NotADirectoryError):
+            return None
 
     def has(self, ref: FileRef, verify: bool, unfinished: bool = False) -> bool:
         store = self.unfinished if unfinished and self.unfinished.has(ref) else self.complete
@@ -72,7 +75,12 @@ class Folder(Destination):
                 digest.update(chunk)
                 file.write(chunk)
             file.flush()
-            await asyncio.to_thread(os.fsync, file.fileno())
+            try:
+                await asyncio.to_thread(os.fsync, file.fileno())
+            except OSError:
+                # The cache still has the bytes, so the next run would find them sound, and its sync would pass.
+                partial.unlink()
+                raise
         if digest.digest() != ref.checksum:
             partial.unlink()
             return False

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from msgspec.structs import replace
+import msgspec
 
 from kestrel.backup.destination import Destination
 from kestrel.backup.succession import missing_orders
@@ -53,8 +53,10 @@ class Restoration:
         if (await client.call("POST", "/v1/restore", begin, silence=4 * ANSWER_S))["done"]:
             return False
         await for_each(self._partitions, restore, PARTITIONS_AT_ONCE)
-        shared = replace(self.manifest.shared, orders=[*self.manifest.shared.orders, *self.rebuilt_orders])
-        await client.call("POST", "/v1/restore/finish", Finish(self.id, shared), silence=4 * ANSWER_S)
+        shared = self.manifest.shared
+        orders = [msgspec.Raw(msgspec.json.encode(order)) for order in (*shared.orders, *self.rebuilt_orders)]
+        finish = Finish(self.id, orders, shared.definition)
+        await client.call("POST", "/v1/restore/finish", finish, silence=4 * ANSWER_S)
         return True
 
     async def _upload(self, client: AsyncClient, ref: FileRef) -> None:

@@ -2,29 +2,39 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+import asyncio
+import re
+from collections.abc import Sequence
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from kestrel.backup.adoption import Adopt, AskCondition, Condition, Upload
 from kestrel.backup.export import stored_orders
 from kestrel.backup.host import Host
 from kestrel.backup.wire import Begin, Finish, flags_of, parse_file, parse_number
-from kestrel.cluster.records import REVOKED
+from kestrel.cluster.records import CLUSTER, REVOKED
 from kestrel.cluster.restore import Restore
 from kestrel.cluster.view import ClusterView
 from kestrel.epochs import orders
-from kestrel.errors import Conflict, Invalid
-from kestrel.http.messages import Request, Response, json_response
+from kestrel.errors import Conflict, Invalid, Unavailable
+from kestrel.files.slices import in_slices
+from kestrel.http.messages import Request, Response, decode_json, json_response
 from kestrel.http.tokens import Unauthorized
+from kestrel.limits import MIB
 from kestrel.meta import codec
 from kestrel.meta.store import MAX_KEYS_IN_COMMIT
 from kestrel.timeline.files import FileRef
 
 LONGEST_CALL_S = 1800.0
 """A file's last chunk is answered only when the whole file has been copied to a second machine."""
+_BEGIN_BYTES = 4 * MIB
+"""Room for 200,000 revocations."""
+_ORDER_BYTES = 2 * MIB
+"""More than etcd takes in one write."""
 _ORIGIN_DIGITS = 32
+_TOKEN_OR_ORIGIN = re.compile("([0-9a-f]{16}){1,2}")
 _NOT_NEW = (
     "this cluster already holds events, rates or epochs, or has had its settings changed; a restore needs a new one, "
     "and has changed nothing. Start one with --restoring, which keeps senders out"
@@ -33,7 +43,7 @@ _NOT_NEW = (
 
 def install(node: Host) -> None:
     if node.api is not None:
-        node.api.route("POST", "/v1/restore", partial(_begin, node))
+        node.api.route("POST", "/v1/restore", partial(_begin, node), body_bytes=_BEGIN_BYTES)
         node.api.route("PUT", "/v1/restore/file", partial(_put_chunk, node))
         node.api.route("POST", "/v1/restore/timeline", partial(_adopt, node))
         node.api.route("POST", "/v1/restore/finish", partial(_finish, node))
@@ -44,9 +54,10 @@ async def _begin(node: Host, request: Request) -> Response:
     if begin.settings != node.view.settings:
         raise Conflict(
             "the backup was counted under other settings than this cluster's; "
-            f"start a new cluster with {flags_of(begin.settings)}"
+            f"start a new cluster with {flags_of(begin.settings)}, or with the same under [counting] in machine.toml"
         )
-    if request.token and request.token.is_among(_barred(node.view, begin.revoked)):
+    barred = await _barred(node.view, begin.revoked)
+    if request.token and request.token.is_among(barred):
         raise Unauthorized(f"the backup says that token {request.token.id} was revoked; use another admin token")
     current, revision = await node.restore_lock.read()
     if current and current.stage in ("loading", "done"):
@@ -62,7 +73,7 @@ async def _begin(node: Host, request: Request) -> Response:
         return await _begin(node, request)
     new = await _is_new(node)
     if new:
-        await _revoke(node.view, begin.revoked)
+        await _revoke(node.view, barred)
     decided = Restore(begin.backup, "loading", source=begin.cluster) if new else Restore(begin.backup, "refused")
     await node.restore_lock.write(decided, revision)
     if not new:
@@ -70,15 +81,20 @@ async def _begin(node: Host, request: Request) -> Response:
     return json_response({"done": False})
 
 
-def _barred(view: ClusterView, revoked: Iterable[str]) -> set[str]:
+async def _barred(view: ClusterView, revoked: Sequence[str]) -> set[str]:
     """Those tokens, and all that they have been used to issue on this cluster."""
-    return {name for each in revoked for name in (each, view.cluster.id + each) if len(name) <= _ORIGIN_DIGITS}
+    barred: set[str] = set()
+    async for some in in_slices(revoked):
+        if not all(map(_TOKEN_OR_ORIGIN.fullmatch, some)):
+            raise Invalid("revoked holds something that is not a token's id; use `kestrel restore`")
+        barred |= {name for each in some for name in (each, view.cluster.id + each) if len(name) <= _ORIGIN_DIGITS}
+    return barred
 
 
-async def _revoke(view: ClusterView, revoked: Iterable[str]) -> None:
-    names = sorted(_barred(view, revoked) - view.revoked)
-    for start in range(0, len(names), MAX_KEYS_IN_COMMIT):
-        await view.commit({}, {REVOKED + name: codec.wrap(b"") for name in names[start : start + MAX_KEYS_IN_COMMIT]})
+async def _revoke(view: ClusterView, barred: set[str]) -> None:
+    async for names in in_slices(list(barred), MAX_KEYS_IN_COMMIT):
+        if keys := {REVOKED + name: codec.wrap(b"") for name in names if name not in view.revoked}:
+            await view.commit({}, keys)
 
 
 async def _is_new(node: Host) -> bool:
@@ -116,8 +132,26 @@ async def _finish(node: Host, request: Request) -> Response:
         conditions = await node.leaders.each(AskCondition, Condition)
         if waiting := [number for number, condition in enumerate(conditions) if not condition.restored]:
             raise Conflict(f"partition {waiting[0]} is not restored yet; run `kestrel restore` again")
-        for order in finish.shared.orders:
+        decoded = [await _decode_order(order) for order in finish.orders]
+        if finish.definition is not None:
+            await _take_definition(node.view, finish.definition)
+        for order in decoded:
             await node.view.write(orders.key_of(order.epoch.number), msgspec.json.encode(order), 0)
-        await _revoke(node.view, finish.shared.revoked)
-        await node.restore_lock.write(msgspec.structs.replace(current, stage="done"), revision)
+        await node.restore_lock.write(replace(current, stage="done"), revision)
     return json_response({"done": True})
+
+
+async def _decode_order(order: msgspec.Raw) -> orders.Order:
+    if len(order) > _ORDER_BYTES:
+        raise Invalid(f"an epoch takes over {_ORDER_BYTES // MIB} MiB, which no backup holds; use `kestrel restore`")
+    await asyncio.sleep(0)
+    return decode_json(bytes(order), orders.Order)
+
+
+async def _take_definition(view: ClusterView, definition: int) -> None:
+    """A new cluster's epoch 1 names the newest definition. The backup's may name an older one."""
+    await view.fetch(CLUSTER)
+    if view.cluster.definition != definition:
+        record = codec.encode(replace(view.cluster, definition=definition))
+        if not await view.commit({CLUSTER: view.revision_of(CLUSTER)}, {CLUSTER: record}):
+            raise Unavailable("another request changed the cluster's record just now; try again")

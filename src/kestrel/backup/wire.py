@@ -14,16 +14,16 @@ from kestrel.times import format_duration
 
 BINARY = "application/octet-stream"
 BackupId = Annotated[str, Meta(pattern="^[0-9a-f]{32}$")]
-Revoked = Annotated[str, Meta(pattern="^([0-9a-f]{16}){1,2}$")]
-"""A token's id, or the origin of some tokens."""
 
 
 class Shared(Struct, frozen=True):
     """What a backup takes from the metadata store."""
 
     orders: list[Order]
-    revoked: list[Revoked]
-    """A restored cluster may be given the old secret, which must not revive these tokens."""
+    revoked: list[str]
+    """Tokens' ids, and origins of tokens. A restored cluster may be given the old secret, which mustn't revive them."""
+    definition: int | None = None
+    """The version of the counting definition that epoch 1 names. Backups of 0.2.0 don't record it."""
 
 
 class Outline(Struct, frozen=True):
@@ -38,22 +38,31 @@ class Outline(Struct, frozen=True):
 class Begin(Struct, frozen=True):
     backup: BackupId
     settings: Settings
-    revoked: list[Revoked] = []
+    revoked: list[str] = []
     cluster: Annotated[str, Meta(max_length=64)] = ""
 
 
 class Finish(Struct, frozen=True):
     backup: BackupId
-    shared: Shared
+    orders: list[msgspec.Raw]
+    """Each is decoded by itself, so that many don't hold the loop."""
+    definition: Annotated[int, Meta(ge=1, lt=2**31)] | None = None
+
+
+def counting_of(settings: Settings) -> dict[str, int | str]:
+    """As the table `[counting]` of a machine's file has them."""
+    return {
+        "partitions": settings.partitions,
+        "lateness": format_duration(settings.lateness_ms),
+        "ahead": format_duration(settings.ahead_ms),
+        "dedup_window": format_duration(settings.dedup_window_ms),
+        "retention": format_duration(settings.retention_ms),
+    }
 
 
 def flags_of(settings: Settings) -> str:
-    """The flags that create a cluster with these settings."""
-    return (
-        f"--partitions {settings.partitions} --lateness {format_duration(settings.lateness_ms)} "
-        f"--ahead {format_duration(settings.ahead_ms)} --dedup-window {format_duration(settings.dedup_window_ms)} "
-        f"--retention {format_duration(settings.retention_ms)}"
-    )
+    """The flags of `kestrel up` that create a cluster with these settings."""
+    return " ".join(f"--{name.replace('_', '-')} {value}" for name, value in counting_of(settings).items())
 
 
 def file_parameter(ref: FileRef) -> str:

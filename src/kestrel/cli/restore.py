@@ -1,6 +1,6 @@
 """Restore a backup onto a new cluster, of any size. Run it again to go on after an interruption.
 
-Until it ends, the cluster takes no events and gives no counts. --check names the flags that the cluster needs.
+Until it ends, the cluster takes no events and gives no counts. --check names the settings that the cluster needs.
 
 example:
   kestrel restore /mnt/backups/kestrel --check
@@ -10,10 +10,11 @@ example:
 
 import argparse
 import asyncio
+import json
 import time
 
 from kestrel.backup.put_back import Restoration
-from kestrel.backup.wire import flags_of
+from kestrel.backup.wire import counting_of, flags_of
 from kestrel.cli import backup_progress
 from kestrel.cli.output import print_json, say
 
@@ -37,9 +38,14 @@ def run(args: argparse.Namespace) -> int:
     if restoration.rebuilt_orders:
         say("It was taken while the metadata store was lost: epochs come from its timelines, and revocations are gone.")
     if args.check:
-        say(f"Restore it onto a new cluster that was started with --restoring {flags_of(manifest.settings)}")
+        say(f"Restore it onto a new `kestrel up` that was started with --restoring {flags_of(manifest.settings)}")
+        say("Or give each `kestrel machine` only --restoring, and this table in its file:")
+        say("[counting]")
+        for key, value in counting_of(manifest.settings).items():
+            say(f"{key} = {json.dumps(value)}")
     else:
         say("Events sent after that time may be missing. Sending them again is safe.")
+        say("So are later rules, rates, invoices, settings, tokens and revocations: see docs/runbook.md to redo them.")
     return 0
 
 
