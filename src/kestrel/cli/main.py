@@ -13,7 +13,7 @@ import warnings
 from collections.abc import Sequence
 
 from kestrel.cli.output import printable
-from kestrel.errors import KestrelError
+from kestrel.errors import Conflict, KestrelError
 
 COMMANDS = {
     "demo": ("kestrel.cli.demo", "run a local cluster with live traffic, a click farm and its replay"),
@@ -86,6 +86,22 @@ def _fail(message: str, status: int) -> int:
     return status
 
 
+def _run(args: argparse.Namespace) -> int:
+    try:
+        status: int = args.run_command(args)
+    except (KestrelError, OSError, UnicodeError):
+        raise
+    except Exception as error:
+        if "is_client" not in args:
+            raise
+        from kestrel.cli.releases import mismatch
+
+        if cause := mismatch(args):
+            raise Conflict(cause) from error
+        raise
+    return status
+
+
 def main(argv: Sequence[str] | None = None) -> int:
     arguments = list(sys.argv[1:] if argv is None else argv)
     if arguments[:1] == ["help"]:
@@ -100,7 +116,7 @@ def main(argv: Sequence[str] | None = None) -> int:
         if "run_command" not in args:
             parser.print_help()
             return 2
-        status: int = args.run_command(args)
+        status = _run(args)
         sys.stdout.flush()
         return status
     except KeyboardInterrupt:

@@ -19,6 +19,7 @@ def add_cluster(parser: argparse.ArgumentParser, json: bool = True) -> None:
     parser.add_argument(
         "--dir", help="the folder of a cluster started by `kestrel up` (or set KESTREL_URL and KESTREL_TOKEN)"
     )
+    parser.set_defaults(is_client=True)
     if json:
         parser.add_argument("--json", action="store_true", help="print JSON")
 

@@ -277,7 +277,7 @@ class Control:
             )
 
         while True:
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, psutil.Error):
                 self._usage = await asyncio.to_thread(measure)
             began, before = time.monotonic(), resources.runnable_s()
             await asyncio.sleep(max(_USAGE_EVERY_S, interval_for(self._size())))

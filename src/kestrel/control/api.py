@@ -6,10 +6,12 @@ import shlex
 from collections import Counter
 from collections.abc import Collection, Sequence
 from functools import partial
+from importlib.metadata import version
 from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import replace
+from prometheus_client import Gauge
 
 from kestrel.cluster.records import MEMBERS, PLANS, Member
 from kestrel.control import drains
@@ -20,10 +22,13 @@ from kestrel.control.status import Problem, Status
 from kestrel.errors import Conflict, NotFound, Unavailable
 from kestrel.files.slices import in_slices
 from kestrel.http.messages import Request, Response, json_response
+from kestrel.limits import MIB
 from kestrel.log.route import Plan
 from kestrel.meta import codec
+from kestrel.metrics import REGISTRY
 
 _HOLDINGS_S = 1.0
+_BUILD = Gauge("kestrel_build_info", "1, with this node's release as a label.", ["release"], registry=REGISTRY)
 
 
 class DrainCheck(Struct, forbid_unknown_fields=True):
@@ -31,11 +36,12 @@ class DrainCheck(Struct, forbid_unknown_fields=True):
 
 
 def install(node: "Host") -> None:
+    _BUILD.labels(version("kestrel-counts")).set(1)
     node.network.handle(AskHoldings, partial(_holdings, node))
     if api := node.api:
         api.route("GET", "/v1/status", partial(_status, node))
         api.route("POST", "/v1/census", partial(_census, node))
-        api.route("POST", "/v1/drain-check", partial(_check_drain, node))
+        api.route("POST", "/v1/drain-check", partial(_check_drain, node), body_bytes=MIB)
         api.route("POST", "/v1/nodes/{name}/drain", partial(_set_draining, node, True))
         api.route("POST", "/v1/nodes/{name}/undrain", partial(_set_draining, node, False))
         api.route("DELETE", "/v1/nodes/{name}", partial(_remove, node))
