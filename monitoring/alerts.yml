@@ -96,6 +96,12 @@ groups:
 
   - name: kestrel-nodes
     rules:
+      - alert: KestrelMetadataMemberDown
+        expr: max(kestrel_metadata_silent_members) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} etcd members don't answer, so the next failure may stop all takeovers"
       - alert: KestrelNodeDown
         expr: up{job="kestrel"} == 0
         for: 2m

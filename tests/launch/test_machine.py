@@ -75,11 +75,12 @@ def test_listening_beyond_loopback_without_tls_takes_a_setting(tmp_path, lines, 
 
 
 @contextlib.contextmanager
-def prometheus(folder, port, targets, ca):
+def prometheus(folder, port, ca):
     """With the shipped files, edited as the comment in them says. Yields a way to query it."""
     shutil.copytree(MONITORING, folder)
-    text = re.sub(r"(?m)^( +)# (?=scheme|tls_config)", r"\1", (folder / "prometheus.yml").read_text())
-    text = re.sub(r"targets: \[.*", f"targets: {json.dumps(targets)}", text.replace("/etc/kestrel/ca.pem", ca))
+    text = re.sub(r"(?m)^( +)# (?=tls_config)", r"\1", (folder / "prometheus.yml").read_text())
+    text = text.replace("/etc/kestrel/ca.pem", ca)
+    (folder / "kestrel-targets.json").write_text("[]")
     (folder / "prometheus.yml").write_text(text.replace("10s", "2s"))
 
     def query(expression):
@@ -128,10 +129,10 @@ def test_three_machines_with_etcd_and_tls(tmp_path):
             stack.callback(process.wait, 30)
             stack.callback(process.terminate)
             machines.append(process)
-        targets = [f"127.0.0.1:{ports.first + 10 * index}" for index in range(6)]
-        query = stack.enter_context(prometheus(tmp_path / "prometheus", ports.first + 60, targets, tls["ca"]))
+        query = stack.enter_context(prometheus(tmp_path / "prometheus", ports.first + 60, tls["ca"]))
         said = waiting.communicate()[0]
         assert waiting.returncode == 0, said
+        kestrel("cluster", "targets", "-o", tmp_path / "prometheus" / "kestrel-targets.json")
         wait_until(lambda: query('up{job="kestrel"}') == [1] * 6, "Prometheus to scrape every node")
 
         def served():

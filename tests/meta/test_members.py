@@ -81,6 +81,8 @@ def test_a_dead_member_is_reported_until_the_runbooks_steps_replace_it(etcd, sta
     assert "metadata store" in str(cluster.post("/v1/census").json()["obstacles"])
     wait_until(lambda: "One more failure" in str(cluster.status()["problems"]), "status to warn")
     assert (status := cluster.status())["state"] == "degraded"
+    metrics = cluster.get("/metrics", node=status["coordinator"]).body.decode()
+    assert "kestrel_metadata_silent_members 1.0" in metrics
     refusal = cluster.cli("cluster", "wait", "--timeout", "5s")
     assert refusal.returncode == 1 and "etcd member e2" in refusal.stderr
 

@@ -4,6 +4,7 @@ examples:
   kestrel cluster drain n3 --wait --dir data
   kestrel cluster remove --machine db7
   kestrel cluster wait
+  kestrel cluster targets -o /etc/prometheus/kestrel-targets.json
   kestrel cluster retire-secret --yes
   kestrel cluster set --retention 60d --lateness 5m
   export KESTREL_TOKEN=$(kestrel cluster admin-token /etc/kestrel/secret)
@@ -14,11 +15,12 @@ import sys
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import msgspec
 
 from kestrel.cli import configure, options
-from kestrel.cli.output import note, plural, say
+from kestrel.cli.output import note, plural, say, whole_file
 from kestrel.client import Client
 from kestrel.client.transport import segment
 from kestrel.cluster.secret_files import read_secret
@@ -46,6 +48,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action.add_argument("--machine", action="append", default=[], metavar="NAME", help="all of a machine's nodes")
     wait = actions.add_parser("wait", help="wait until the cluster can lose a machine, as between two restarts")
     wait.add_argument("--secret", type=Path, metavar="FILE", help="and until every node accepts the secret in it")
+    options.add_output(actions.add_parser("targets", help="list the nodes for Prometheus's file_sd_configs"))
     retire = actions.add_parser("retire-secret", help="end a rotation: keep only the secret that signed your token")
     retire.add_argument("--yes", action="store_true", help="confirm that the old secret's tokens and receipts end")
     for action in drain, wait:
@@ -74,6 +77,7 @@ def run(args: argparse.Namespace) -> int:
         "drain": _drain,
         "undrain": _undrain,
         "remove": _remove,
+        "targets": _targets,
         "trust-disks": _trust_disks,
         "accept-loss": _accept_loss,
         "retire-secret": _retire_secret,
@@ -125,6 +129,16 @@ def _remove(client: Client, args: argparse.Namespace) -> None:
     for name in _chosen(client, args):
         client.call("DELETE", f"/v1/nodes/{segment(name)}")
         say(f"Removed {name}. If it is started again, it joins again.")
+
+
+def _targets(client: Client, args: argparse.Namespace) -> None:
+    status = _status(client)
+    if status.answered_by != status.coordinator:
+        raise Unavailable("the coordinator can't be reached, so some nodes would be left out; try again")
+    urls = [urlsplit(node.url) for node in status.nodes if node.state != "stopped"]
+    groups = [{"targets": [url.netloc], "labels": {"__scheme__": url.scheme}} for url in sorted(urls)]
+    with whole_file(args.output) as file:
+        file.write(msgspec.json.format(msgspec.json.encode(groups)) + b"\n")
 
 
 def _wait(args: argparse.Namespace) -> None:
