@@ -80,7 +80,8 @@ def test_a_dead_member_is_reported_until_the_runbooks_steps_replace_it(etcd, sta
     etcd.kill(2)
     assert "metadata store" in str(cluster.post("/v1/census").json()["obstacles"])
     wait_until(lambda: "One more failure" in str(cluster.status()["problems"]), "status to warn")
-    assert (status := cluster.status())["state"] == "degraded"
+    status = cluster.status()
+    assert status["state"] == "degraded"
     metrics = cluster.get("/metrics", node=status["coordinator"]).body.decode()
     assert "kestrel_metadata_silent_members 1.0" in metrics
     refusal = cluster.cli("cluster", "wait", "--timeout", "5s")
