@@ -6,7 +6,7 @@ differences under about 20% are noise. Cores are those of the nodes' main proces
 
 ## The HTTP layer
 
-`experiments/gateway/servers.py` puts either layer in front of the same ingest code, with leaders that answer at once.
+`experiments/gateway/servers.py` (last in `a6e4c44`) puts either layer in front of the same ingest code, with leaders that answer at once.
 aiohttp runs in its cheapest form: the low-level server on uvloop, no router and no access log.
 
 | Cores | uvloop + httptools | aiohttp |

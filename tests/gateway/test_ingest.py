@@ -239,11 +239,12 @@ def test_events_beyond_a_leaders_credit_are_refused_at_once_and_only_those(web, 
     stage.credit = 100_000
     assert post(web, ndjson(event("first", 2))).status == 200
     stage.paused.add("y")
-    held = begin(web, *(event(n, 2, note="x" * 900) for n in range(200)))
-    eventually(lambda: stage.dispatcher.queued_bytes > 150_000)
-    assert post(web, ndjson(event(0), event(1, 2))).json == NOTHING | {"saved": 1, "refused": [1]}
+    held = begin(web, *(event(n, 2, note="x" * 900) for n in range(100)))
+    eventually(lambda: stage.dispatcher.queued_bytes)
+    heavy = ndjson(event(0), event(1, 2, note="x" * 20_000))
+    assert post(web, heavy).json == NOTHING | {"saved": 1, "refused": [1]}
     stage.move(2, "z")
-    assert held.read().json["saved"] == 200
+    assert held.read().json["saved"] == 100
 
 
 def test_a_large_body_gives_up_on_a_dead_partition_only(web, stage, short_deadline):

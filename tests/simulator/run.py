@@ -47,13 +47,14 @@ def simulate(seed, story=None, serving=False):
 def _surroundings():
     names, apply = itertools.count(), Partition._apply_entry
 
-    def observed(partition, entry):
+    def observed(partition, *group):
         world, timeline = partition.node.world, partition.timeline
-        if partition.node.alive:
-            world.oracle.applied(partition.number, partition.replica.route.term, entry)
+        for entry in group:
+            if partition.node.alive:
+                world.oracle.applied(partition.number, partition.replica.route.term, entry)
         is_record = entry.payload and not entry.events and entry.last > timeline.position
         files = set(timeline.files) if is_record else set()
-        apply(partition, entry)
+        apply(partition, *group)
         if partition.node.alive:
             world.oracle.exempted(partition.number, timeline)
         if partition.node.alive and entry.payload and entry.last == timeline.position:

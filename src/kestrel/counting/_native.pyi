@@ -18,7 +18,9 @@ class Router:
         """Adds nothing if the last item lists events to mend, as `flawed` in `native/event.h` does."""
     def drain(self) -> tuple[bytes, bytes]:
         """The rows in order of arrival, and for each a `Placement` of `native/body.h`."""
-    def pack(self, max_bytes: int, /) -> list[tuple[int, bytes, int, int, int, int, int, bytes]]:
+    def pack(
+        self, max_bytes: int, first_bytes: dict[int, int], /
+    ) -> list[tuple[int, bytes, int, int, int, int, int, bytes]]:
         """`drain` as batches: the partition, the body, where its long texts begin, the rows' size, number, earliest and
         latest times, and their ordinals."""
 

@@ -114,11 +114,16 @@ class Router:
             raise (Malformed if "not valid JSON" in str(error) else Invalid)(str(error)) from None
         return self._add(_mended(body, flawed), document) if flawed else (events, rejected)
 
-    def drain(self, max_bytes: int = sys.maxsize) -> list[Chunk]:
-        """By partition. One whose `size` would be over `max_bytes` gets several chunks, in order."""
+    def drain(self, max_bytes: int = sys.maxsize, first_bytes: dict[int, int] | None = None) -> list[Chunk]:
+        """By partition. One whose `size` would be over `max_bytes` gets several chunks, in order.
+
+        `first_bytes` may give some partitions another limit for their first chunk. A chunk has at least one row.
+        """
         return [
             Chunk(partition, frame(body, plain, count, size), size, count, earliest, latest, places)
-            for partition, body, plain, size, count, earliest, latest, places in self._router.pack(max_bytes)
+            for partition, body, plain, size, count, earliest, latest, places in self._router.pack(
+                max_bytes, first_bytes or {}
+            )
         ]
 
     def drain_columns(self) -> tuple[Columns, NDArray[np.uint32]]:

@@ -6,7 +6,6 @@ Sending events twice is harmless, since the second copy is a duplicate. So in do
 
 import bisect
 import math
-import sys
 from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -18,12 +17,12 @@ from kestrel.cluster.leaders import DOUBT_AFTER_S, RETRY_S
 from kestrel.counting.decode import Chunk
 from kestrel.net.session import Session
 from kestrel.partition.submit import Outcome, Part, Result, Submitted
+from kestrel.times import TICK_S
 
 INFLIGHT_BYTES = 4 * limits.MIB
 """For each partition. What is held back can still be refused cleanly, and won't swamp a new leader."""
-OVERDRAFT = 1.5
-PIECES_IN_CREDIT = 16
-"""While credit is short, a turn's events are cut into such pieces, lightest senders first. The first may overdraw."""
+OVERDRAFT_PER_S = 0.5
+"""Of the credit, which is half a second of work. So the lightest senders keep a quarter of a slow leader."""
 _HANDOVER_S = 0.1
 """A leader that hands over in good order answers within this, so there is no need to send again."""
 _CUT_OFF_DEADLINE_S = 0.3
@@ -71,8 +70,12 @@ class _Queue:
         self.unsettled: dict[PartitionBatch, None] = {}
         self.waiting: deque[PartitionBatch] = deque()
         self.unsettled_bytes = self.inflight_bytes = 0
-        self.answered_at = self.retry_at = -math.inf
+        self.offered_at = self.answered_at = self.retry_at = -math.inf
         self.failed_leader = ""
+
+    def allowance(self, now: float) -> int:
+        overdraft = self.credit * OVERDRAFT_PER_S * min(now - self.offered_at, 2 * TICK_S)
+        return max(self.credit - self.unsettled_bytes, int(overdraft))
 
 
 class Dispatcher:
@@ -82,33 +85,27 @@ class Dispatcher:
         self._queues = [_Queue(self._capacity) for _ in range(partitions)]
         self._attempts: dict[int, _Attempt] = {}
         self._numbers = count()
-        self._congested: set[_Queue] = set()
+        self._congested: set[int] = set()
         self.sendable: set[int] = set()
         """The partitions that have waiting batches."""
         self.queued_bytes = 0
         self.cut_off = False
         """A gateway that is cut off can't expect a new leader, so it soon gives events back to be sent elsewhere."""
 
-    @property
-    def piece_bytes(self) -> int:
-        """The size to which a turn's batches should be cut. It is unbounded unless some partition's credit is short."""
-        if not self._congested:
-            return sys.maxsize
-        credits = (queue.credit // PIECES_IN_CREDIT for queue in self._congested if queue.unsettled)
-        return min(credits, default=sys.maxsize)
+    def allowances(self, now: float) -> dict[int, int]:
+        """For each partition whose credit is short, the bytes that this turn may add."""
+        return {partition: self._queues[partition].allowance(now) for partition in self._congested}
 
     def offer(self, batches: Iterable[PartitionBatch], now: float) -> None:
-        """Queues one turn's batches, and refuses at once those without credit. They come sorted by partition."""
-        previous = -1
+        """Queues batches, and refuses at once those without credit."""
         for batch in batches:
             partition, size = batch.chunk.partition, batch.chunk.size
             queue = self._queues[partition]
-            room = queue.credit if partition == previous else min(self._capacity, OVERDRAFT * queue.credit)
-            previous = partition
-            if queue.unsettled_bytes >= room:
+            lacks_credit = partition in self._congested and queue.unsettled and size > queue.allowance(now)
+            if lacks_credit or queue.unsettled_bytes >= self._capacity:
                 batch.owner.settle(batch, _REFUSED, "credit")
                 continue
-            batch.number, batch.offered_at = next(self._numbers), now
+            batch.number, batch.offered_at, queue.offered_at = next(self._numbers), now, now
             queue.unsettled[batch] = None
             queue.unsettled_bytes += size
             self.queued_bytes += size
@@ -174,7 +171,7 @@ class Dispatcher:
                 self._settle(queue, batch, batch.result)
         elif result.status in ("done", "refused"):
             queue.answered_at, queue.credit = now, min(credit, self._capacity)
-            (self._congested.add if queue.credit < self._capacity else self._congested.discard)(queue)
+            (self._congested.add if queue.credit < self._capacity else self._congested.discard)(batch.chunk.partition)
             batch.inflight, queue.inflight_bytes = None, queue.inflight_bytes - batch.chunk.size
             batch.result = result
             if not (batch.unanswered and _wrote_nothing(result)):

@@ -4,7 +4,6 @@ This is the shell that gives `Linger`, `Admission` and `Dispatcher` their socket
 """
 
 import asyncio
-import sys
 import time
 from collections.abc import Callable
 from typing import Protocol
@@ -60,7 +59,7 @@ class Ingest:
         self.batch = batch
         self.dispatcher = Dispatcher(node.leaders, node.network.session_with, context.settings.partitions)
         self._overload, self._context, self._connections, self._clock = node.overload, context, connections, clock
-        self._linger, self._admission = Linger(), Admission(self._decode, bodies.refusal)
+        self._linger, self._admission = Linger(), Admission(self._decode)
         self._large = LargeBodies(context, node.overload, self._start_group, self._offer)
         self._router = Router(context.settings.partitions)
         self._arrived: tuple[list[Exchange], list[bytes]] = [], []
@@ -134,15 +133,22 @@ class Ingest:
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
         work = sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
         self._linger.update(len(arrived), work, self._connections(), now)
-        piece_bytes = self.dispatcher.piece_bytes
-        self._admission.turn(zip(exchanges, arrived, strict=True), self._overload.level, piece_bytes < sys.maxsize, now)
-        if self._groups or self._admission.has_refusals:
+        if self._groups:
             self._review(now)
+        allowances = self.dispatcher.allowances(now)
+        for exchange, body in self._admission.turn(
+            zip(exchanges, arrived, strict=True), self._overload.level, bool(allowances), now
+        ):
+            exchange.respond(bodies.refusal(exchange, body))
         if self._decoded[0]:
             decoded, self._decoded = self._decoded, ([], [], {})
             if metrics.is_sampled():
                 metrics.WAITS.kernel.observe(max(0.0, now - self._due_at) + self._admission.wait_s(now))
-            self._offer(self._start_group(RequestGroup(self._context, *decoded, self._router.drain(piece_bytes)), now))
+            self._offer(
+                self._start_group(
+                    RequestGroup(self._context, *decoded, self._router.drain(first_bytes=allowances)), now
+                )
+            )
         if more or self._admission.has_waiting:
             self._watch(False)
             self._plan_turn(at_once=True)
@@ -218,7 +224,7 @@ class Ingest:
 
     def _plan_review(self) -> None:
         """While turns keep coming they do the review, and no timer need wake the process for it."""
-        if self._watching and self._next_review is None and (self._groups or self._admission.has_refusals):
+        if self._watching and self._next_review is None and self._groups:
             self._next_review = asyncio.get_running_loop().call_later(_REVIEW_S, self._review_again)
 
     def _review_again(self) -> None:
@@ -229,8 +235,6 @@ class Ingest:
     def _review(self, now: float) -> None:
         if now >= self._reviewed_at + _REVIEW_S / 2:
             self._reviewed_at = now
-            for exchange, response in list(self._admission.refusals(now)):
-                exchange.respond(response)
             self.dispatcher.review(now)
             self._send()
             self._answer(now - _REVIEW_S / 2)

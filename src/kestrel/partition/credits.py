@@ -11,6 +11,8 @@ from kestrel import limits
 INTERVAL_S = 0.5
 TARGET_S = INTERVAL_S / 2
 LEAST_BYTES = 256 * limits.KIB
+MOST_GROWTH = 1.125
+"""In an interval of a standing queue. One large batch can make an interval look far better than the leader is."""
 
 
 class Credits:
@@ -34,10 +36,15 @@ class Credits:
         return self._granted.get(gateway, self._default)
 
     def _review(self, now: float) -> None:
-        self._granted, self._default = {}, limits.QUEUED_BYTES_PER_PARTITION
+        """Credit that was cut comes back by doubling. All at once, it would bring the queue back too."""
+        most, calm = limits.QUEUED_BYTES_PER_PARTITION, 2 ** min(16, (now - self._began) / INTERVAL_S)
+        granted = {name: int(calm * credit) for name, credit in self._granted.items() if calm * credit < most}
+        default = int(min(most, calm * self._default))
         if self._saved and self._shortest_wait_s > TARGET_S:
             # Halfway between a gateway's own rate and an equal share: light ones get room to grow, and little is idle.
             equal, scale = sum(self._saved.values()) / len(self._saved), INTERVAL_S / (now - self._began) / 2
-            self._granted = {name: max(LEAST_BYTES, int((own + equal) * scale)) for name, own in self._saved.items()}
-            self._default = max(LEAST_BYTES, int(equal * scale))
+            for name, own in self._saved.items():
+                granted[name] = max(LEAST_BYTES, int(min((own + equal) * scale, MOST_GROWTH * self.of(name))))
+            default = max(LEAST_BYTES, int(equal * scale))
+        self._granted, self._default = granted, default
         self._saved, self._shortest_wait_s, self._began = {}, math.inf, now

@@ -38,7 +38,7 @@ from kestrel.troubles import Troubles
 logger = logging.getLogger(__name__)
 
 RECOUNTING = "recounting open windows"
-APPLY_BYTES = 256 << 10
+APPLY_BYTES = 512 << 10
 APPLY_SLICE_S = 0.01
 ONE_FOLLOWER_S = 0.005
 """A check of leadership that one follower has not answered by then goes to the others too."""
@@ -253,13 +253,15 @@ class Partition:
         while self.state.position < commit and not self._reading:
             if self.node.now().monotonic > deadline:
                 return True
-            for entry in self.log.read(self.state.position + 1, APPLY_BYTES):
-                if entry.last > commit:
-                    return False
-                if (fold := self.state.folding) and (lookup := self.state.awaits_disk(fold, entry)):
+            entries = [entry for entry in self.log.read(self.state.position + 1, APPLY_BYTES) if entry.last <= commit]
+            if not entries:
+                break
+            # A leader answers for each entry by itself. Elsewhere, neighbours are folded in one call.
+            for group in ([entry] for entry in entries) if self.intake.bytes else self.state.groups(entries):
+                if (fold := self.state.folding) and (lookup := self.state.awaits_disk(fold, *group)):
                     self._reading = self.node.spawn(self._read(lookup))
                     break
-                self._apply_entry(entry)
+                self._apply_entry(*group)
         return False
 
     async def _read(self, lookup: Lookup) -> None:
@@ -271,13 +273,14 @@ class Partition:
         self._reading = None
         self.node.replication.wake(self)
 
-    def _apply_entry(self, entry: Entry) -> None:
+    def _apply_entry(self, *group: Entry) -> None:
+        entry = group[-1]
         differences, began = self.state.differences, self.node.now().monotonic if self.intake.bytes else 0.0
-        outcome = self.state.apply(entry)
+        outcome = self.state.apply(*group)
         self.witness.applied(entry)
         if outcome is None or isinstance(outcome, np.ndarray):
             if entry.events:
-                self.rate.add(entry.count)
+                self.rate.add(entry.last + 1 - group[0].position)
                 if self.intake.bytes and self.fold:
                     self.intake.folded(entry, outcome, began, self.node.now().monotonic)
         else:

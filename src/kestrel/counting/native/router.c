@@ -92,13 +92,14 @@ static PyObject *pack_rows(const Buffer *rows, const Located *located, size_t co
                                         packed.weight, count, packed.earliest, packed.latest, ordinals);
 }
 
-static PyObject *router_pack(Router *self, PyObject *limit) {
+static PyObject *router_pack(Router *self, PyObject *args) {
     Intake *intake = &self->intake;
-    size_t max_bytes = PyLong_AsSize_t(limit), count = intake->placements.size / sizeof(Placement);
+    PyObject *first_bytes;
+    size_t max_bytes, count = intake->placements.size / sizeof(Placement);
     size_t starts_size = (intake->partitions + 1) * sizeof(uint32_t);
     SCOPED_BUFFER sorted = {0}, counts = {0};
     SCOPED_OBJECT *batches = PyList_New(0);
-    if (PyErr_Occurred() || !check_idle(self->busy)) return NULL;
+    if (!batches || !PyArg_ParseTuple(args, "nO!", &max_bytes, &PyDict_Type, &first_bytes) || !check_idle(self->busy)) return NULL;
     if (!buffer_reserve(&sorted, count * sizeof(Located)) || !buffer_reserve(&counts, starts_size)) return NULL;
     const Placement *placements = (const Placement *)intake->placements.at;
     Located *located = (Located *)sorted.at;
@@ -111,9 +112,12 @@ static PyObject *router_pack(Router *self, PyObject *limit) {
     }
     self->busy = true;
     for (size_t first = 0, end; batches && first < count; first = end) {
-        size_t size = located[first].size;
+        SCOPED_OBJECT *partition = PyLong_FromLong(located[first].partition);
+        bool begins = partition && (!first || located[first - 1].partition != located[first].partition);
+        PyObject *own = begins ? PyDict_GetItem(first_bytes, partition) : NULL;
+        size_t size = located[first].size, limit = own ? PyLong_AsUnsignedLongMask(own) : max_bytes;
         for (end = first + 1; end < count && located[end].partition == located[first].partition; end++)
-            if ((size += located[end].size) > max_bytes) break;
+            if ((size += located[end].size) > limit) break;
         SCOPED_OBJECT *batch = pack_rows(&intake->rows, located + first, end - first, intake->rows.size > KEPT_BYTES / 2);
         if (!batch || PyList_Append(batches, batch) < 0) Py_CLEAR(batches);
     }
@@ -142,7 +146,7 @@ static void router_dealloc(Router *self) {
 }
 
 DEFINE_TYPE(Router, router_new, router_dealloc, METHOD("add", router_add, METH_VARARGS),
-            METHOD("drain", router_drain, METH_NOARGS), METHOD("pack", router_pack, METH_O));
+            METHOD("drain", router_drain, METH_NOARGS), METHOD("pack", router_pack, METH_VARARGS));
 
 PyObject *count_lines(PyObject *module, PyObject *body) {
     SCOPED_VIEWS(views);
