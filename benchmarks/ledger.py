@@ -117,7 +117,7 @@ class Ledger:
         await sleep_until(start)
         meter = CpuMeter([running.cluster.pid])
         live = {process: kind for process, kind in meter.kinds.items() if kind in ("node", "serving")}
-        spy = f"py-spy record --nonblocking --nolineno --threads --rate 100 --format raw --duration {seconds}"
+        spy = f"py-spy record --nonblocking --nolineno --threads --rate 30 --format raw --duration {seconds}"
         commands = [f"{spy} --pid {process.pid} --output {folder}/{process.pid}.stacks" for process in live]
         pids = ",".join(str(process.pid) for process, kind in meter.kinds.items() if kind != REPLAY)
         commands.append(f"perf stat -x, -e raw_syscalls:sys_enter -o {folder}/perf -p {pids} sleep {seconds}")

@@ -30,7 +30,6 @@ import socket
 import subprocess
 import sys
 import time
-import urllib.request
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -39,8 +38,8 @@ from pathlib import Path
 import msgspec
 import psutil
 from msgspec import Struct
-from prometheus_client.parser import text_string_to_metric_families
 
+from benchmarks import scrapes
 from kestrel.bench.measures import Measures
 from kestrel.bench.plan import Load, Plan, sleep_until
 from kestrel.bench.report import figures_of
@@ -164,24 +163,6 @@ def kernel_counters(host: str) -> dict[str, float]:
     }
 
 
-def node_metrics(urls: list[str]) -> Counter[str]:
-    total: Counter[str] = Counter()
-    for url in urls:
-        with suppress(OSError), urllib.request.urlopen(f"{url}/metrics", timeout=3) as page:
-            for family in text_string_to_metric_families(page.read().decode()):
-                for sample in family.samples if family.type in ("counter", "histogram") else ():
-                    total[sample.name + "".join(f" {k}={v}" for k, v in sample.labels.items())] += sample.value
-    return total
-
-
-async def rise(read, plan: Plan) -> dict[str, float]:
-    await sleep_until(plan.start)
-    before = await asyncio.to_thread(read)
-    await sleep_until(plan.end)
-    after = await asyncio.to_thread(read)
-    return {name: value - before.get(name, 0) for name, value in after.items() if value != before.get(name, 0)}
-
-
 async def apply_fault(plan: Plan, index: int, roots: list[int]) -> None:
     begin, end = (plan.start + seconds for seconds in plan.load.fault_span(index))
     await sleep_until(begin)
@@ -225,7 +206,8 @@ async def take_part(schedule: Schedule, run: Run, began: float, host: str, data:
                 jobs.append(profile(plan, roots[0], out / f"{host}.stacks"))
 
         async def observe() -> None:
-            counters, metrics = rise(lambda: kernel_counters(host), plan), rise(lambda: node_metrics(gateways), plan)
+            counters = scrapes.rise(lambda: kernel_counters(host), plan.start, plan.end)
+            metrics = scrapes.rise(lambda: scrapes.scrape(gateways), plan.start, plan.end)
             counters, metrics, *_ = await asyncio.gather(counters, metrics, *jobs)
             observed = Observed(host, run.faults, usage, counters, metrics)
             (out / f"{host}.observed").write_bytes(msgspec.msgpack.encode(observed))
@@ -318,6 +300,9 @@ def report(args: argparse.Namespace) -> None:
         load = msgspec.structs.replace(results[0].plan.load, faults=machines[0].faults if machines else ())
         figures = figures_of(msgspec.structs.replace(results[0].plan, load=load), measures, ledgers)
         print(json.dumps({"run": name, **figures}) if args.json else f"{name}: {summary(figures)}")
+        if args.metrics:
+            risen = sum((Counter(observed.metrics) for observed in machines), Counter())
+            print(*(f"  {line}" for line in scrapes.lines(risen, args.metrics)), sep="\n")
         for observed in machines if args.machines else ():
             print(machine_line(observed, load.duration))
 
@@ -336,6 +321,7 @@ def main() -> None:
     show.add_argument("folders", type=Path, nargs="+")
     show.add_argument("--runs", default="*", help="a pattern for their names")
     show.add_argument("--machines", action="store_true", help="add a line for each machine")
+    show.add_argument("--metrics", metavar="PATTERN", help="add the nodes' metrics that match, such as wait|refus")
     show.add_argument("--json", action="store_true")
     args = parser.parse_args()
     args.command(args)

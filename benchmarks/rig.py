@@ -14,6 +14,7 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from benchmarks import scrapes
 from kestrel.bench.cluster import LocalCluster, local_cluster
 from kestrel.errors import Unavailable
 
@@ -24,6 +25,7 @@ _READY_S = 24
 def add_flags(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--kestrel", default=str(Path(sys.executable).with_name("kestrel")), help="the one to measure")
     parser.add_argument("--port", type=int, default=24000)
+    parser.add_argument("--metrics", metavar="PATTERN", help="print the nodes' metrics that match, such as wait|refus")
 
 
 def soon(extra_s: float = 0) -> int:
@@ -66,5 +68,7 @@ async def rig(args: argparse.Namespace, nodes: int, cores: int = 0, lateness: st
             os.sched_setaffinity(0, own[cores:])
             try:
                 yield Rig(cluster, lateness)
+                if args.metrics:
+                    print(*scrapes.lines(scrapes.scrape(list(cluster.access().gateways)), args.metrics), sep="\n")
             finally:
                 os.sched_setaffinity(0, own)
