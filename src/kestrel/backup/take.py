@@ -74,7 +74,7 @@ class Backup:
         while True:
             await for_each(enumerate(outline.positions), lambda each: self._copy_partition(*each), PARTITIONS_AT_ONCE)
             latest = await self._outline()
-            if not any(order.epoch.lists for order in latest.shared.orders[len(known.shared.orders) :]):
+            if not any(order.names_files for order in latest.shared.orders[len(known.shared.orders) :]):
                 return latest
             # The new order's lists may have reached a partition after it was copied.
             known, self.files, self.lacking, self._progress, self.transferred.partitions_done = latest, [], [], [], 0
