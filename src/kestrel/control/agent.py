@@ -15,7 +15,6 @@ import psutil
 import tzdata  # type: ignore[import-untyped]
 from msgspec.structs import replace
 
-from kestrel import resources
 from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.records import Member
 from kestrel.cluster.reports import NodeReport
@@ -85,8 +84,6 @@ class Control:
     def __init__(self, node: Reporter) -> None:
         self.coordinator: Coordinator | None = None
         """Set while this node coordinates."""
-        self.referring = False
-        """Whether this node's senders should go to other gateways."""
         self.troubles = Troubles(node.config.name)
         self._node = node
         self._view = node.view
@@ -95,7 +92,6 @@ class Control:
         self._leaving = False
         self._untold: frozenset[str] = frozenset()
         self._usage = NodeReport()
-        self._busy = 0.0
         self._coordinator_term = 0
         self._missed = 0
         self._voters: list[object] = []
@@ -243,7 +239,7 @@ class Control:
             if self._missed == _MISSED_BEFORE_WARNING:
                 log.warning("can't report to the coordinator: %s", error)
             return None
-        self._missed, self.referring = 0, reply.refer
+        self._missed = 0
         self._untold = frozenset(() if reply.revoked is None else self._view.revoked - reply.revoked)
         self._view.learn_revoked(reply.revoked or ())
         return reply.next_in_s
@@ -258,8 +254,7 @@ class Control:
             tzdata=tzdata.IANA_VERSION,
         )
         view = self._view
-        tokens, work = (view.revocations, self._untold), (self._busy, self.referring)
-        return CheckIn(self._name, self._run, report, self._leaving, view.me.address, *tokens, *work)
+        return CheckIn(self._name, self._run, report, self._leaving, view.me.address, view.revocations, self._untold)
 
     async def _answer_check_in(self, _: AskCheckIn) -> CheckIn:
         return self._my_check_in()
@@ -279,9 +274,7 @@ class Control:
         while True:
             with contextlib.suppress(OSError, psutil.Error):
                 self._usage = await asyncio.to_thread(measure)
-            began, before = time.monotonic(), resources.runnable_s()
             await asyncio.sleep(max(_USAGE_EVERY_S, interval_for(self._size())))
-            self._busy = (resources.runnable_s() - before) / (time.monotonic() - began)
 
     def _as_coordinator(self, answer: Callable[[Coordinator, Any], object]) -> Callable[[Any], Awaitable[object]]:
         async def handler(request: Any) -> object:

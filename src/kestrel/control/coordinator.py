@@ -6,7 +6,6 @@ import logging
 import math
 import random
 import time
-from collections import Counter
 from collections.abc import Mapping
 from itertools import islice
 
@@ -25,7 +24,7 @@ from kestrel.cluster.records import (
     Member,
 )
 from kestrel.cluster.view import ClusterView
-from kestrel.control import placement, roles
+from kestrel.control import placement
 from kestrel.control.executors import choose_executors
 from kestrel.control.homes import HomeFinder, Room
 from kestrel.control.messages import AskExecutors, AskHealth, AskHomes, CheckedIn, CheckIn, Executors, Healths, Homes
@@ -69,7 +68,6 @@ class Coordinator:
         self._moved_at: dict[int, float] = {}
         self._began = self._balanced_at = time.monotonic()
         self._finder: HomeFinder | None = None
-        self._referrals = roles.Referrals()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -90,15 +88,12 @@ class Coordinator:
         tenure = self._view.tenure
         close = message.node in self._voting or (tenure is not None and message.node in tenure.deputies)
         interval_s = interval_for(len(self._voting if close else self.roster.records))
-        if message.referring and (record := self.roster.records.get(message.node)) and record.check_in is None:
-            self._referrals.referring.add(message.node)
         self.roster.hear(message, interval_s, time.monotonic())
         if message.leaving:
             self._wake.set()
         self._view.learn_revoked(message.revoked)
         agreed = message.revocations == self._view.revocations
-        refer = message.node in self._referrals.referring
-        return CheckedIn(interval_s, None if agreed else frozenset(self._view.revoked), refer)
+        return CheckedIn(interval_s, None if agreed else frozenset(self._view.revoked))
 
     def member(self, name: str) -> Member | None:
         record = self.roster.records.get(name)
@@ -191,7 +186,6 @@ class Coordinator:
                 self.roster.excuse(stalled_s, now)
             self.roster.review(now)
             self._measure_loads(tick_s)
-            self._review_referrals(now)
             self._finder = None
             self._wake.set()
 
@@ -226,38 +220,10 @@ class Coordinator:
                 load = self._loads.get(partition, report.events_per_s)
                 self._loads[partition] = load + weight * (report.events_per_s - load)
 
-    def _review_referrals(self, now: float) -> None:
-        if self._new_in_tenure():
-            return
-        before = len(self._referrals.referring)
-        gateways = [
-            roles.Gateway(name, record.check_in.busy, name in self._voting)
-            for name, record in self.roster.records.items()
-            if Role.GATEWAY in record.member.roles and record.check_in and record.liveness == Liveness.UP
-            if not (record.check_in.leaving or record.report.slow)
-        ]
-        self._referrals.review(gateways, now)
-        if len(self._referrals.referring) != before:
-            log.info("%d nodes refer their senders to other gateways", len(self._referrals.referring))
-
     def _hosts(self, now: float) -> list[Host]:
-        hosts, loads = self.roster.hosts(now), Counter[str]()
-        for plan in self._view.plans.values():
-            for name, share in zip(plan.nodes, placement.SHARES, strict=False):
-                loads[name] += round(share * (self._loads.get(plan.partition, 0.0) + placement.IDLE_LOAD))
-        gateways = {
-            name
-            for name, record in self.roster.records.items()
-            if Role.GATEWAY in record.member.roles and self.roster.health(name) in ("up", "down")
-        }
-        reserved = roles.reserved([host for host in hosts if not host.retired], gateways, loads)
-        burdens = {self._config.name: _BURDEN_OF_A_NODE * len(hosts)}
-        return [
-            host._replace(burden=burdens.get(host.name, 0.0), reserved=host.name in reserved)
-            if host.name in burdens or host.name in reserved
-            else host
-            for host in hosts
-        ]
+        hosts = self.roster.hosts(now)
+        burden = _BURDEN_OF_A_NODE * len(hosts)
+        return [host._replace(burden=burden) if host.name == self._config.name else host for host in hosts]
 
     async def _act(self) -> None:
         if self._challenge and self.roster.hears_most:

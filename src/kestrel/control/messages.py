@@ -22,18 +22,12 @@ class CheckIn(Struct, frozen=True, gc=False):
     """A digest of the tokens that it knows to be revoked. They spread this way too, in case the store fails first."""
     revoked: frozenset[str] = frozenset()
     """Those that the coordinator's last answer lacked."""
-    busy: float = 0.0
-    """The share of its time for which its loop has lately run, or waited for a core."""
-    referring: bool = False
-    """What it was last told. A new coordinator goes on from that."""
 
 
 class CheckedIn(Struct, frozen=True, gc=False):
     next_in_s: float
     revoked: frozenset[str] | None = None
     """All that the coordinator knows of, if the digests differ."""
-    refer: bool = False
-    """Its senders should go to the gateways that hold no replica."""
 
 
 class AskCheckIn(Struct, frozen=True):

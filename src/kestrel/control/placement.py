@@ -45,8 +45,6 @@ class Host(NamedTuple):
     """It must give up its replicas: it is gone, draining or no longer a store."""
     burden: float = 0.0
     """Other work, in events a second."""
-    reserved: bool = False
-    """It is kept for senders. It gives up its replicas, and gets one only for want of others."""
 
 
 class Standing(NamedTuple):
@@ -110,9 +108,6 @@ class Layout:
     def zones(self, nodes: Nodes) -> int:
         return len({self.host(name).zone for name in nodes})
 
-    def reserved(self, nodes: Nodes) -> int:
-        return sum(self.host(name).reserved for name in nodes)
-
     def all_are(self, nodes: Nodes, condition: Condition) -> bool:
         return all(self.host(name).condition == condition for name in nodes)
 
@@ -133,7 +128,7 @@ class Layout:
         zones = {self.host(name).zone for name in others}
         best = min(
             (host for host in self._takers[start:] + self._takers[:start] if host.machine not in machines),
-            key=lambda host: (host.zone in zones, host.reserved, host.condition, self._busyness(host)),
+            key=lambda host: (host.zone in zones, host.condition, self._busyness(host)),
             default=None,
         )
         return best.name if best else None
@@ -142,7 +137,7 @@ class Layout:
         """A few fit nodes of each zone, each on another machine: all that a move needs to consider."""
         of_machine: dict[str, tuple[float, str, str]] = {}
         for host in self._takers:
-            if host.condition == Condition.FIT and not host.reserved:
+            if host.condition == Condition.FIT:
                 entry = self._busyness(host), host.name, host.zone
                 of_machine[host.machine] = min(entry, of_machine.get(host.machine, entry))
         of_zone = defaultdict(list)
@@ -264,7 +259,7 @@ def _ranked(layout: Layout, nodes: Nodes, route: Route) -> Nodes:
 
 def _best_move(layout: Layout, movable: Sequence[Standing]) -> tuple[Standing, Nodes] | None:
     takers = layout.idlest()
-    best, best_score = None, (0, 0, 0.0)
+    best, best_score = None, (0, 0.0)
     for standing in movable:
         nodes = standing.plan.nodes
         fit = layout.all_are(nodes, Condition.FIT)
@@ -273,11 +268,7 @@ def _best_move(layout: Layout, movable: Sequence[Standing]) -> tuple[Standing, N
             for option in _options(nodes, takers if fit else ()):
                 # A new order costs next to nothing, while a new replica copies data.
                 weight = 1.0 if set(option) == set(nodes) else 0.5
-                freed, gain = (
-                    layout.reserved(nodes) - layout.reserved(option),
-                    layout.gain(nodes, option, standing.load),
-                )
-                score = layout.zones(option) - layout.zones(nodes), freed, weight * gain
+                score = layout.zones(option) - layout.zones(nodes), weight * layout.gain(nodes, option, standing.load)
                 if score > best_score and layout.apart(option):
                     best, best_score = (standing, option), score
     return best
