@@ -75,7 +75,7 @@ class Log(Protocol):
         """Drop the entries after position `keep` (`base` <= `keep`), and set the term, atomically."""
 
     def salvage(self) -> None:
-        """Append the sound entries that were found beyond the damage, if they now follow `last`."""
+        """Append some of the entries that damage has set aside, if they now follow `last` and can be read."""
 
     def mark_damaged(self) -> None:
         """Remember across restarts that an unknown number of records may be missing."""
@@ -87,7 +87,10 @@ class Log(Protocol):
         """Clear the mark of damage, if there is one: the log again holds all that this replica ever acknowledged."""
 
     def read(self, position: int, max_bytes: int) -> list[Entry]:
-        """The entries from the one that starts at `position` (> `base`): at least one if any. Raises `Damaged`."""
+        """The entries from the one that starts at `position` (> `base`): at least one if any.
+
+        Raises `Damaged`, or `Unreadable` if the caller should just try again later.
+        """
 
     def snapshot(self) -> Snapshot | None: ...
 

@@ -2,6 +2,7 @@
 
 from collections import deque
 
+from kestrel.errors import Unreadable
 from kestrel.log.entry import Entry, Log, Snapshot
 from kestrel.log.logtime import Face, Sample
 from kestrel.log.messages import Ack, Fitness
@@ -12,10 +13,13 @@ WINDOW_BYTES = 16 << 20
 
 
 def read_after(log: Log, after: int) -> tuple[Snapshot | None, list[Entry]]:
-    """What a replica that has everything up to `after` needs next."""
+    """What a replica that has everything up to `after` needs next. Nothing, while that can't be read."""
     snapshot = log.snapshot() if after < log.base else None
     after = max(after, log.base)
-    return snapshot, log.read(after + 1, MESSAGE_BYTES) if after < log.last else []
+    try:
+        return snapshot, log.read(after + 1, MESSAGE_BYTES) if after < log.last else []
+    except Unreadable:
+        return None, []
 
 
 class Peer:
@@ -64,6 +68,8 @@ class Peer:
         if self.sent is None or self.sent >= log.last or self._unsynced_bytes >= WINDOW_BYTES:
             return None, []
         snapshot, entries = read_after(log, self.sent)
+        if not (snapshot or entries):
+            return None, []
         self.sent = entries[-1].last if entries else log.base
         size = sum(len(entry.payload) + 64 for entry in entries) + (len(snapshot.state) if snapshot else 0)
         self._unsynced.append((self.sent, size))

@@ -12,7 +12,7 @@ import numpy as np
 from kestrel import metrics
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun, Lookup
-from kestrel.errors import Damaged, NotLeader, Unavailable, Unconfirmed
+from kestrel.errors import Damaged, NotLeader, Unavailable, Unconfirmed, Unreadable
 from kestrel.fastpath.runs import read_runs
 from kestrel.fastpath.state import State
 from kestrel.log.entry import Entry
@@ -38,6 +38,7 @@ from kestrel.troubles import Troubles
 logger = logging.getLogger(__name__)
 
 RECOUNTING = "recounting open windows"
+APPLYING = "applying the log"
 APPLY_BYTES = 512 << 10
 APPLY_SLICE_S = 0.01
 ONE_FOLLOWER_S = 0.005
@@ -253,8 +254,13 @@ class Partition:
         while self.state.position < commit and not self._reading:
             if self.node.now().monotonic > deadline:
                 return True
-            entries = [entry for entry in self.log.read(self.state.position + 1, APPLY_BYTES) if entry.last <= commit]
-            if not entries:
+            try:
+                entries = self.log.read(self.state.position + 1, APPLY_BYTES)
+            except Unreadable as error:
+                self.trouble.note(APPLYING, error)
+                return False
+            self.trouble.clear(APPLYING)
+            if not (entries := [entry for entry in entries if entry.last <= commit]):
                 break
             # A leader answers for each entry by itself. Elsewhere, neighbours are folded in one call.
             for group in ([entry] for entry in entries) if self.intake.bytes else self.state.groups(entries):
