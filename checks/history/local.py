@@ -62,10 +62,13 @@ class Local:
     def __init__(self, folder: Path, port: int, python: str, trap: bool, bucket: bool) -> None:
         self.folder, self._port = folder, port
         self._kestrel = [python, "-m", "kestrel"]
-        search = os.pathsep.join([*filter(None, [os.environ.get("PYTHONPATH")]), str(Path(__file__).parents[2])])
-        plugin = {"PYTHONPATH": search, "KESTREL_PLUGINS": f"{__package__}.trap"}
+        root = Path(__file__).parents[2]
+        own = [root / "tests/bucket/quick"] * bucket + [root] * trap
+        search = os.pathsep.join([*filter(None, [os.environ.get("PYTHONPATH")]), *map(str, own)])
+        plugin = {"KESTREL_PLUGINS": f"{__package__}.trap"}
         self.bucket = Bucket(port + PORTS - 8, folder / "bucket.log") if bucket else None
         self.env = (plugin if trap else {}) | (self.bucket.env if self.bucket else {})
+        self.env |= {"PYTHONPATH": search} if own else {}
         self.spares: list[Node] = []
         """Nodes with only the `history` role."""
         self._launch: list[str] = []
