@@ -60,7 +60,7 @@ class Run(Struct, forbid_unknown_fields=True):
     prepare_s: int = 60
     """For starting the cluster, seeding it and warming up."""
     settle_s: int = 30
-    check_s: int = 30
+    check_s: int = 45
     faults: tuple[str, ...] = ()
     """Timed as by `kestrel bench --faults`. Fault i hits machine i. `cpu` and `freeze` are applied here, and the
     others are left to whoever runs the network and the disks."""
@@ -182,6 +182,7 @@ async def profile(plan: Plan, root: int, path: Path) -> None:
     flags = f"record --pid {root} --subprocesses --nonblocking --nolineno --rate 50 --duration 15 --format raw"
     with running(["py-spy", *flags.split(), "--output", str(path)], Path(os.devnull)):
         await sleep_until(plan.end)
+    subprocess.run(["gzip", path], check=False)
 
 
 async def take_part(schedule: Schedule, run: Run, began: float, host: str, data: Path, out: Path) -> None:
@@ -276,6 +277,8 @@ def machine_line(observed: Observed, seconds: float) -> str:
     cpu = sum(value for name, value in counters.items() if name.startswith("cpu_"))
     shares = " ".join(f"{name} {counters[f'cpu_{name}'] / cpu:.0%}" for name in ("idle", "nice", "softirq", "steal"))
     cores = {name[4:]: used / seconds for name, used in observed.usage.sums.items() if name.startswith("cpu:")}
+    busy = (cpu - sum(counters[f"cpu_{name}"] for name in ("idle", "iowait", "steal"))) / seconds
+    cores["outside Kestrel"] = busy - sum(cores.values())
     packets, traffic, written, flushes = (counters[k] / seconds for k in ("packets", "bytes", "written", "flushes"))
     return (
         f"  {observed.host}: {shares}; a second: {packets:.0f} packets, {traffic / 1e6:.0f} MB sent and received, "
