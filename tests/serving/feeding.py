@@ -1,6 +1,5 @@
 """A cache and its streams, fed by hand from a `World`."""
 
-import asyncio
 import json
 from typing import Any
 
@@ -9,8 +8,8 @@ import msgspec
 from kestrel.serving import publish
 from kestrel.serving.cache import Cache, View
 from kestrel.serving.messages import Fetch, Gap, Interest, Load, Subject, Update
-from kestrel.serving.render import Watermark, answer_opening
-from kestrel.serving.stream import Moment, Stream
+from kestrel.serving.render import Watermark
+from kestrel.serving.stream import Stream
 from kestrel.settings import END_OF_TIME
 from tests.serving.world import World
 
@@ -19,8 +18,7 @@ class Server:
     def __init__(self, world: World) -> None:
         self.world = world
         self.streams: list[Stream] = []
-        self.cache = Cache(self._update(Fetch(0, 0, True, partition=0)))
-        self.moment = Moment(self.cache.mark, 0)
+        self.cache = Cache(self._update(Fetch(0, 0, True, partition=0)), 0)
         self.rendered = self.loaded = 0
 
     def fetch(self, gaps: list[Gap] | None = None, followed: list[str] | None = None) -> None:
@@ -29,19 +27,18 @@ class Server:
         watched = cache.advertisers(most=2), max(cache.held_until, END_OF_TIME * bool(self.streams))
         update = self._update(Fetch(*known, True, *watched, [interest], gaps or [], partition=0))
         self.rendered += sum(len(windows) for _, _, windows in update.windows)
-        effects = cache.apply(update)
+        effects = cache.apply(update, 0)
         for stream in self.streams:
-            stream.expire(cache.mark.floor)
-            stream.take(effects, self.moment)
-        for minutes, views in effects.changes():
-            for stream in (stream for view in views for stream in view.streams):
-                stream.lack(minutes, self.moment)
-        self.moment = Moment(cache.mark, 0)
+            stream.take(effects, cache)
+        counted = [(range(at, at + 1), view) for view, minutes in effects.counted.items() for at in minutes]
+        for minutes, view in counted + effects.amended:
+            for stream in view.streams:
+                stream.lack(minutes, effects.before)
 
     def fill(self, view: View, minutes: Any, exact: bool = True) -> None:
         self.fetch()
         missing = [minute for minute in minutes if minute not in view.counts and minute >= self.cache.mark.floor]
-        self.fetch([Gap(view.subject, missing)])
+        self.fetch([Gap(view.subject, missing, END_OF_TIME)])
         if exact and (missing := [minute for minute in missing if minute not in view.counts]):
             timeline = self.world.timeline
             load = Load(0, [(view.subject, min(missing), max(missing) + 1)], True, partition=0)
@@ -64,9 +61,8 @@ class Reader:
 
     def __init__(self, server: Server, subject: Subject, start: int, delta: bool = False) -> None:
         self._server, self._received = server, b""
-        opened = asyncio.get_running_loop().create_future()
-        self.stream = Stream(subject, start, None, answer_opening("a"), opened, {} if delta else None)
-        self.stream.feed.attach(self)
+        self.stream = Stream(subject, start, None, delta)
+        self.stream.attach(self)
         self.stream.begin(0, server.cache)
         server.streams.append(self.stream)
 
@@ -81,5 +77,5 @@ class Reader:
         server, self._received = self._server, b""
         server.fetch()
         server.fill(self.stream.view, list(self.stream.owed), exact)
-        self.stream.deliver(server.cache, server.moment, 0)
+        self.stream.deliver(server.cache)
         return json.loads(self._received.partition(b"data: ")[2] or b'{"windows": []}')["windows"]

@@ -1,126 +1,32 @@
 """A channel's readers, against a leader that a test can replace, set back or silence."""
 
 import asyncio
-import json
-from collections.abc import AsyncIterator, Iterator
-from contextlib import contextmanager
+import time
+from collections.abc import AsyncIterator
 from copy import deepcopy
+from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
-from kestrel.errors import NotLeader, Overloaded
-from kestrel.http.messages import Request
-from kestrel.serving import publish
-from kestrel.serving.messages import Fetch
-from kestrel.serving.reads import FEW_STREAMS, OWN_PROCESS, Reads
+from kestrel.errors import Overloaded
+from kestrel.serving import stream, tops
+from kestrel.serving.reads import FEW_STREAMS
 from kestrel.serving.source import CursorAhead
 from kestrel.settings import MINUTE_MS
+from kestrel.timeline import records
+from kestrel.times import parse_minute
+from tests.serving.site import Reader, Site, clicks, request, running_site
 from tests.serving.world import START, World
-from tests.simulator.loop import VirtualLoop
-
-
-class Site:
-    """Stands for a serving process's surroundings, and for the node that leads its one partition."""
-
-    name, closed, bytes = "leader", "", 0
-
-    def __init__(self, world: World) -> None:
-        self.world, self.state, self.fold = world, world.state, world.fold
-        self.view = SimpleNamespace(settings=world.settings)
-        self.leaders = self.intake = self.replication = self
-        self.confirmations = self.fetches = 0
-        self.tasks: list[asyncio.Task[Any]] = []
-        self.received = b""
-        self.congested = False
-        self.handlers: dict[type, Any] = {}
-        self.network = SimpleNamespace(handle=self.handlers.__setitem__)
-        publish.install(self)
-        self.reads = Reads(self, OWN_PROCESS)
-
-    timeline = property(lambda self: self.state.timeline)
-
-    def spawn(self, work: Any) -> Any:
-        self.tasks.append(asyncio.create_task(work))
-        return self.tasks[-1]
-
-    def leading(self, _: int) -> "Site":
-        return self
-
-    def leader_of(self, _: int) -> str:
-        return self.name
-
-    def age_ms(self) -> int:
-        return 0
-
-    async def confirm(self) -> None:
-        self.confirmations += 1
-
-    async def flushed(self) -> None:
-        pass
-
-    async def settled(self, _: float) -> None:
-        pass
-
-    async def call(self, _: int, fetch: Fetch, *arguments: Any, **options: Any) -> Any:
-        while True:
-            self.fetches += 1
-            try:
-                return await self.handlers[Fetch](fetch)
-            except NotLeader:
-                await asyncio.sleep(0.01)
-
-    def push(self, data: bytes) -> None:
-        self.received += data
-
-    def end_stream(self) -> None:
-        pass
-
-    def send(self, name: str) -> None:
-        self.world.accept([{"id": name, "type": "click", "advertiser": "a1", "campaign": "c1", "time": self.world.now}])
-
-    async def poll(self, **more: Any) -> Any:
-        query = {"advertiser": "a1", "from": START * MINUTE_MS, "to": (START + 1) * MINUTE_MS, **more}
-        request = Request("GET", "", {}, {name: str(value) for name, value in query.items()}, {}, b"", None)
-        return json.loads((await self.reads.counts(request)).body)
-
-    async def open_stream(self, advertiser: str = "a1") -> Any:
-        query = {"advertiser": advertiser, "from": str(START * MINUTE_MS)}
-        feed = await self.reads.stream(Request("GET", "", {}, query, {}, b"", None))
-        feed.attach(self)
-        return feed
-
-    def messages(self) -> list[Any]:
-        return [json.loads(each.partition(b"data: ")[2]) for each in self.received.split(b"\n\n")[:-1]]
-
-    async def until(self, check: Any) -> None:
-        async with asyncio.timeout(10):
-            while not check():
-                await asyncio.sleep(0.01)
-
-
-@contextmanager
-def running_site(folder: Path) -> Iterator[Site]:
-    world = World(folder, 1)
-    world.now = START * MINUTE_MS + 30_000 if world.now < (START + 1) * MINUTE_MS else world.now
-    site = Site(world)
-    site.send("first")
-    yield site
-    assert not any(task.done() and task.exception() for task in site.tasks)
-    for task in site.tasks:
-        task.cancel()
 
 
 @pytest.fixture
 async def site(tmp_path: Path) -> AsyncIterator[Site]:
     with running_site(tmp_path) as site:
         yield site
-
-
-def clicks(answer: Any) -> int:
-    return sum(window["campaigns"].get("c1", {}).get("clicks", 0) for window in answer["windows"])
 
 
 async def test_one_confirmed_fetch_serves_every_poll_that_came_before_it(site: Site) -> None:
@@ -163,36 +69,10 @@ async def test_a_stream_resumes_from_a_replica_that_is_behind_the_other_streams(
     await site.open_stream()
     site.state, site.received = older, b""
     await site.until(lambda: site.reads._streams[0, False].is_stalled)
-    query = {"advertiser": "a1", "from": str(START * MINUTE_MS), "after": str(older.timeline.position)}
-    feed = await site.reads.stream(Request("GET", "", {}, query, {}, b"", None))
+    feed = await site.reads.stream(request(advertiser="a1", from_=START * MINUTE_MS, after=older.timeline.position))
     site.received = b""
     feed.attach(site)
     assert site.messages()[0]["cursor"] == older.timeline.position
-
-
-def test_an_update_waits_for_events_that_arrive_during_the_first_commit(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """On a virtual clock, since an update waits only briefly."""
-
-    async def story() -> list[int]:
-        writes = ["on time", "late"]
-
-        async def settled(_: float) -> None:
-            if writes:
-                await asyncio.sleep(0)
-                site.send(writes.pop())
-
-        with running_site(tmp_path) as site:
-            await site.open_stream()
-            site.settled = settled
-            await site.until(lambda: clicks(site.messages()[-1]) == 3)
-            return list(map(clicks, site.messages()))
-
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        for clock in "time.monotonic", "time.time":
-            monkeypatch.setattr(clock, runner.get_loop().time)
-        assert 2 not in runner.run(story())
 
 
 async def test_one_advertiser_cannot_take_every_stream(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -203,3 +83,109 @@ async def test_one_advertiser_cannot_take_every_stream(site: Site, monkeypatch: 
     assert not (await site.open_stream("a10")).closed
     feeds[0].close()
     assert not (await site.open_stream()).closed
+
+
+READS = [("stream", {}), ("stream", {"top": 5}), ("stream", {"top": 0, "delta": "true", "after": 0})] + [
+    ("counts", {"to": (START + 9) * MINUTE_MS} | more) for more in ({}, {"after": 0}, {"step": "hour"}, {"top": 5})
+]
+
+
+@pytest.mark.parametrize(("kind", "query"), READS)
+async def test_a_reader_may_hang_up_at_every_await(
+    site: Site, monkeypatch: pytest.MonkeyPatch, kind: str, query: dict[str, Any]
+) -> None:
+    monkeypatch.setattr(tops, "REVIEW_S", 0)
+    site.world.settle()
+    for turns in count():
+        site.send("event", advertiser := f"new{turns}", campaigns=9)
+        asked = request(advertiser=advertiser, from_=(START - 5) * MINUTE_MS, **query)
+        read = asyncio.create_task(getattr(site.reads, kind)(asked))
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        if not read.cancel():
+            break
+        await asyncio.sleep(0.03)
+        assert read.cancelled()
+        assert not any(channel.streams for channel in site.reads._streams.values())
+    assert read.result() and turns > 2
+    assert clicks(await site.poll()) == 1
+
+
+@pytest.mark.parametrize("delta", ["false", "true"])
+async def test_a_stream_with_large_windows_keeps_up_while_two_minutes_take_turns_to_change(
+    site: Site, delta: str
+) -> None:
+    for minutes_ago in 0, 1:
+        site.send(f"wide{minutes_ago}", campaigns=4000, minutes_ago=minutes_ago)
+    fetch, fetches = site.call, count()
+
+    async def fetch_after_a_change(*arguments: Any, **options: Any) -> Any:
+        site.send(f"change{(number := next(fetches))}", minutes_ago=number % 2)
+        return await fetch(*arguments, **options)
+
+    site.call = fetch_after_a_change
+    await asyncio.wait_for(site.open_stream(from_=(START - 1) * MINUTE_MS, delta=delta), 20)
+    await site.until(lambda: sum(bool(message["windows"]) for message in site.messages()) > 3)
+
+
+async def test_many_delta_streams_of_one_advertiser_share_one_difference(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    site.send("wide", campaigns=4000)
+    readers, cuts, end_of_cells = [Reader() for _ in range(30)], [], stream._end_of_cells
+    await asyncio.gather(*(site.open_stream(reader=reader, delta="true") for reader in readers))
+    await site.until(lambda: all(reader.received for reader in readers))
+    monkeypatch.setattr(stream, "_end_of_cells", lambda text: cuts.append(text) or end_of_cells(text))
+    for reader in readers:
+        reader.received = b""
+    site.send("one more")
+    await site.until(lambda: all(any(map(clicks, reader.messages())) for reader in readers))
+    assert len(cuts) == 2
+
+
+async def test_a_top_stream_never_sends_an_expired_minute(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(tops, "REVIEW_S", 0.01)
+    with running_site(tmp_path, world := World(tmp_path, 1, retention_minutes=20)) as site:
+        world.now += 25 * MINUTE_MS
+        world.tick()
+        site.send("archived")
+        world.settle()
+        await site.open_stream(top=5)
+        assert world.propose(records.Expire(START + 1))
+        await site.until(lambda: parse_minute(site.messages()[-1]["floor"]) > START)
+        site.received = b""
+        site.send("joins the top", campaigns=2)
+        await site.until(lambda: b'"c2"' in site.received)
+        assert min(parse_minute(each["start"]) for message in site.messages() for each in message["windows"]) > START
+
+
+async def test_messages_that_follow_a_pause_state_their_own_age(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
+    readers, clock, pauses = [Reader() for _ in range(3)], time.monotonic, []
+    for reader, advertiser in zip(readers, ("a1", "a1", "a2"), strict=True):
+        await site.open_stream(advertiser, reader)
+    monkeypatch.setattr(time, "monotonic", lambda: clock() + 5 * any(pauses))
+    readers[0].push = lambda data: pauses.append(b'"c1"' in data)
+    for advertiser in "a1", "a2":
+        site.send("second", advertiser)
+    for reader in readers[1:]:
+        reader.received = b""
+    await site.until(lambda: all(any(map(clicks, reader.messages())) for reader in readers[1:]))
+    assert [next(filter(clicks, reader.messages()))["stale"] for reader in readers[1:]] == [True, True]
+
+
+async def test_a_round_is_one_message_to_each_leading_node(site: Site) -> None:
+    site.view.settings = replace(site.view.settings, partitions=8)
+    site.leader_of = lambda partition: f"n{partition % 2}"
+    call, batches = site.call, []
+    site.call = lambda node, sent, *more: batches.append((node, len(sent.fetches))) or call(node, sent, *more)
+    await asyncio.gather(*(site.poll(f"a{number}") for number in range(100)))
+    assert sorted(batches[:2]) == [("n0", 4), ("n1", 4)]
+
+
+async def test_a_frozen_leader_holds_no_fetch_once_another_leads(site: Site) -> None:
+    await site.open_stream()
+    site.frozen, asked = {site.name}, site.fetches
+    await site.until(lambda: site.fetches > asked)
+    site.send("second")
+    site.name = "successor"
+    await site.until(lambda: clicks(site.messages()[-1]) == 2)

@@ -3,12 +3,12 @@
 import pytest
 
 from kestrel.serving.known import KnownPolls
-from kestrel.serving.poll import Question, minutes_of
+from kestrel.serving.poll import Question
 from kestrel.times import parse_minute
 
 DAY = parse_minute("2027-01-01T00:00:00Z")
 POLL = b"GET /v1/counts?advertiser=a&from=%b&to=%b HTTP/1.1\r\nAuthorization: Bearer t\r\n\r\n"
-QUESTION = Question("a", 0, "a", minutes_of(DAY + 1000, DAY + 1005), b"")
+QUESTION = Question("a", 0, "a", range(DAY + 1000, DAY + 1005))
 
 
 @pytest.fixture
@@ -20,7 +20,7 @@ def known():
 
 def test_a_new_range_is_recognised(known):
     later = POLL % (b"2027-01-01T16%3A41%3A00Z", b"2027-01-01T16:46:00Z")
-    assert known.recall((later, b"")) == QUESTION._replace(minutes=minutes_of(DAY + 1001, DAY + 1006))
+    assert known.recall((later, b"")) == QUESTION._replace(minutes=range(DAY + 1001, DAY + 1006))
     known.clear()
     assert known.recall((later, b"")) is None
 

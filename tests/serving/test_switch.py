@@ -2,7 +2,6 @@
 
 import asyncio
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 
@@ -14,7 +13,7 @@ from kestrel.serving.messages import Loaded
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.slowpath.replay import count_range
 from kestrel.timeline import records
-from tests.serving.test_channel import Site, clicks
+from tests.serving.site import Site, clicks
 from tests.serving.world import HISTORY, START, World
 
 
@@ -35,7 +34,6 @@ async def test_a_stream_gets_live_counts_meanwhile_and_then_all_exact_windows_at
     blocks, *_ = count_range(world.store, 0, world.settings, timeline.select("archive"), epoch, *scope, governs)
     assert world.propose(records.Staged(2, *scope, END_OF_TIME, blocks))
     site = Site(world)
-    site.workers = SimpleNamespace(prepare=lambda _: None)
 
     async def read(_, load, *__):
         await readable.wait()
@@ -59,7 +57,7 @@ async def test_a_stream_gets_live_counts_meanwhile_and_then_all_exact_windows_at
 
     readable.clear()
     assert world.propose(records.Switch(2))
-    await site.until(lambda: stream.deferred)
+    await site.until(lambda: stream.owed)
     site.received = b""
     site.send("live")
     await site.until(lambda: site.messages() and clicks(site.messages()[-1]))

@@ -14,14 +14,14 @@ from kestrel.errors import KestrelError
 from kestrel.http.messages import Request
 from kestrel.names import partition_of
 from kestrel.serving import publish, source
-from kestrel.serving.messages import Update
+from kestrel.serving.messages import Fetched, Update
 from kestrel.serving.reads import COUNTS, OWN_PROCESS, STREAM, Reads
 from kestrel.times import parse_minute, parse_time
 from tests.simulator.clients import ADVERTISERS, HISTORY_MINUTES, Reader
 from tests.simulator.oracle import SLACK_MS, require
 from tests.simulator.process import Background, Process, call
 
-SERVING = ("channel", "counts", "polling", "reads", "source", "streaming", "tops")
+SERVING = ("channel", "counts", "poll", "polling", "reads", "rounds", "source", "stream", "streaming", "tops")
 TIMED = ("cluster.leaders", *(f"serving.{name}" for name in SERVING))
 
 
@@ -43,7 +43,7 @@ class ServingProcess:
 
     async def call(self, node, request, reply_type, timeout, bulk=False):
         reply = await self.node.network.call(node, request, reply_type, timeout)
-        return msgpack.decode(msgpack.encode(reply), type=Update) if reply_type is Update else reply
+        return msgpack.decode(msgpack.encode(reply), type=reply_type) if reply_type in (Update, Fetched) else reply
 
     def spawn(self, work):
         task = self.node.spawn(work)
@@ -181,10 +181,7 @@ class Follower(Dashboard):
 
     async def _follow(self, feed):
         world, self._shown = self.world, {}
-        # The first message was written a moment ago, perhaps before a pause.
-        self._attached = False
         feed.attach(self)
-        self._attached = True
         while not feed.closed and (self.congested or world.loop.time() < self._heard + 2):
             await asyncio.sleep(0.25)
             self._saved.append((world.true_ms(), len(world.oracle.saved[self.partition(self.advertiser)])))
@@ -212,7 +209,7 @@ class Follower(Dashboard):
                 window["campaigns"] = self._shown[minute]["campaigns"] | window["campaigns"]
             self._shown[minute] = window
         answer.windows = json.dumps(windows).encode()[1:-1]
-        asked = SimpleNamespace(confirmed=False, time=world.true_ms() if self._attached else 0)
+        asked = SimpleNamespace(confirmed=False, time=world.true_ms())
         world.oracle.answered(self, self.advertiser, answer, asked)
         world.oracle.seen["stream messages"] += 1
         if mark.time > self.as_of:

@@ -39,8 +39,10 @@ def a_cached_window_that_outlives_an_epoch():
 
 
 def an_answer_from_a_deposed_leaders_feed():
-    fetch = publish._fetch
-    return patch.object(publish, "_fetch", lambda *given: fetch(*given[:-1], replace(given[-1], confirm=False)))
+    async def unchecked(_, numbers):
+        return numbers
+
+    return patch.object(publish, "_confirm", unchecked)
 
 
 BUGS = [

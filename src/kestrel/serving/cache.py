@@ -6,8 +6,9 @@ the log prefix alone, and not on what this process happened to see.
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import filterfalse
 from operator import itemgetter
 from typing import TYPE_CHECKING
 
@@ -15,7 +16,8 @@ from msgspec import Struct
 
 from kestrel import limits
 from kestrel.serving.messages import LARGE_BYTES, Exact, Subject, Update, selection_of
-from kestrel.serving.render import EMPTY, Watermark
+from kestrel.serving.render import EMPTY, Moment, Watermark, answer_opening
+from kestrel.serving.rendered import Rendered
 from kestrel.serving.windows import label_minute
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.timeline.timeline import Timeline
@@ -24,7 +26,7 @@ if TYPE_CHECKING:
     from kestrel.serving.stream import Stream
 
 _OPENINGS = 2000
-_KEPT_ANSWER_BYTES = 16 * limits.KIB
+KEPT_ANSWER_BYTES = 128 * limits.KIB
 _WINDOW_BYTES, _VIEW_BYTES = 100, 1000
 """What Python adds to each."""
 
@@ -39,6 +41,8 @@ class View:
     """One subject's windows. A minute that is absent is unknown."""
 
     subject: Subject
+    opening: bytes
+    """How its answers begin."""
     counts: dict[int, bytes] = field(default_factory=dict)
     amendments: dict[int, Exact] = field(default_factory=dict)
     loading: list[set[int]] = field(default_factory=list)
@@ -47,17 +51,20 @@ class View:
     polled: dict[int, float] = field(default_factory=dict)
     """When a poll last began at each minute, to within seconds."""
     large: bool = False
-    answer: bytes = b""
-    """The windows that it was last polled for, as JSON, until any of its counts change."""
-    answered: tuple[int, ...] = ()
-    labelled_at: int = 0
-    """The minutes of that answer, and the position from which their labels held."""
+    due: float = 0.0
+    """Its large windows are not fetched again before this time."""
+    answer: Rendered | None = None
+    """The windows that it was last polled for, until any of their counts change."""
     noted_at: float = 0.0
     """When `polled` was last written."""
 
     @property
     def size(self) -> int:
-        return _VIEW_BYTES + _WINDOW_BYTES * len(self.counts) + sum(map(len, self.counts.values()), len(self.answer))
+        kept = self.answer.size if self.answer else 0
+        return _VIEW_BYTES + _WINDOW_BYTES * len(self.counts) + sum(map(len, self.counts.values()), kept)
+
+    def unknown(self, minutes: Iterable[int]) -> list[int]:
+        return [*filterfalse(self.counts.__contains__, minutes)]
 
     def drop(self, minutes: range) -> None:
         self.forget([minute for minute in self.counts if minute in minutes])
@@ -68,29 +75,27 @@ class View:
         for minute in minutes:
             del self.counts[minute]
             self.amendments.pop(minute, None)
-            self.answer = b""
+            self.answer = None
 
 
 class Effects(Struct):
     """What an update means for streams."""
 
-    counted: list[tuple[int, list[View]]] = []
-    """By provisional minute, the subjects whose windows may hold more events."""
-    amended: list[tuple[range, list[View]]] = []
+    before: Moment | None = None
+    counted: dict[View, tuple[int, ...]] = {}
+    """The provisional minutes that may hold more events, in order."""
+    amended: list[tuple[range, View]] = []
     counted_everywhere: list[range] = []
     relabelled: list[range] = []
     """Everyone's windows here have begun, closed, become exact or changed their epoch, with no new events."""
 
-    def changes(self) -> list[tuple[range, list[View]]]:
-        return [(range(minute, minute + 1), views) for minute, views in self.counted] + self.amended
-
 
 class Cache:
-    def __init__(self, first: Update) -> None:
+    def __init__(self, first: Update, sent: float) -> None:
         if first.outline is None:
             raise ValueError("the first update must bring the outline")
         self.outline: Timeline = first.outline
-        self.mark: Watermark = first.watermark
+        self._move_to(first.watermark, sent)
         self.added_bytes = 0
         """Since the last eviction."""
         self.held_until = 0
@@ -101,14 +106,19 @@ class Cache:
         self._advertisers: list[str] | None = None
         self._openings: dict[int, bytes] = {}
         self._amended_openings: dict[tuple[int, int, int], bytes] = {}
-        self._templates: dict[tuple[int, ...], bytes] = {}
+
+    def _move_to(self, mark: Watermark, sent: float) -> None:
+        self.mark, self.moment = mark, Moment(mark, sent)
+        self.outline.position, self.outline.time = mark.position, mark.time
+        self.open_version = b'"closed":false,"version":%d' % mark.position
+        self._templates: dict[Sequence[int], bytes] = {}
 
     def __iter__(self) -> Iterator[View]:
         return iter(self._views.values())
 
     def view(self, subject: Subject) -> View:
         if (view := self._views.get(subject)) is None:
-            view = self._views[subject] = View(subject)
+            view = self._views[subject] = View(subject, answer_opening(selection_of(subject).advertiser))
             if not isinstance(subject, str):
                 self._selections.setdefault(subject.advertiser, []).append(view)
             self.added_bytes += _VIEW_BYTES
@@ -128,12 +138,11 @@ class Cache:
         position = self.mark.position
         return position <= mark.position and not any(after < position < before for after, before in mark.lost)
 
-    def apply(self, update: Update) -> Effects:
+    def apply(self, update: Update, sent: float) -> Effects:
         """Moves to the update's position. It must answer a fetch from this one."""
-        effects, before, was = Effects(), self.outline, self.mark
-        self.outline, self.mark = update.outline or before, update.watermark
-        self.outline.position, self.outline.time = self.mark.position, self.mark.time
-        self._templates.clear()
+        effects, before, was = Effects(self.moment), self.outline, self.mark
+        self.outline = update.outline or before
+        self._move_to(update.watermark, sent)
         closed_until = self.outline.closed_until
         self._openings = {minute: text for minute, text in self._openings.items() if minute < closed_until}
         if update.outline is not None or len(self._openings) + len(self._amended_openings) > _OPENINGS:
@@ -150,7 +159,7 @@ class Cache:
         for minutes in anyones:
             self._drop(minutes)
             effects.counted_everywhere.append(minutes)
-        for minute, advertisers in (update.changed or {}).items():
+        for minute, advertisers in sorted((update.changed or {}).items()):
             self._change(minute, advertisers, effects)
         for amended in update.amended:
             self._amend(amended, effects)
@@ -166,7 +175,7 @@ class Cache:
     def install(self, view: View, start: int, windows: list[Exact], unchanged: Collection[int]) -> None:
         for minute, window in enumerate(windows, start):
             if minute in unchanged:
-                view.counts[minute], view.answer = window.campaigns, b""
+                view.counts[minute], view.answer = window.campaigns, None
                 view.large = view.large or len(window.campaigns) > LARGE_BYTES
                 self.added_bytes += len(window.campaigns) + _WINDOW_BYTES
                 if window.version:
@@ -180,7 +189,7 @@ class Cache:
             opening = self._amended_openings[key] = label_minute(self.outline, minute, amendment).opening()
         return opening
 
-    def render(self, view: View, minutes: tuple[int, ...]) -> bytes:
+    def render(self, view: View, minutes: Sequence[int]) -> bytes:
         """The windows as JSON, without brackets. Raises `KeyError` if one is unknown."""
         campaigns = itemgetter(*minutes)(view.counts) if minutes else ()
         if view.amendments and not view.amendments.keys().isdisjoint(minutes):
@@ -189,14 +198,15 @@ class Cache:
             template = self._templates[minutes] = b",".join([self._opening(minute) + b"%b}" for minute in minutes])
         return template % campaigns
 
-    def answer(self, view: View, minutes: tuple[int, ...]) -> bytes:
+    def answer(self, view: View, minutes: range) -> Rendered:
         """`render` for a poll, which is likely to be repeated."""
-        labelled_at = self._relabelled_at if minutes[-1] < self.outline.closed_until else self.mark.position
-        if view.answered is minutes and view.labelled_at == labelled_at and view.answer:
-            return view.answer
-        if len(answer := self.render(view, minutes)) <= _KEPT_ANSWER_BYTES:
-            self.added_bytes += len(answer) - len(view.answer)
-            view.answer, view.answered, view.labelled_at = answer, minutes, labelled_at
+        if (kept := view.answer) is not None and kept.minutes == minutes and kept.labelled_at == self._relabelled_at:
+            return kept
+        version = self.open_version if minutes.stop > self.outline.closed_until else b""
+        answer = Rendered(self.render(view, minutes), version, minutes, self._relabelled_at)
+        if answer.size <= KEPT_ANSWER_BYTES:
+            self.added_bytes += answer.size - (kept.size if kept else 0)
+            view.answer = answer
         return answer
 
     def evict(self, unread_since: float, budget: int) -> int:
@@ -229,7 +239,7 @@ class Cache:
         kept = END_OF_TIME if view.large else min(view.polled, default=END_OF_TIME)
         kept = min(kept, self.outline.exact_until) if view.streams else kept
         if view.counts and min(view.counts) < kept:
-            owed = {minute for stream in view.streams for minute in (*stream.owed, *stream.deferred)}
+            owed = {minute for stream in view.streams for minute in stream.owed}
             view.forget([minute for minute in view.counts if minute < kept and minute not in owed])
         return view.size
 
@@ -257,18 +267,19 @@ class Cache:
                 self.held_until = max(self.held_until, minute + 1)
 
     def _change(self, minute: int, advertisers: list[str], effects: Effects) -> None:
-        changed = self._views_of(advertisers)
-        for view in changed:
+        counted, only = effects.counted, (minute,)
+        for view in self._views_of(advertisers):
             self.added_bytes -= len(view.counts.pop(minute, b""))
-            if view.answer and view.answered[0] <= minute <= view.answered[-1]:
-                view.answer = b""
-        effects.counted.append((minute, changed))
+            if view.streams:
+                counted[view] = counted[view] + only if view in counted else only
+            elif view.answer is not None and minute in view.answer.minutes:
+                view.answer = None
 
     def _amend(self, amended: dict[str, tuple[int, int]], effects: Effects) -> None:
         for advertiser, (start, end) in amended.items():
             for view in self._views_of([advertiser]):
                 view.drop(range(start, end))
-                effects.amended.append((range(start, end), [view]))
+                effects.amended.append((range(start, end), view))
 
     def _relabel(self, before: Timeline, since: int, effects: Effects) -> None:
         """A closed window's counts are also its first exact ones, so a cutover drops nothing."""

@@ -12,8 +12,8 @@ _LONGEST_REST_S = 0.3
 _WINDOWS_IN_A_LOOK_UP = 5
 """Finding an advertiser in a block costs about as much as reading this many windows."""
 
-Ask = Callable[[list[tuple[Subject, int, int]]], Awaitable[Loaded]]
-Done = Callable[[list[tuple[View, KestrelError | None]]], None]
+Ask = Callable[[Cache, list[tuple[Subject, int, int]]], Awaitable[Loaded]]
+Done = Callable[[Cache, list[tuple[View, KestrelError | None]]], None]
 
 
 class Loader:
@@ -28,30 +28,25 @@ class Loader:
         self._waiting: dict[View, set[int]] = {}
         self._filled = asyncio.Event()
 
-    def __contains__(self, view: View) -> bool:
-        return view in self._waiting
-
     def add(self, view: View, minutes: Iterable[int]) -> None:
         self._waiting.setdefault(view, set()).update(minutes)
         self._filled.set()
-
-    def clear(self) -> None:
-        self._waiting.clear()
 
     async def run(self) -> None:
         crowd = 0
         while await self._filled.wait():
             if not self._waiting or (cache := self._cache()) is None:
+                self._waiting.clear()
                 self._filled.clear()
                 crowd = 0
                 continue
-            crowd, batch = max(crowd, len(self._waiting)), self._batch()
+            crowd, batch = max(crowd, len(self._waiting)), self._batch(cache)
             if not await self._load(cache, batch):
                 await asyncio.sleep(_RETRY_S)
             elif self._spread_s and self._waiting:
                 await asyncio.sleep(min(_LONGEST_REST_S, self._spread_s * len(batch) / crowd))
 
-    def _batch(self) -> dict[View, set[int]]:
+    def _batch(self, cache: Cache) -> dict[View, set[int]]:
         batch, needless, room = {}, [], self._batch_windows
         while self._waiting and room > 0:
             view = next(iter(self._waiting))
@@ -61,7 +56,7 @@ class Loader:
                 room -= max(missing) - min(missing) + _WINDOWS_IN_A_LOOK_UP
             else:
                 needless.append(view)
-        self._done([(view, None) for view in needless])
+        self._done(cache, [(view, None) for view in needless])
         return batch
 
     async def _load(self, cache: Cache, batch: dict[View, set[int]]) -> bool:
@@ -71,13 +66,16 @@ class Loader:
         for view, minutes in batch.items():
             view.loading.append(minutes)
         try:
-            loaded = await self._ask(ranges)
+            loaded = await self._ask(cache, ranges)
         except KestrelError as error:
-            self._done([(view, error) for view in batch])
+            if cache is self._cache():
+                self._done(cache, [(view, error) for view in batch])
             return False
         finally:
             for view, minutes in batch.items():
                 view.loading = [other for other in view.loading if other is not minutes]
+        if cache is not self._cache():
+            return True
         # Windows from after a record that the cache has yet to hear of don't belong to its position.
         usable = loaded.revised <= cache.mark.position
         ended: list[tuple[View, KestrelError | None]] = [(view, None) for view in batch if not usable]
@@ -88,5 +86,5 @@ class Loader:
                 ended.append((view, Invalid(outcome.reason) if isinstance(outcome, Refusal) else None))
         if usable and (left := list(batch.items())[len(loaded.ranges) :]):
             self._waiting = {view: minutes | self._waiting.pop(view, set()) for view, minutes in left} | self._waiting
-        self._done(ended)
+        self._done(cache, ended)
         return usable

@@ -48,12 +48,14 @@ def interest_in(start: int, end: int, subjects: Collection[Subject]) -> Interest
 
 
 class Gap(Struct, frozen=True, array_like=True, gc=False):
-    """Asks for these windows, changed or not."""
+    """Asks for these windows, and for the subject's others from `start` on that have changed.
+
+    A reader needs all its windows from one position, and without those would wait for ever if two keep changing.
+    """
 
     subject: Subject
     minutes: list[int]
-    streamed: bool = False
-    """They may be large."""
+    start: int
 
 
 class Fetch(Read, frozen=True):
@@ -69,10 +71,14 @@ class Fetch(Read, frozen=True):
     watched_until: int = END_OF_TIME
     interests: list[Interest] = field(default_factory=list)
     gaps: list[Gap] = field(default_factory=list)
-    settle: bool = False
-    """It waits a moment for events that are about to commit."""
-    on_tick: bool = False
-    """Other processes are fetching at this moment too."""
+    large: list[Gap] = field(default_factory=list)
+    """These may have large windows."""
+
+
+class Fetches(Struct, frozen=True):
+    """One round's, for the partitions that one node leads."""
+
+    fetches: list[Fetch]
 
 
 class Refusal(Struct, frozen=True):
@@ -92,12 +98,19 @@ class Update(Struct, frozen=True):
     """Provisional minutes, each with subjects and their campaigns as JSON."""
     large: list[Subject]
     """Those with a window that is left out for its size."""
+    sizes: list[tuple[Subject, int]]
+    """How many bytes it holds for each of `Fetch.large`."""
     refused: list[tuple[Subject, Refusal]]
     """Those that are too large even for a stream."""
     full: bool = False
     """Further windows were left out for lack of room."""
     by_replica: bool = False
     """It stands in for a leader, and can't say that it is current."""
+
+
+class Fetched(Struct, frozen=True):
+    updates: list[Update | None]
+    """None where the node can't answer as the leader just now."""
 
 
 class Load(Read, frozen=True):

@@ -1,8 +1,8 @@
 """Reads of recent minutes, which are answered from the cache."""
 
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import lru_cache
 from typing import NamedTuple
 
 from kestrel.errors import KestrelError
@@ -10,28 +10,17 @@ from kestrel.serving import source
 from kestrel.serving.cache import Cache
 from kestrel.serving.calendar import check_range
 from kestrel.serving.messages import Subject
-from kestrel.serving.stream import Moment
+from kestrel.serving.render import Moment
 from kestrel.serving.windows import check_kept
 
 MOST_WINDOWS = 180
+Minutes = range
 
 
-class Minutes(NamedTuple):
-    start: int
-    end: int
-    ordered: tuple[int, ...]
-    members: frozenset[int]
-
-
-@lru_cache(maxsize=256)
-def minutes_of(start: int, end: int) -> Minutes:
-    return Minutes(start, end, tuple(range(start, end)), frozenset(range(start, end)))
-
-
-def polled_minutes(start: int, end: int) -> Minutes | None:
+def polled_minutes(start: int, end: int) -> range | None:
     """None unless a cache can hold them."""
     check_range(start, end)
-    return minutes_of(start, end) if 0 < end - start <= MOST_WINDOWS else None
+    return range(start, end) if 0 < end - start <= MOST_WINDOWS else None
 
 
 class Question(NamedTuple):
@@ -40,8 +29,7 @@ class Question(NamedTuple):
     advertiser: str
     partition: int
     subject: Subject
-    minutes: Minutes
-    opening: bytes
+    minutes: range
 
 
 Outcome = bytes | KestrelError | None
@@ -50,24 +38,33 @@ Outcome = bytes | KestrelError | None
 
 @dataclass(slots=True, eq=False)
 class Poll:
-    question: Question
+    partition: int
+    subject: Subject
+    minutes: range
     after: int | None
     respond: Callable[[Outcome], None]
-    arrived: float = 0.0
+    arrived: float
 
-    def outcome(self, cache: Cache, moment: Moment, now: float) -> Outcome:
-        """From the cache's position. None if a window is unknown."""
-        _, partition, subject, minutes, opening = self.question
-        mark = moment.mark
+    def answer(self, cache: Cache, moment: Moment) -> int | None:
+        """Responds from the cache's position, and returns the size. None if a window is unknown."""
+        mark, minutes = moment.mark, self.minutes
         try:
             if self.after is not None and (self.after > mark.position or mark.lost):
-                source.check_cursor(partition, self.after, mark)
+                source.check_cursor(self.partition, self.after, mark)
             if minutes.start < mark.floor or cache.outline.absent:
                 check_kept(mark.floor, minutes.start)
-                cache.outline.check_counted(minutes.start, minutes.end)
-            windows = cache.answer(cache.view(subject), minutes.ordered)
+                cache.outline.check_counted(minutes.start, minutes.stop)
+            windows = cache.answer(view := cache.view(self.subject), minutes).text(cache.open_version)
         except KestrelError as error:
-            return error
+            self.fail(error)
+            return 0
         except KeyError:
             return None
-        return b"".join((opening, moment.fields(now), windows, b"]}"))
+        self.respond(b"".join((view.opening, moment.fields(time.monotonic()), windows, b"]}")))
+        return len(windows)
+
+    def fail(self, error: KestrelError) -> None:
+        self.respond(error)
+
+    def pass_on(self) -> None:
+        self.respond(None)

@@ -5,8 +5,9 @@ from __future__ import annotations
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from functools import cache, partial
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
@@ -25,6 +26,8 @@ from kestrel.serving.messages import (
     LARGE_BYTES,
     Exact,
     Fetch,
+    Fetched,
+    Fetches,
     Gap,
     Interest,
     Load,
@@ -45,15 +48,19 @@ from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 from kestrel.workers.pool import Lane
 
+if TYPE_CHECKING:
+    from kestrel.partition.partition import Partition
+
 REPLY_BYTES = 2 * limits.MIB
 """A reply takes no further subject past this, which bounds its memory and the time that the loop spends on it."""
+LARGE_REPLY_BYTES = 8 * limits.MIB
+"""The same for large windows."""
 STREAMED_LIVE_BYTES = 64 * limits.MIB
 STREAMED_EXACT_BYTES = 128 * limits.MIB
 _LARGE_ROWS = LARGE_BYTES // SHORTEST_ROW_BYTES
-COMMIT_WAIT_S = 0.125
-"""An update of streams follows the gateways' flush, and waits for those events rather than leave them to the next."""
-_WRITES_IN_FLUSH = 3
-_GATHER_S = 0.003
+_STREAMED_ROWS = STREAMED_LIVE_BYTES // SHORTEST_ROW_BYTES
+_STRAGGLER_S = 0.05
+"""How long a reply waits for its other partitions, once one has confirmed its leadership."""
 _AT_ONCE = 128
 _CROWD = 8
 """A load for this many streams starts their own worker. Until then they share the one for queries."""
@@ -61,48 +68,59 @@ _ADVICE = "use top, one campaign or a later from"
 
 
 def install(node: Host) -> None:
-    waits = source.Shared(node, partial(_confirm_soon, node)), source.Shared(node, partial(_settle, node))
-    node.network.handle(Fetch, partial(_fetch, node, *waits, asyncio.Lock()))
+    node.network.handle(Fetches, partial(_fetch_all, node))
+    node.network.handle(Fetch, partial(_stand_in, node))
     node.network.handle(Load, partial(_load, node))
 
 
-async def _confirm_soon(node: Host, number: int, begin: Callable[[], None]) -> None:
-    """One check of leadership for all the fetches that arrive within a moment. It begins after the last of them."""
-    await asyncio.sleep(_GATHER_S)
-    begin()
-    await source.confirmed(node, number)
+async def _fetch_all(node: Host, request: Fetches) -> Fetched:
+    source.check_open(node)
+    confirmed = await _confirm(node, {fetch.partition for fetch in request.fetches if fetch.confirm})
+    updates: list[Update | None] = []
+    for fetch in request.fetches:
+        if updates:
+            await asyncio.sleep(0)
+        updates.append(None)
+        if fetch.partition in confirmed or not fetch.confirm:
+            with contextlib.suppress(NotLeader):
+                updates[-1] = _read(partition := node.leading(fetch.partition), fetch, fetch.confirm)
+                if (replay := partition.timeline.replay) and replay.governs is not None and not fetch.confirm:
+                    node.workers.prepare("stream")  # So that polls don't wait behind the streams' loads at its switch.
+    return Fetched(updates)
 
 
-async def _settle(node: Host, number: int, _: Callable[[], None]) -> None:
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(COMMIT_WAIT_S):
-            # A gateway that is late for the write gets one of its own, which would otherwise wait a whole update.
-            for _write in range(_WRITES_IN_FLUSH):
-                await node.leading(number).intake.settled(source.PATIENCE_S)
-    if (replay := node.leading(number).timeline.replay) and replay.governs is not None:
-        node.workers.prepare("stream")  # So that polls don't wait behind the streams' reading at its switch.
+async def _confirm(node: Host, numbers: set[int]) -> set[int]:
+    """Those of the partitions that this node still leads. One without a quorum must not hold up the others."""
+
+    async def check(number: int) -> set[int]:
+        try:
+            await source.confirmed(node, number)
+        except NotLeader:
+            return set()
+        return {number}
+
+    if len(numbers) <= 1:
+        return await check(*numbers) if numbers else numbers
+    checks = [asyncio.create_task(check(number)) for number in sorted(numbers)]
+    try:
+        for first in asyncio.as_completed(checks):
+            if await first:
+                break
+        done, _ = await asyncio.wait(checks, timeout=_STRAGGLER_S)
+        return {number for each in done for number in each.result()}
+    finally:
+        for each in checks:
+            each.cancel()
 
 
-async def _fetch(
-    node: Host, checks: source.Shared, settling: source.Shared, line: asyncio.Lock, fetch: Fetch
-) -> Update:
-    if fetch.at_least is not None:
-        partition = await source.partition_for(node, fetch, END_OF_TIME)
-    else:
-        source.check_open(node)
-        # While events are on their way the loop's turns are long, and gather enough by themselves.
-        if fetch.confirm and fetch.on_tick and not node.leading(fetch.partition).intake.bytes:
-            await checks.join(fetch.partition)
-        elif fetch.confirm:
-            await source.confirmed(node, fetch.partition)
-        if fetch.settle:
-            await settling.join(fetch.partition)
-            # All updates are due at once. With a turn of the loop each, polls and senders don't wait for them all.
-            async with line:
-                await asyncio.sleep(0)
-        partition = node.leading(fetch.partition)
-    if partition.timeline.position < fetch.since and not (fetch.confirm and fetch.at_least is None):
-        raise NotLeader(f"{node.name} has not reached position {fetch.since}")
+async def _stand_in(node: Host, fetch: Fetch) -> Update:
+    return _read(await source.partition_for(node, fetch, END_OF_TIME), fetch, False)
+
+
+def _read(partition: Partition, fetch: Fetch, is_current: bool) -> Update:
+    """Only a confirmed leader can say that the log has lost the sender's position."""
+    if partition.timeline.position < fetch.since and not is_current:
+        raise NotLeader(f"this replica has not reached position {fetch.since}")
     return update(partition.state, source.fold_of(partition), fetch, source.watermark(partition, fetch))
 
 
@@ -123,13 +141,16 @@ def update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Update:
     labels = None
     if not since or since < feed.revised or fetch.closed_until != timeline.closed_until:
         labels = replace(outline(timeline, 0, END_OF_TIME), exempt={}, announced=())
-    reply = _Windows(timeline, fold)
-    for interest in fetch.interests if changed else ():
-        reply.add_changed(interest, changed or {})
+    reply = _Windows(timeline, fold, changed or {})
     for gap in fetch.gaps:
         reply.fill(gap)
+    for interest in fetch.interests:
+        reply.add_changed(interest)
+    full, reply.room = reply.room <= 0, LARGE_REPLY_BYTES
+    for gap in fetch.large:
+        reply.fill_large(gap)
     windows = [(minute, [*each], [*each.values()]) for minute, each in reply.by_minute.items() if each]
-    left_out = list(reply.large), reply.refused, reply.room <= 0
+    left_out = list(reply.large), reply.sizes, reply.refused, full
     changed = changed if since else None
     return Update(mark, labels, changed, amended or [], doubtful, windows, *left_out, fetch.at_least is not None)
 
@@ -137,37 +158,46 @@ def update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Update:
 class _Windows:
     """Renders each window that one fetch asks for once, until the reply is full."""
 
-    def __init__(self, timeline: Timeline, fold: Fold) -> None:
+    def __init__(self, timeline: Timeline, fold: Fold, changed: dict[int, list[str]]) -> None:
         self._exact_until, self._fold = timeline.exact_until, fold
+        self._changed = {minute: set(names) for minute, names in changed.items() if minute >= timeline.exact_until}
         self.room = REPLY_BYTES
         self.by_minute: defaultdict[int, dict[Subject, bytes]] = defaultdict(dict)
         self.large: dict[Subject, None] = {}
+        self.sizes: list[tuple[Subject, int]] = []
         self.refused: list[tuple[Subject, Refusal]] = []
 
-    def add_changed(self, interest: Interest, changed: dict[int, list[str]]) -> None:
-        for minute, names in changed.items():
-            if max(interest.start, self._exact_until) <= minute < interest.end:
-                advertisers = set(names)
+    def add_changed(self, interest: Interest) -> None:
+        for minute, advertisers in self._changed.items():
+            if interest.start <= minute < interest.end:
                 self._add_many(minute, [*filter(advertisers.__contains__, interest.advertisers)])
                 self._add_small(minute, [each for each in interest.selections if each.advertiser in advertisers])
 
     def fill(self, gap: Gap) -> None:
-        minutes = [minute for minute in gap.minutes if minute >= self._exact_until]
-        if not gap.streamed:
-            for minute in minutes:
+        for minute in (*self._changed_in(gap), *gap.minutes):
+            if minute >= self._exact_until:
                 self._add_small(minute, (gap.subject,))
-        elif self.room > 0:
-            # A stream needs all its changed windows from one position, so these are not cut short.
-            windows, size = {}, 0
-            for minute in minutes:
-                windows[minute] = self._render(gap.subject, minute)
-                self.room -= len(windows[minute])
-                if (size := size + len(windows[minute])) > STREAMED_LIVE_BYTES:
-                    reason = f"the provisional counts would take over {STREAMED_LIVE_BYTES >> 20} MiB; {_ADVICE}"
-                    self.refused.append((gap.subject, Refusal(reason)))
-                    return
-            for minute, campaigns in windows.items():
-                self.by_minute[minute][gap.subject] = campaigns
+
+    def fill_large(self, gap: Gap) -> None:
+        """Those that changed come together. The others stay valid in the cache, so they may take several fetches."""
+        if self.room <= 0:
+            return
+        changed, size = self._changed_in(gap), 0
+        others = [minute for minute in gap.minutes if minute >= self._exact_until and minute not in changed]
+        if isinstance(gap.subject, str) and self._fold.size(gap.subject, gap.start, END_OF_TIME) > _STREAMED_ROWS:
+            reason = f"the provisional counts would take over {STREAMED_LIVE_BYTES >> 20} MiB; {_ADVICE}"
+            self.refused.append((gap.subject, Refusal(reason)))
+            return
+        for index, minute in enumerate(changed + others):
+            if index > len(changed) and size > self.room:
+                break
+            size += len(self.by_minute[minute].setdefault(gap.subject, self._render(gap.subject, minute)))
+        self.room -= size
+        self.sizes.append((gap.subject, size))
+
+    def _changed_in(self, gap: Gap) -> list[int]:
+        advertiser = selection_of(gap.subject).advertiser
+        return [minute for minute, names in self._changed.items() if minute >= gap.start and advertiser in names]
 
     def _add_many(self, minute: int, advertisers: list[str]) -> None:
         """Nearly always all are small and there is room, and then no Python code runs for each."""

@@ -15,13 +15,12 @@ from kestrel.names import partition_of
 from kestrel.resources import runnable_s
 from kestrel.serving import counts, shares, source
 from kestrel.serving.calendar import check_range
-from kestrel.serving.channel import Channel, Memory
+from kestrel.serving.channel import Memory
 from kestrel.serving.host import Asker
 from kestrel.serving.messages import Selection, Subject
-from kestrel.serving.pace import BEAT_S, LOOP_SHARE, SWEEP_S, Pace, until_sweep
 from kestrel.serving.poll import Outcome, Poll, Question, polled_minutes
 from kestrel.serving.polling import PollChannel
-from kestrel.serving.render import answer_opening
+from kestrel.serving.rounds import UPDATE_S, Rounds
 from kestrel.serving.stream import LAST_HOUR, Stream
 from kestrel.serving.streaming import StreamChannel
 from kestrel.serving.tops import LARGEST_TOP, Tops
@@ -38,12 +37,11 @@ class Allowance:
 
     busy: float
     """Past this share of the time, the heaviest readers are refused."""
-    streams: float
     cache_bytes: int
 
 
-OWN_PROCESS = Allowance(0.95, 0.5, 256 * limits.MIB)
-BESIDE_INGEST = Allowance(0.6, LOOP_SHARE, 128 * limits.MIB)
+OWN_PROCESS = Allowance(0.95, 256 * limits.MIB)
+BESIDE_INGEST = Allowance(0.6, 128 * limits.MIB)
 
 
 class OverShare(Overloaded):
@@ -57,11 +55,12 @@ class Reads:
         self._polls: dict[int, PollChannel] = {}
         self._streams: dict[tuple[int, bool], StreamChannel] = {}
         """By partition, and whether it stands by for streams that resume while the usual one is stalled."""
-        self.pace, self._memory = Pace(BEAT_S, allowance.streams), Memory(allowance.cache_bytes)
+        self.rounds, self._memory = Rounds(host), Memory(allowance.cache_bytes)
         self.shares = shares.Shares(allowance.busy)
         self._in_use = asyncio.Event()
         self._tops = Tops(host)
         host.spawn(self._sweep())
+        host.spawn(self.rounds.run())
         host.spawn(self._tops.run())
 
     @property
@@ -79,13 +78,14 @@ class Reads:
         advertiser, minutes = request.advertiser, polled_minutes(request.minute("from"), request.minute("to"))
         if minutes is None:
             return None
-        return Question(advertiser, self._partition(advertiser), _subject(request), minutes, answer_opening(advertiser))
+        return Question(advertiser, self._partition(advertiser), _subject(request), minutes)
 
     def poll(self, question: Question, after: int | None, respond: Callable[[Outcome], None]) -> None:
         """Calls `respond` once, perhaps at once."""
         if self._admit(question.advertiser, shares.POLL):
-            partition = question.partition
-            (self._polls.get(partition) or self._poll_channel(partition)).poll(Poll(question, after, respond))
+            _, partition, subject, minutes = question
+            poll = Poll(partition, subject, minutes, after, respond, time.monotonic())
+            (self._polls.get(partition) or self._poll_channel(partition)).add(poll)
         else:
             respond(OverShare())
 
@@ -109,10 +109,8 @@ class Reads:
         # A browser that reconnects repeats its first address, and adds the newer cursor as a header.
         given = (request.query.get("after"), request.headers.get("last-event-id") or None)
         after = max((cursor for cursor in map(source.parse_cursor, given) if cursor is not None), default=None)
-        advertiser, opened = request.advertiser, asyncio.get_running_loop().create_future()
-        stream = Stream(_subject(request), start, after, answer_opening(advertiser), opened)
-        stream.shown = {} if request.flag("delta") else None
-        stream.feed.takes_advice = request.flag("advice")
+        advertiser, stream = request.advertiser, Stream(_subject(request), start, after, request.flag("delta"))
+        stream.takes_advice = request.flag("advice")
         if not self._admit(advertiser, shares.STREAM):
             raise OverShare()
         channel = self._stream_channel(partition := self._partition(advertiser), False)
@@ -128,14 +126,13 @@ class Reads:
                 raise Invalid(f"a stream's top may be {LARGEST_TOP:,} at most; leave it out to get every campaign")
             await self._tops.add(stream, partition, top.count, channel.redirect)
         channel.add(stream)
-        self._in_use.set()
         try:
-            if error := await stream.opened:
+            if error := await stream.ready:
                 raise error
         except asyncio.CancelledError:
-            stream.feed.close()
+            stream.close()
             raise
-        return stream.feed
+        return stream
 
     async def long_read(self, request: Request) -> Reply:
         if not self._admit(request.advertiser, shares.LONG_READ):
@@ -154,31 +151,26 @@ class Reads:
         return partition_of(advertiser, self._host.view.settings.partitions)
 
     def _poll_channel(self, partition: int) -> PollChannel:
-        self._polls[partition] = channel = PollChannel(self._host, partition, self._memory, self.shares)
-        self._start(channel)
+        self._polls[partition] = channel = PollChannel(self._host, partition, self._memory, self.rounds.wake)
+        self.rounds.channels.append(channel)
         return channel
 
     def _stream_channel(self, partition: int, standby: bool) -> StreamChannel:
         if (channel := self._streams.get((partition, standby))) is None:
-            channel = self._streams[partition, standby] = StreamChannel(self._host, partition, self._memory, self.pace)
-            self._start(channel)
+            channel = StreamChannel(self._host, partition, self._memory, self.rounds.wake)
+            self._streams[partition, standby] = channel
+            self.rounds.channels.append(channel)
         return channel
-
-    def _start(self, channel: Channel) -> None:
-        for work in channel.tasks():
-            self._host.spawn(work)
 
     async def _sweep(self) -> None:
         while await self._in_use.wait():
             self._in_use.clear()
             began, worked = time.monotonic(), runnable_s()
-            await asyncio.sleep(until_sweep())
+            await asyncio.sleep(UPDATE_S)
             now = time.monotonic()
-            if now - began > SWEEP_S / 2:
+            if now - began > UPDATE_S / 2:
                 # On a crowded machine, a process is saturated long before it has had a whole core.
                 self.shares.review(min(1.0, (runnable_s() - worked) / (now - began)))
-            if [channel for channel in (*self._polls.values(), *self._streams.values()) if channel.sweep(now)]:
-                self._in_use.set()
 
 
 def _subject(request: Request) -> Subject:

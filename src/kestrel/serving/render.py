@@ -8,10 +8,12 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from kestrel import limits
+from kestrel import limits, metrics
 from kestrel.times import format_minute, format_time
 
 EMPTY = b"{}"
+MESSAGE_END = b"]}\n\n"
+AGE_STEP_S = 0.02
 
 CSV_HEADER = (
     b"advertiser,campaign,start,end,kind,closed,version,epoch,"
@@ -109,6 +111,25 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
             f'"exact_until":"{format_minute(max(self.exact_until, self.floor))}",'
             f'"floor":"{format_minute(self.floor)}","windows":['
         ).encode()
+
+
+class Moment:
+    """A snapshot as a gateway knows it: it ages from before the request that fetched it."""
+
+    def __init__(self, mark: Watermark, began: float) -> None:
+        self.mark, self._began = mark, began
+        self.event = b"id: %d\ndata: " % mark.position
+        self._fields, self.stale, self._valid_until = b"", False, float("-inf")
+
+    def fields(self, now: float) -> bytes:
+        """Read the clock for each answer, just before writing it: the process may be paused between any two."""
+        if now > self._valid_until:
+            self._valid_until = now + AGE_STEP_S  # The age is rounded up, so that one text serves many answers.
+            age_ms = self.mark.age_after(self._valid_until - self._began)
+            self._fields, self.stale = self.mark.fields(age_ms), is_stale(age_ms)
+        if self.stale:
+            metrics.STALE_ANSWERS.inc()
+        return self._fields
 
 
 def is_stale(age_ms: int | None) -> bool:

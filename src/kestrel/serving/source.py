@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from msgspec import Struct
@@ -100,37 +101,6 @@ async def confirmed(node: Host, number: int) -> Partition:
     return partition
 
 
-class Shared:
-    """Runs one wait for all who join it, in each partition. The wait calls its argument to take no one else in."""
-
-    def __init__(self, node: Host, wait: Callable[[int, Callable[[], None]], Awaitable[None]]) -> None:
-        self._node, self._wait = node, wait
-        self._open: dict[int, list[asyncio.Future[KestrelError | None]]] = {}
-
-    async def join(self, number: int) -> None:
-        if (joined := self._open.get(number)) is None:
-            joined = self._open[number] = []
-            self._node.spawn(self._run(number, joined))
-        joined.append(ended := asyncio.get_running_loop().create_future())
-        if error := await ended:
-            raise NotLeader(str(error))
-
-    async def _run(self, number: int, joined: list[asyncio.Future[KestrelError | None]]) -> None:
-        def close() -> None:
-            if self._open.get(number) is joined:
-                del self._open[number]
-
-        failure = None
-        try:
-            await self._wait(number, close)
-        except KestrelError as error:
-            failure = error
-        close()
-        for ended in joined:
-            if not ended.done():
-                ended.set_result(failure)
-
-
 async def partition_for(node: Host, read: Read, end: int) -> Partition:
     """The local replica, if it may answer `read` for the minutes before `end`."""
     check_open(node)
@@ -160,11 +130,25 @@ def watermark(partition: Partition, read: Read | None = None) -> Watermark:
 
 async def ask(node: Asker, read: Read, reply_type: type[T], after: int | None) -> tuple[T, float]:
     """Returns the reply, and a monotonic time that lies before its snapshot."""
+
+    async def instead() -> T:
+        """The call to the leader goes on meanwhile, or a busy leader would be given the same work twice."""
+        leaderless = asyncio.create_task(_until_leaderless(node, read.partition, PATIENCE_S))
+        try:
+            if after is not None:
+                with contextlib.suppress(Leaderless):
+                    return await ask_replicas(node, read, reply_type, after)
+            await leaderless
+            raise unanswered(read.partition, after)
+        finally:
+            leaderless.cancel()
+
     leader, began = node.leaders.leader_of(read.partition), time.monotonic()
-    reply = await _ask_once(node, read, reply_type, after)
+    call = partial(node.leaders.call, read.partition, read, reply_type, READ_TIMEOUT_S, bulk=True)
+    reply = await _hedged(call(), instead)
     if node.leaders.leader_of(read.partition) != leader and time.monotonic() - began > 1:
         # The wait for the takeover would count towards the age of an answer that is in fact fresh.
-        began, reply = time.monotonic(), await _ask_once(node, read, reply_type, after)
+        began, reply = time.monotonic(), await _hedged(call(), instead)
     return reply, began
 
 
@@ -172,16 +156,39 @@ async def ask_leader(
     node: Asker, partition: int, request: Struct, reply_type: type[T], timeout: float = READ_TIMEOUT_S
 ) -> T:
     """For long work that is safe to repeat. It fails within seconds if there is no leader, whatever the timeout."""
-    call = asyncio.create_task(node.leaders.call(partition, request, reply_type, timeout, bulk=True))
-    watch = asyncio.create_task(_until_leaderless(node, partition, PATIENCE_S))
+
+    async def instead() -> T:
+        await _until_leaderless(node, partition, PATIENCE_S)
+        raise Leaderless(f"partition {partition} has no leader with a quorum; try again, or see /v1/status")
+
+    return await _hedged(node.leaders.call(partition, request, reply_type, timeout, bulk=True), instead)
+
+
+async def _hedged(call: Awaitable[T], instead: Callable[[], Coroutine[Any, Any, T]]) -> T:
+    """The outcome of `call`, or of `instead` if that ends first. Most calls end before it starts, and need no task."""
+    loop, hedges, ended = asyncio.get_running_loop(), list[asyncio.Task[T]](), False
+
+    def start() -> None:
+        hedges.append(loop.create_task(instead()))
+        hedges[0].add_done_callback(interrupt)
+
+    def interrupt(hedge: asyncio.Task[T]) -> None:
+        if not hedge.cancelled():
+            hedge.exception()  # It may never be asked for.
+            if not ended:
+                deadline.reschedule(0)
+
+    timer = loop.call_later(_CHECK_EVERY_S, start)
     try:
-        await asyncio.wait((call, watch), return_when=asyncio.FIRST_COMPLETED)
-        if not call.done():
-            raise Leaderless(f"partition {partition} has no leader with a quorum; try again, or see /v1/status")
-        return call.result()
+        async with asyncio.timeout(None) as deadline:
+            return await call
+    except TimeoutError:
+        return hedges[0].result()
     finally:
-        call.cancel()
-        watch.cancel()
+        ended = True
+        timer.cancel()
+        for hedge in hedges:
+            hedge.cancel()
 
 
 def unanswered(partition: int, after: int | None) -> Unavailable:
@@ -192,40 +199,26 @@ def unanswered(partition: int, after: int | None) -> Unavailable:
     return Unavailable(f"partition {partition} has no leader with a quorum{advice}")
 
 
-async def _ask_once(node: Asker, read: Read, reply_type: type[T], after: int | None) -> T:
-    """The call to the leader is never dropped for another, or a busy leader would be given the same work twice."""
-    attempts = [ask_leader(node, read.partition, read, reply_type)]
-    if after is not None:
-        attempts.append(_ask_replicas(node, replace(read, at_least=after), reply_type))
-    return await _first(attempts, Leaderless, unanswered(read.partition, after))
-
-
-async def _ask_replicas(node: Asker, read: Read, reply_type: type[T]) -> T:
+async def ask_replicas(node: Asker, read: Read, reply_type: type[T], at_least: int) -> T:
     """Waits until the leader is in doubt. Then asks every replica at once, so that paused ones cost no time."""
     await _until_leaderless(node, read.partition, _CONFIRM_TIMEOUT_S)
-    route = node.view.routes.get(read.partition)
+    route, read = node.view.routes.get(read.partition), replace(read, at_least=at_least)
     names = route.nodes if route else ()
-    calls = [node.network.call(name, read, reply_type, PATIENCE_S, bulk=True) for name in names]
-    return await _first(calls, Unavailable, Leaderless("no replica could answer"))
+    calls = [asyncio.create_task(node.network.call(name, read, reply_type, PATIENCE_S, bulk=True)) for name in names]
+    try:
+        for call in asyncio.as_completed(calls):
+            with contextlib.suppress(Unavailable):
+                return await call
+        raise Leaderless("no replica could answer")
+    finally:
+        for call in calls:
+            call.cancel()
+        await asyncio.gather(*calls, return_exceptions=True)
 
 
 async def _until_leaderless(node: Asker, partition: int, patience: float) -> None:
     """A slow answer may be a heavy one, so only a failed check says that the leader is gone."""
     with contextlib.suppress(KestrelError):
         while True:
-            await asyncio.sleep(_CHECK_EVERY_S)
             await node.leaders.call(partition, Confirm(partition), bool, patience)
-
-
-async def _first(attempts: list[Coroutine[Any, Any, T]], passed_over: type[Exception], otherwise: Exception) -> T:
-    """The first result, or the first error that is not to be passed over. The other attempts are cancelled."""
-    tasks = [asyncio.create_task(attempt) for attempt in attempts]
-    try:
-        for task in asyncio.as_completed(tasks):
-            with contextlib.suppress(passed_over):
-                return await task
-        raise otherwise
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+            await asyncio.sleep(_CHECK_EVERY_S)

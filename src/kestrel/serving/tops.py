@@ -67,9 +67,9 @@ class Tops:
             await asyncio.sleep(REVIEW_S)
             now = time.monotonic()
             for stream, follower in list(self._followers.items()):
-                if stream.feed.closed:
+                if stream.closed:
                     del self._followers[stream]
-                elif stream.opened.done() and stream not in self._choosing:
+                elif stream.started and stream not in self._choosing:
                     windows = stream.view.counts.values()
                     follower.has_others = follower.has_others or not all(w.endswith(NO_OTHERS) for w in windows)
                     if follower.has_others and now >= follower.due and len(self._choosing) < _AT_ONCE:

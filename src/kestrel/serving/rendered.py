@@ -1,0 +1,48 @@
+"""A poll's windows as text, with their entity tag and their compressed form. Each is made once for each change."""
+
+import struct
+import zlib
+
+from xxhash import xxh3_64_hexdigest
+
+_GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
+_LAST_BLOCK = b"\x01\0\0\xff\xff"
+
+
+class Rendered:
+    """An open window's version follows the log, so the text is kept in parts, cut where that `version` goes."""
+
+    __slots__ = ("_deflated", "_parts", "_width", "labelled_at", "minutes", "size", "tag")
+
+    def __init__(self, text: bytes, version: bytes, minutes: range, labelled_at: int) -> None:
+        self.minutes, self.labelled_at, self.size = minutes, labelled_at, len(text)
+        self._parts = text.split(version) if version else [text]
+        self.tag = b'W/"%b"' % xxh3_64_hexdigest(b"".join(self._parts)).encode()
+        self._deflated: list[bytes] = []
+        self._width = 0
+
+    def text(self, version: bytes) -> bytes:
+        return version.join(self._parts)
+
+    def gzip(self, before: bytes, version: bytes, after: bytes) -> bytes:
+        """`before + text(version) + after`. What varies goes between the compressed parts as stored blocks."""
+        if self._width != len(version):
+            self._deflate(len(version))
+        text = self.text(version)
+        checksum = zlib.crc32(after, zlib.crc32(text, zlib.crc32(before)))
+        trailer = struct.pack("<II", checksum, len(before) + len(text) + len(after))
+        blocks = _stored(before), _stored(version).join(self._deflated), _stored(after)
+        return b"".join((_GZIP_HEADER, *blocks, _LAST_BLOCK, trailer))
+
+    def _deflate(self, width: int) -> None:
+        """Zeros stand in for each version. JSON has none, so later parts refer back past them, and never into them."""
+        compressor, self._deflated, self._width = zlib.compressobj(1, wbits=-13, memLevel=5), [], width
+        for part in self._parts:
+            self._deflated.append(compressor.compress(part) + compressor.flush(zlib.Z_SYNC_FLUSH))
+            compressor.compress(bytes(width))
+            compressor.flush(zlib.Z_SYNC_FLUSH)
+
+
+def _stored(data: bytes) -> bytes:
+    """A block without compression (RFC 1951, section 3.2.4), of under 64 KiB."""
+    return struct.pack("<BHH", 0, len(data), len(data) ^ 0xFFFF) + data

@@ -1,0 +1,120 @@
+"""Fetches from the change feeds for all of a process's channels, with one message to each leading node in a round."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+from collections import defaultdict
+
+from kestrel.errors import KestrelError, NotLeader, Unconfirmed, Unreachable
+from kestrel.serving import source
+from kestrel.serving.channel import Channel
+from kestrel.serving.host import Asker
+from kestrel.serving.messages import Fetch, Fetched, Fetches, Update
+from kestrel.times import until_next
+
+TICK_S = 0.025
+"""The time between rounds while readers keep coming. Ticks follow the wall clock, so that all processes' fetches reach
+a leader together, and one check of its leadership serves them all."""
+UPDATE_S, SLOWEST_UPDATE_S = 0.15, 0.6
+"""The time between a stream's messages: most of its delay, and of its cost. `journal/streams.md` has the trade-off."""
+DOUBT_S = 0.25
+"""After this long without an answer, the replicas are asked who leads, and to stand in for readers with a cursor."""
+FETCH_TIMEOUT_S = 10.0
+
+
+class Rounds:
+    def __init__(self, host: Asker) -> None:
+        self._host = host
+        self.channels: list[Channel] = []
+        self.slowed = False
+        """While the machine sheds reads, the time between updates grows by a tick with each."""
+        self._woken = asyncio.Event()
+        self.wake = self._woken.set
+        self._timer: asyncio.TimerHandle | None = None
+        self._asked: dict[Channel, tuple[str, Fetch]] = {}
+        """The node whose reply each channel waits for, and the fetch."""
+        self._stand_ins: dict[Channel, asyncio.Task[None]] = {}
+        self._update_s, self._update_at, self._review_at = UPDATE_S, 0.0, 0.0
+
+    async def run(self) -> None:
+        readers = 0
+        while await self._woken.wait():
+            # A client that reads alone would gain nothing by waiting for others.
+            if readers > 1 and time.monotonic() < self._review_at - TICK_S / 2:
+                await asyncio.sleep(until_next(TICK_S))
+            self._woken.clear()
+            readers, now = sum(channel.waiting for channel in self.channels), time.monotonic()
+            if now > self._review_at - TICK_S / 2:
+                self._review(now)
+            self._fetch(now)
+
+    def _review(self, now: float) -> None:
+        if update := now > self._update_at - TICK_S / 2:
+            self._update_s = min(self._update_s + TICK_S, SLOWEST_UPDATE_S) if self.slowed else UPDATE_S
+            self._update_at = now + self._update_s
+        in_use = [channel for channel in self.channels if channel.review(now, update)]
+        self._review_at = min(self._update_at, now + UPDATE_S) if in_use else 0.0
+
+    def _fetch(self, now: float) -> None:
+        batches: defaultdict[tuple[str, bool], dict[Channel, Fetch]] = defaultdict(dict)
+        leaders, stalled = self._host.leaders, False
+        for channel in self.channels:
+            leader, (asked, fetch) = leaders.leader_of(channel.partition), self._asked.get(channel, ("", None))
+            if fetch is None or asked != leader:  # A frozen node would hold the old fetch until its time-out.
+                self._asked.pop(channel, None)
+                if (fetch := channel.request()) is None:
+                    channel.unanswered_since = None
+                    continue
+                if leader:
+                    self._asked[channel] = leader, fetch
+                    batches[leader, bool(fetch.large)][channel] = fetch
+            if channel.unanswered_since is None:
+                channel.unanswered_since = now
+                continue
+            stalled = True
+            if now > channel.unanswered_since + DOUBT_S:
+                leaders.doubt(channel.partition)
+                if channel not in self._stand_ins and (cursors := channel.cursors()):
+                    self._stand_ins[channel] = self._host.spawn(self._ask_replicas(channel, fetch, min(cursors)))
+        for (leader, bulk), batch in batches.items():
+            self._host.spawn(self._ask_leader(leader, batch, bulk))
+        if self._review_at:
+            self._wake_in(TICK_S if stalled else self._review_at - now)
+
+    def _wake_in(self, delay_s: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(delay_s, self.wake)
+
+    async def _ask_leader(self, leader: str, batch: dict[Channel, Fetch], bulk: bool) -> None:
+        sent, request = time.monotonic(), Fetches([*batch.values()])
+        outcomes: list[Update | KestrelError | None] = [None] * len(batch)
+        try:
+            outcomes = [*(await self._host.network.call(leader, request, Fetched, FETCH_TIMEOUT_S, bulk)).updates]
+        except (NotLeader, Unreachable, Unconfirmed):
+            pass
+        except KestrelError as error:
+            outcomes = [error] * len(batch)
+        for (channel, fetch), outcome in zip(batch.items(), outcomes, strict=True):
+            if self._asked.get(channel, ("", None))[1] is not fetch:
+                continue
+            del self._asked[channel]
+            if isinstance(outcome, Update):
+                if stand_in := self._stand_ins.pop(channel, None):
+                    stand_in.cancel()
+                channel.unanswered_since = None
+                channel.take(fetch, outcome, sent)
+                continue
+            if outcome is not None:
+                channel.refuse(outcome)
+            self._host.leaders.doubt(channel.partition)
+            self._wake_in(TICK_S)
+
+    async def _ask_replicas(self, channel: Channel, fetch: Fetch, cursor: int) -> None:
+        with contextlib.suppress(KestrelError):
+            update = await source.ask_replicas(self._host, fetch, Update, max(cursor, fetch.since))
+            self._asked.pop(channel, None)
+            channel.take(fetch, update, time.monotonic())
+        del self._stand_ins[channel]
