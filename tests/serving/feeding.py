@@ -57,8 +57,6 @@ class Server:
 
 
 class Reader:
-    congested = False
-
     def __init__(self, server: Server, subject: Subject, start: int, delta: bool = False) -> None:
         self._server, self._received = server, b""
         self.stream = Stream(subject, start, None, delta)

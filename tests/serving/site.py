@@ -11,7 +11,7 @@ from typing import Any
 from kestrel.http.messages import Request
 from kestrel.serving import direct, publish, source
 from kestrel.serving.messages import Fetches
-from kestrel.serving.reads import OWN_PROCESS, Reads
+from kestrel.serving.reads import Reads
 from kestrel.settings import MINUTE_MS
 from tests.serving.world import START, World
 
@@ -21,13 +21,11 @@ def request(**query: Any) -> Request:
 
 
 class Reader:
-    congested = False
-
     def __init__(self) -> None:
         self.received = b""
 
-    def push(self, data: bytes) -> None:
-        self.received += data
+    def push(self, *pieces: bytes) -> None:
+        self.received += b"".join(pieces)
 
     def end_stream(self) -> None:
         pass
@@ -52,7 +50,7 @@ class Site(Reader):
         self.handlers: dict[type, Any] = {}
         for module in publish, direct, source:
             module.install(self)
-        self.reads = Reads(self, OWN_PROCESS)
+        self.reads = Reads(self, 2**28)
 
     timeline = property(lambda self: self.state.timeline)
     doubt = prepare = listen = lambda *_: None

@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from kestrel.errors import Overloaded
 from kestrel.serving import stream, tops
 from kestrel.serving.reads import FEW_STREAMS
-from kestrel.serving.source import CursorAhead
 from kestrel.settings import MINUTE_MS
 from kestrel.timeline import records
 from kestrel.times import parse_minute
@@ -45,8 +44,7 @@ async def test_an_open_stream_ends_with_an_error_when_its_records_are_lost(site:
     await site.until(lambda: feed.closed)
     assert site.received.split(b"\n\n")[-2].startswith(b"event: error\n")
     assert site.messages()[-1]["type"] == "/problems/cursor-ahead-of-the-log"
-    with pytest.raises(CursorAhead):
-        await site.poll(after=cursor)
+    assert (await site.poll(after=cursor))["type"] == "/problems/cursor-ahead-of-the-log"
     assert (await site.poll())["cursor"] == cursor + 1000
 
 

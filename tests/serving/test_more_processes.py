@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from kestrel import resources
-from kestrel.gateway.pools import SHARED_CONNECTIONS, STREAMS_EACH
+from kestrel.gateway.readers import SHARED_CONNECTIONS, STREAMS_EACH
 from tests.cluster import KESTREL, Ports, event, wait_until
 from tests.launch.certificates import make_certificates
 from tests.serving.reading import MINUTE, Stream, impressions, this_minute

@@ -46,6 +46,9 @@ class Client:
         query = f"advertiser={self._advertiser}&from={self._now}&to={self._now + MINUTE}{more}"
         return f"GET /v1/counts?{query} HTTP/1.1\r\n{self._fields}\r\n".encode()
 
+    def stream(self) -> bytes:
+        return f"GET /v1/counts/stream?advertiser={self._advertiser} HTTP/1.1\r\n{self._fields}\r\n".encode()
+
     def post(self, name: str, padding: int = 0) -> bytes:
         body = json.dumps(event(name, self._advertiser, time=self._now)) + "\n" * padding
         return f"POST /v1/events HTTP/1.1\r\n{self._fields}Content-Length: {len(body)}\r\n\r\n{body}".encode()
@@ -113,6 +116,35 @@ def test_a_gateway_answers_while_its_serving_process_is_dead_or_frozen(cluster: 
     assert ok(cluster.get("/v1/status"))["summary"]["partitions_available"] == 1
 
 
+def test_a_hung_nodes_serving_process_ends_its_streams_and_stops_trusting_tokens(cluster: Cluster) -> None:
+    node = (serving := serving_process(cluster)).parent()
+    with closing(Client(cluster, "hung")) as client, closing(Client(cluster, "hung")) as streamed:
+        wait_until(lambda: client.count() == 0 and client.is_held_by(serving), "the connection to move")
+        streamed.socket.sendall(streamed.stream())
+        assert b" 200 " in streamed.socket.recv(1000)
+        node.suspend()
+        try:
+            while b"event: error" not in streamed.socket.recv(100_000):
+                pass
+            status, problem = client.ask(client.poll())
+            assert (status, "stopped answering" in problem["detail"]) == (503, True)
+        finally:
+            node.resume()
+        wait_until(lambda: client.ask(client.poll())[0] == 200, "it to be briefed again")
+    cluster.wait_healthy()
+
+
+def test_a_read_with_a_body_or_in_pieces_is_answered(cluster: Cluster) -> None:
+    with closing(Client(cluster, "pieces")) as client:
+        poll, post = client.poll(), client.post("e")
+        for piece in poll[:30], poll[30:-3], poll[-3:-1], poll[-1:] + post[:5], post[5:]:
+            client.socket.sendall(piece)
+            time.sleep(0.02)
+        assert ("windows" in client.answer()[1], client.answer()[1]["saved"]) == (True, 1)
+    with closing(Client(cluster, "pieces")) as client:
+        assert client.ask(client.poll()[:-2] + b"Content-Length: 2\r\n\r\n{}")[0] == 200
+
+
 def test_a_serving_process_stays_lean_and_its_streams_are_in_the_nodes_metrics(cluster: Cluster) -> None:
     with Stream(cluster, 0, advertiser="lean") as stream:
         stream.next()
@@ -123,7 +155,7 @@ def test_a_serving_process_stays_lean_and_its_streams_are_in_the_nodes_metrics(c
 def test_a_crowd_of_repeated_polls_sees_every_event_and_can_still_pipeline_post_and_be_revoked(
     cluster: Cluster,
 ) -> None:
-    """Enough connections poll at once for the process to park them, and to answer them by the short way."""
+    """Enough connections poll at once for the process to read them in batches."""
     issued, now = cluster.post("/v1/tokens", {"kind": "advertiser", "advertiser": "crowd"}).json(), this_minute()
     with ExitStack() as stack:
         tokens = [None] * 50 + [issued["token"]] * 150

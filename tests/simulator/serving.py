@@ -15,7 +15,7 @@ from kestrel.http.messages import Request
 from kestrel.names import partition_of
 from kestrel.serving import publish, source
 from kestrel.serving.messages import Fetched, Update
-from kestrel.serving.reads import COUNTS, OWN_PROCESS, STREAM, Reads
+from kestrel.serving.reads import COUNTS, STREAM, Reads
 from kestrel.times import parse_minute, parse_time
 from tests.simulator.clients import ADVERTISERS, HISTORY_MINUTES, Reader
 from tests.simulator.oracle import SLACK_MS, require
@@ -38,7 +38,7 @@ class ServingProcess:
         self.tasks = {}
         self.alive = True
         self.leaders = Leaders(self.view, self)
-        self.reads = Reads(self, OWN_PROCESS)
+        self.reads = Reads(self, 2**28)
         node.network.handle(Poll, self._answer)
 
     async def call(self, node, request, reply_type, timeout, bulk=False):
@@ -90,7 +90,6 @@ def installed():
     with contextlib.ExitStack() as stack:
         stack.enter_context(patch.object(Process, "__init__", start_with_serving))
         stack.enter_context(patch.object(Background, "prepare", lambda *_: None, create=True))
-        stack.enter_context(patch("kestrel.serving.reads.runnable_s", lambda: 0.0))
         for module in TIMED:
             stack.enter_context(patch(f"kestrel.{module}.time", clock))
         yield
@@ -150,6 +149,8 @@ class Poller(Dashboard):
             response = await call(world, "client", node, Poll(query=query), 4.0)
         except KestrelError:
             return False
+        if response.status != 200:
+            return False
         answer, _ = _answer_of(response.body)
         asked.confirmed = not with_cursor or answer.watermark.age_ms is not None
         oracle.answered(self, advertiser, answer, asked)
@@ -162,7 +163,7 @@ class Follower(Dashboard):
 
     def __init__(self, world, advertiser, delta):
         super().__init__(world)
-        self.advertiser, self.delta, self.congested = advertiser, delta, False
+        self.advertiser, self.delta = advertiser, delta
         self.as_of = 0
         self._shown, self._heard, self._saved = {}, 0.0, [(0, 0)]
 
@@ -182,11 +183,11 @@ class Follower(Dashboard):
     async def _follow(self, feed):
         world, self._shown = self.world, {}
         feed.attach(self)
-        while not feed.closed and (self.congested or world.loop.time() < self._heard + 2):
+        while not feed.closed and (feed.congested or world.loop.time() < self._heard + 2):
             await asyncio.sleep(0.25)
             self._saved.append((world.true_ms(), len(world.oracle.saved[self.partition(self.advertiser)])))
-            if world.random.random() < (0.2 if self.congested else 0.01):
-                self.congested, self._heard = not self.congested, world.loop.time()
+            if world.random.random() < (0.2 if feed.congested else 0.01):
+                feed.congested, self._heard = not feed.congested, world.loop.time()
         feed.close()
 
     def push(self, data):

@@ -3,8 +3,8 @@
 import asyncio
 import socket
 import struct
-from collections.abc import Iterator
-from typing import Any, TypeVar
+from collections.abc import Callable
+from typing import Generic, TypeVar, cast
 
 import msgspec
 from msgspec import Struct
@@ -16,6 +16,9 @@ from kestrel.settings import Settings
 
 T = TypeVar("T")
 
+BRIEF_EVERY_S = 0.5
+TRUSTED_S = 3.0
+"""A serving process that has had no briefing for this long may have missed a revocation."""
 _LENGTH = struct.Struct("<I")
 
 
@@ -30,7 +33,7 @@ class Setup(Struct, frozen=True):
 
 
 class Briefing(Struct, frozen=True):
-    """Sent when it changes, and now and then. Each is answered with a `Report`."""
+    """Sent when it changes, and every `BRIEF_EVERY_S`. Each is answered with a `Report`."""
 
     settings: Settings
     routes: list[Route]
@@ -41,13 +44,12 @@ class Briefing(Struct, frozen=True):
     """None if it has not changed."""
     avoided: bool = False
     overload: Level = Level.NONE
-    division: int = 0
-    """It rises when polls are divided anew. Their connections then return to the node, which knows where to."""
+    takes_polls: bool = True
+    """If not, connections that poll return to the node, which knows where they belong."""
     with_metrics: bool = False
 
 
 class Report(Struct, frozen=True):
-    cpu_s: float = 0.0
     adopted: int = 0
     connections: int = 0
     streams: int = 0
@@ -55,25 +57,32 @@ class Report(Struct, frozen=True):
     cached_bytes: int = 0
     samples: list[tuple[str, dict[str, str], float]] = []
     """Its counters and histograms, if they were asked for."""
-    runnable_s: float = 0.0
 
 
-def frame(message: Any) -> bytes:
-    body = msgspec.msgpack.encode(message)
-    return _LENGTH.pack(len(body)) + body
+class Line(asyncio.Protocol, Generic[T]):
+    """Acts on each message as it is read, so that a revocation comes before the requests that were sent after it."""
 
+    def __init__(self, kind: type[T], receive: Callable[[T], None], lost: Callable[[], None]) -> None:
+        self._kind, self._receive, self._lost, self._unread = kind, receive, lost, bytearray()
 
-async def receive(reader: asyncio.StreamReader, kind: type[T]) -> T:
-    (length,) = _LENGTH.unpack(await reader.readexactly(_LENGTH.size))
-    return msgspec.msgpack.decode(await reader.readexactly(length), type=kind)
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
 
+    def send(self, message: Struct) -> None:
+        if not self.transport.is_closing():
+            body = msgspec.msgpack.encode(message)
+            self.transport.write(_LENGTH.pack(len(body)) + body)
 
-def unframe(unread: bytearray, kind: type[T]) -> Iterator[T]:
-    """Takes the whole messages out."""
-    while len(unread) >= _LENGTH.size and len(unread) >= (end := _LENGTH.size + _LENGTH.unpack_from(unread)[0]):
-        message = msgspec.msgpack.decode(unread[_LENGTH.size : end], type=kind)
-        del unread[:end]
-        yield message
+    def data_received(self, data: bytes) -> None:
+        unread = self._unread
+        unread += data
+        while len(unread) >= _LENGTH.size and len(unread) >= (end := _LENGTH.size + _LENGTH.unpack_from(unread)[0]):
+            message = msgspec.msgpack.decode(unread[_LENGTH.size : end], type=self._kind)
+            del unread[:end]
+            self._receive(message)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._lost()
 
 
 def read_setup(line: socket.socket) -> Setup:

@@ -12,13 +12,11 @@ import signal
 import socket
 import time
 from collections.abc import Callable
-from typing import Protocol, cast
+from typing import Protocol
 
 import uvloop
-from msgspec.structs import replace
 
-from kestrel.gateway.briefing import Briefing, Report, Setup, frame, read_setup, unframe
-from kestrel.resources import runnable_s
+from kestrel.gateway.briefing import Briefing, Line, Report, Setup, read_setup
 
 _PR_SET_PDEATHSIG = 1
 
@@ -28,26 +26,6 @@ class Child(Protocol):
 
 
 Start = Callable[[Setup, Briefing, socket.socket, asyncio.TaskGroup], Child]
-
-
-class _Briefings(asyncio.Protocol):
-    """Acts on each as it is read, so that a revocation comes before the requests that were sent after it."""
-
-    def __init__(self, start: Callable[[Briefing], Child]) -> None:
-        self._start, self._unread = start, bytearray()
-        self._child: Child | None = None
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-
-    def data_received(self, data: bytes) -> None:
-        self._unread += data
-        for briefing in unframe(self._unread, Briefing):
-            self._child = self._child or self._start(briefing)
-            self._transport.write(frame(replace(self._child.follow(briefing), runnable_s=runnable_s())))
-
-    def connection_lost(self, error: Exception | None) -> None:
-        os._exit(error is not None and not isinstance(error, OSError))
 
 
 def run(start: Start, line: str, handover: str) -> None:
@@ -63,7 +41,14 @@ async def _serve(start: Start, line: socket.socket, end: socket.socket) -> None:
     logging.Formatter.converter = time.gmtime
     layout = f"%(asctime)s.%(msecs)03dZ {setup.name} %(levelname)s %(name)s: %(message)s"
     logging.basicConfig(level=setup.log_level, format=layout, datefmt="%Y-%m-%dT%H:%M:%S")
+    child: Child | None = None
+
+    def follow(briefing: Briefing) -> None:
+        nonlocal child
+        child = child or start(setup, briefing, end, tasks)
+        briefings.send(child.follow(briefing))
+
     async with asyncio.TaskGroup() as tasks:
-        briefings = _Briefings(lambda first: start(setup, first, end, tasks))
+        briefings = Line(Briefing, follow, lambda: os._exit(0))
         await asyncio.get_running_loop().connect_accepted_socket(lambda: briefings, line)
         await asyncio.Event().wait()

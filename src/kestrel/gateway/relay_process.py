@@ -3,7 +3,6 @@
 import asyncio
 import socket
 import sys
-import time
 
 from kestrel.gateway import child
 from kestrel.gateway.briefing import Briefing, Report, Setup
@@ -23,7 +22,7 @@ class RelayProcess:
         tasks.create_task(self._relay.run())
 
     def follow(self, briefing: Briefing) -> Report:
-        return Report(time.process_time(), self._handover.adopted, self._relay.connections)
+        return Report(self._handover.adopted, self._relay.connections)
 
     def _adopt(self, client: socket.socket, _: bytes) -> None:
         self._relay.add(client)

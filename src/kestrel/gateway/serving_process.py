@@ -9,14 +9,16 @@ from collections.abc import Coroutine
 from functools import partial
 from typing import Any, TypeVar
 
+from kestrel import limits
 from kestrel.cluster.leaders import Leaders
-from kestrel.errors import Unreachable
+from kestrel.errors import Unavailable, Unreachable
 from kestrel.gateway import child
-from kestrel.gateway.briefing import Briefing, Report, Setup
-from kestrel.gateway.connections import ServingConnection
+from kestrel.gateway.briefing import TRUSTED_S, Briefing, Report, Setup
 from kestrel.gateway.grants import GRANTS
 from kestrel.gateway.serving_metrics import running_totals
 from kestrel.http.api import Api
+from kestrel.http.batching import SocketBatch
+from kestrel.http.connection import Connection, Mover
 from kestrel.http.handover import Handover, connect
 from kestrel.http.server import Server
 from kestrel.http.tokens import Tokens
@@ -24,16 +26,15 @@ from kestrel.keyring import Keyring
 from kestrel.log.route import Route
 from kestrel.net.certificates import Certificates
 from kestrel.net.rpc import Network
-from kestrel.overload import Level
-from kestrel.serving.known import KnownPolls
-from kestrel.serving.reads import OWN_PROCESS, Reads
+from kestrel.serving.known import POLLS, STREAMS, KnownPolls
+from kestrel.serving.reads import Reads
 
 T = TypeVar("T")
 
-NICENESS = 2
-"""Where cores are short, saving events comes first."""
-_RETURNS_PER_S = 500
-"""Each connection that returns costs the node's loop about as much as ten requests."""
+NICENESS = 5
+"""On a core that it shares with its node, it gets a quarter of the time."""
+_GRACE_S = 0.05
+_CACHE_BYTES = 256 * limits.MIB
 
 
 class BriefedView:
@@ -78,15 +79,18 @@ class ServingProcess:
             setup.query_names,
         )
         api.grants = GRANTS
-        self._reads, self._known, self._server = Reads(self, OWN_PROCESS), KnownPolls(), Server(api)
+        self._reads, self._server = Reads(self, _CACHE_BYTES), Server(api)
         self._reads.install(api)
-        self._server.forgetters.append(self._known.clear)
-        self.view.keyring.on_change(self._server.review_tokens)
-        self._server.half_closes = setup.tls is None
-        self._handover, self._division = Handover(end, self._adopt), first.division
+        self._handover, self._polls = Handover(end, self._adopt), KnownPolls(self._reads, SocketBatch(self._server))
+        self._answered = POLLS, STREAMS
+        server = self._server
+        server.polls, server.half_closes = self._polls, setup.tls is None
+        server.mover = Mover(lambda data: not data.startswith(self._answered), self._handover.send, only_reads=True)
+        self.view.keyring.on_change(server.review_tokens)
         if certificates:
             self.spawn(certificates.run())
-        self.spawn(self._server.run())
+        self.spawn(server.run())
+        self.spawn(self._watch_node())
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         return self._tasks.create_task(work)
@@ -94,28 +98,28 @@ class ServingProcess:
     def follow(self, briefing: Briefing) -> Report:
         self.view.follow(briefing)
         server = self._server
+        server.informed_until = time.monotonic() + TRUSTED_S
         server.avoid(briefing.avoided)
-        self._reads.pace.stride = 3 if briefing.overload >= Level.READS else 1
+        self._reads.rounds.machine = briefing.overload
         if briefing.revoked is not None:
             server.enforce_revocations()
-        if briefing.division != self._division:
-            self._division = briefing.division
-            self.spawn(self._return_connections())
+        self._answered = (POLLS if briefing.takes_polls else STREAMS), STREAMS
+        if not briefing.takes_polls:
+            self._polls.clear()
         samples = running_totals() if briefing.with_metrics else []
         held = len(server.connections), server.streams, len(server.tasks), self._reads.cached_bytes
-        return Report(time.process_time(), self._handover.adopted, *held, samples)
+        return Report(self._handover.adopted, *held, samples)
 
     def _adopt(self, client: socket.socket, first: bytes) -> None:
-        send = self._handover.send
-        self.spawn(connect(client, partial(ServingConnection, self._server, self._reads, self._known, send, first)))
+        self.spawn(connect(client, partial(Connection, self._server, first)))
 
-    async def _return_connections(self) -> None:
-        polling = [connection for connection in self._server.connections if connection.out.stream_token is None]
-        for count, connection in enumerate(polling, 1):
-            if isinstance(connection, ServingConnection):
-                connection.send_back()
-            if count % (_RETURNS_PER_S // 10) == 0:
-                await asyncio.sleep(0.1)
+    async def _watch_node(self) -> None:
+        while True:
+            # The last wait lets a briefing be read that came while this process was kept from running.
+            await asyncio.sleep(max(self._server.informed_until - time.monotonic() - _GRACE_S, 0))
+            await asyncio.sleep(_GRACE_S)
+            if time.monotonic() > self._server.informed_until:
+                self._reads.end_streams(Unavailable("this gateway's node has stopped answering; use another"))
 
 
 if __name__ == "__main__":

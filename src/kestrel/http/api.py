@@ -67,6 +67,30 @@ class Direct(Protocol):
         """The server has refused a request before its body was whole."""
 
 
+class Waiter(Protocol):
+    """A poll that waits for its response."""
+
+    def respond(self, response: Response) -> None: ...
+
+    def delegate(self, endpoint: Endpoint, request: Request) -> None:
+        """Leaves it to a handler after all."""
+
+
+class Polls(Protocol):
+    """Answers without a task the reads that clients repeat. Each `data` is all of one read from an idle connection."""
+
+    batch: SocketBatch
+
+    def accept(self, head: Head, data: bytes) -> None:
+        """The parser has found that `data` is exactly this request, and keeps its connection open."""
+
+    def find(self, data: bytes) -> Callable[[Waiter], None] | None:
+        """What answers `data`, if it is a poll that was accepted."""
+
+    def clear(self) -> None:
+        """A token may no longer be valid."""
+
+
 Handler = Callable[[Request], Awaitable[Reply]]
 
 
@@ -96,7 +120,8 @@ class Endpoint:
 
 async def _allow_other_origins(request: Request) -> Response:
     """A page from one gateway fails over to the others. That is safe, as browsers never add a token by themselves."""
-    allowed = {"Origin": "*", "Methods": "GET, POST", "Headers": "authorization, content-type, last-event-id"}
+    names = "authorization, content-type, last-event-id, if-none-match"
+    allowed = {"Origin": "*", "Methods": "GET, POST", "Headers": names}
     headers = {f"Access-Control-Allow-{name}": value for name, value in allowed.items()}
     return Response(status=204, headers=headers | {"Access-Control-Max-Age": "7200"})
 
@@ -176,7 +201,14 @@ class Api:
         if endpoint is not None and endpoint.direct is not None:
             endpoint.direct.failed(caller, error)
 
-    def watch_expiry(self, token: Token) -> None:
+    def check(self, token: Token) -> None:
+        """Raises unless a token whose signature was right is still valid."""
+        if token.is_among(self.revoked()):
+            raise Unauthorized(f"token {token.id} was revoked; ask an admin for a new one")
+        if self.tokens is not None and token.secret not in self.tokens.keyring.secrets:
+            raise Unauthorized(f"the secret that signed token {token.id} was retired; ask an admin for a new one")
+        if token.expires is not None and token.has_expired(times.now_ms()):
+            raise Unauthorized(f"token {token.id} expired at {times.format_time(token.expires)}; ask for a new one")
         self.next_expiry = min(self.next_expiry, token.expires or math.inf)
 
     def _check_names(self, endpoint: Endpoint, query: Mapping[str, str]) -> None:
@@ -208,11 +240,7 @@ class Api:
         if scheme.lower() != "bearer" or self.tokens is None:
             raise Unauthorized("send the header `Authorization: Bearer TOKEN`")
         token = self.tokens.read(text.strip())
-        if token.is_among(self.revoked()):
-            raise Unauthorized(f"token {token.id} was revoked; ask an admin for a new one")
-        if token.expires is not None and token.has_expired(times.now_ms()):
-            raise Unauthorized(f"token {token.id} expired at {times.format_time(token.expires)}; ask for a new one")
-        self.watch_expiry(token)
+        self.check(token)
         return token
 
     def _authorize(self, token: Token, endpoint: Endpoint, params: Mapping[str, str], query: Mapping[str, str]) -> None:

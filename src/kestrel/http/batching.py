@@ -8,16 +8,17 @@ from __future__ import annotations
 
 import contextlib
 import select
+import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from kestrel.http import _sockets
-from kestrel.http.messages import Response
+from kestrel.http.messages import Request, Response
 
 if TYPE_CHECKING:
-    from kestrel.http.api import Exchange
+    from kestrel.http.api import Endpoint, Exchange, Waiter
     from kestrel.http.connection import Connection
-    from kestrel.http.head import Head
+    from kestrel.http.head import Head, Template
     from kestrel.http.server import Server
 
 
@@ -26,12 +27,21 @@ class BatchedSocket(_sockets.Socket):
 
     __slots__ = ("_batch", "_connection", "form", "head")
 
-    def __init__(self, batch: SocketBatch, connection: Connection, descriptor: int, head: Head) -> None:
+    def __init__(self, batch: SocketBatch, connection: Connection, descriptor: int, head: Head | None) -> None:
         self._batch, self._connection, self.descriptor = batch, connection, descriptor
-        self.head, self.form = head, head.form
+        if head is not None:
+            self.head, self.form = head, head.form
 
     def respond(self, response: Response) -> None:
-        self._finish(lambda connection: connection.out.next_turn().respond(response))
+        data = self._batch.server.wire.whole(response, True, False, False)
+        for _, sent in [(0, 0)] if response.rest else _sockets.write_answers([self], [data]):
+            if sent:
+                self.finish_writing(data[sent:])
+            else:
+                self._finish(lambda connection: connection.out.next_turn().respond(response))
+
+    def delegate(self, endpoint: Endpoint, request: Request) -> None:
+        self._finish(lambda connection: connection.out.next_turn().delegate(endpoint, request))
 
     def finish_writing(self, rest: bytes) -> None:
         self._finish(lambda connection: connection.out.write(rest))
@@ -65,7 +75,7 @@ class SocketBatch:
     """The batched sockets of one endpoint."""
 
     def __init__(self, server: Server) -> None:
-        self._server = server
+        self.server = server
         self._poller = select.epoll()
         self._sockets: dict[int, BatchedSocket] = {}
 
@@ -73,10 +83,13 @@ class SocketBatch:
         """Readable while any socket has input."""
         return self._poller.fileno()
 
-    def add(self, connection: Connection, descriptor: int, head: Head, template: tuple[bytes, bytes]) -> BatchedSocket:
+    def add(
+        self, connection: Connection, descriptor: int, head: Head | None, template: Template | None
+    ) -> BatchedSocket:
         self._poller.register(descriptor, select.EPOLLIN | select.EPOLLRDHUP | select.EPOLLET)
         socket = self._sockets[descriptor] = BatchedSocket(self, connection, descriptor, head)
-        socket.before, socket.after = template
+        if template is not None:
+            socket.before, socket.after = template
         return socket
 
     def remove(self, socket: BatchedSocket) -> None:
@@ -86,16 +99,30 @@ class SocketBatch:
 
     def read(self, exchanges: list[Exchange], bodies: list[bytes], most_bytes: int) -> bool:
         """Appends the requests that have arrived. Returns whether it stopped early, at about `most_bytes`."""
-        self._server.enforce_expiry()
+        self.server.enforce_expiry()
         others: list[tuple[BatchedSocket, bytes]] = []
         more = _sockets.read_requests(self._poller.fileno(), self._sockets, most_bytes, exchanges, bodies, others)
         for socket, data in others:
             socket.hand_back(data)
         return more
 
+    def read_polls(self, find: Callable[[bytes], Callable[[Waiter], None] | None], most_bytes: int) -> int:
+        """Starts the polls that have arrived, on sockets that have no template. Returns how many sockets it read."""
+        self.server.enforce_expiry()
+        arrived: list[tuple[BatchedSocket, bytes]] = []
+        _sockets.read_requests(self._poller.fileno(), self._sockets, most_bytes, [], [], arrived)
+        is_informed = time.monotonic() < self.server.informed_until
+        for socket, data in arrived:
+            if is_informed and not socket.leaving and (start := find(data)):
+                socket.waiting = socket.used = True
+                start(socket)
+            else:
+                socket.hand_back(data)
+        return len(arrived)
+
     def respond_ok(self, exchanges: list[Exchange], bodies: list[bytes]) -> None:
         """Answers each with status 200 and this JSON. The exchanges need not be batched."""
-        answers = list(map(self._server.wire.ok, bodies))
+        answers = list(map(self.server.wire.ok, bodies))
         for index, sent in _sockets.write_answers(exchanges, answers):
             if sent and isinstance(exchange := exchanges[index], BatchedSocket):
                 exchange.finish_writing(answers[index][sent:])

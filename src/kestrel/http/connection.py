@@ -6,26 +6,31 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from typing import TYPE_CHECKING, cast
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import TYPE_CHECKING, NamedTuple, cast
 
 import httptools
 
 from kestrel import limits, metrics
-from kestrel.errors import KestrelError, Overloaded
-from kestrel.http.api import Sender
-from kestrel.http.batching import BatchedSocket
+from kestrel.errors import KestrelError, Overloaded, Unavailable
+from kestrel.http.api import Access, Sender
+from kestrel.http.batching import BatchedSocket, SocketBatch
 from kestrel.http.head import (
     SMALL_BYTES,
     Fields,
     Head,
+    Template,
     check_lines,
     expects_continue,
+    has_body,
     head_too_large,
     template_of,
     without_upgrade,
 )
 from kestrel.http.messages import BadRequest, TooSlow
-from kestrel.http.reading import Reader
+from kestrel.http.relay import address_of
 from kestrel.http.responder import OPEN, Phase, Responder
 
 if TYPE_CHECKING:
@@ -34,7 +39,22 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 _FRAMING_ALLOWANCE = limits.HEADER_BYTES
+READS_BEFORE_MOVING = 8
+"""After a sender's request. A move costs the node more than several polls do, and would put events behind readers."""
+_MOVE_AGAIN_S = 0.02
+_HEAD_END = b"\r\n\r\n"
 _numbers = itertools.count()
+
+
+class Mover(NamedTuple):
+    """Sends a connection to the process that should answer its next request. Only one that is idle can move."""
+
+    belongs_elsewhere: Callable[[bytes], bool]
+    """By the request's first bytes."""
+    send: Callable[[asyncio.Transport, bytes], bool]
+    """Returns False if the other process can't take it now."""
+    only_reads: bool
+    """This process answers nothing else, so it takes a pipeline's requests one by one, and can part with it at any."""
 
 
 class Connection(asyncio.Protocol):
@@ -44,8 +64,13 @@ class Connection(asyncio.Protocol):
     Python callbacks. Sizes are therefore checked after each read, whose own size the event loop bounds.
     """
 
-    def __init__(self, server: Server) -> None:
+    def __init__(self, server: Server, first: bytes = b"") -> None:
+        """`first` is what another process has read from it."""
         self._server = server
+        self._unread = bytearray(first)
+        self._ended = False
+        """The client has finished sending, after what is in `_unread`."""
+        self._reads_to_stay = 0
         self._target = bytearray()
         self._fields: Fields = {}
         self._replaced: list[tuple[bytes, bytes]] = []
@@ -63,7 +88,9 @@ class Connection(asyncio.Protocol):
         self._repeatable: Head | None = None
         self._opening = b""
         """The current read, if a request began with it and its head has not ended yet."""
-        self._template: tuple[bytes, bytes] | None = None
+        self._whole = b""
+        """That read, from the end of its first head until the end of the request."""
+        self._template: Template | None = None
         """Of `_repeatable`, once it has come twice and until anything else does."""
         self._batched: BatchedSocket | None = None
         self._welcome = True
@@ -79,13 +106,16 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = transport = cast(asyncio.Transport, transport)
-        self._reader = Reader(transport)
-        self.out = Responder(self._server, transport, self._reader)
-        self._client = Sender((transport.get_extra_info("peername") or ("",))[0], next(_numbers))
+        self.out = Responder(self._server, transport)
+        self._client = Sender(address_of(transport.get_extra_info("peername")), next(_numbers))
         self._server.connections.add(self)
-        if not self._server.has_room():
+        if not self._server.has_room(transport.get_extra_info("socket").fileno()):
             metrics.DROPPED_CONNECTIONS.labels("too_many").inc()
-            self._fail(Overloaded(f"this gateway has {limits.CONNECTIONS} connections; use another, or share them"))
+            self._fail(Overloaded("this gateway has as many connections as it can hold; use another, or share them"))
+        if first := bytes(self._unread):
+            self._unread.clear()
+            self.data_received(first)
+            asyncio.get_running_loop().call_soon(self.out.update_reading)  # The loop starts reading after this call.
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._server.connections.discard(self)
@@ -103,13 +133,56 @@ class Connection(asyncio.Protocol):
         self.out.resume()
 
     def eof_received(self) -> bool:
+        self._ended = True
+        if self._unread and self.out.phase is OPEN:
+            return True
         self._drop_body()
         return self.out.client_finished()
 
     def data_received(self, data: bytes) -> None:
         if self.out.phase is not OPEN:
             return
+        if (mover := self._server.mover) is not None and mover.only_reads:
+            self._unread += data
+            self._take_unread()
+            return
+        if mover is not None and self.idle and mover.belongs_elsewhere(data):
+            self._reads_to_stay -= 1
+            if (self._reads_to_stay < 0 or b"/stream" in data[:32]) and self._move(mover, data):
+                return
+        self._take(data)
+
+    def _take_unread(self) -> None:
+        """The parser can't say where a request ends, so it is given no more than one head at a time."""
+        unread, out, mover = self._unread, self.out, cast(Mover, self._server.mover)
+        while unread and out.phase is OPEN:
+            is_between = self._started_at is None
+            if is_between and not out.idle:
+                out.on_idle = self._take_unread
+                if len(unread) > limits.HEADER_BYTES:
+                    out.hold_input()
+                return
+            if is_between and mover.belongs_elsewhere(bytes(unread[:32])):
+                if not self._move(mover, bytes(unread)):
+                    out.hold_input()
+                    asyncio.get_running_loop().call_later(_MOVE_AGAIN_S, self._take_unread)
+                return
+            before, end, _ = unread.partition(_HEAD_END if is_between else b"\n")
+            del unread[: len(before) + len(end)]
+            self._take(bytes(before + end))
+        if self._ended and not out.at_end and not self.eof_received():
+            self._transport.close()
+
+    def _move(self, mover: Mover, data: bytes) -> bool:
+        transport = self._transport
+        if moved := not (transport.is_closing() or transport.get_write_buffer_size()) and mover.send(transport, data):
+            self.out.phase = Phase.GONE
+        return moved
+
+    def _take(self, data: bytes) -> None:
         self._server.enforce_expiry()
+        if self.idle and time.monotonic() < self._server.informed_until and self._take_poll(data):
+            return
         self._opening = data if self._started_at is None else b""
         self.on_message_begin()
         self._framing_bytes += len(data)
@@ -119,18 +192,25 @@ class Connection(asyncio.Protocol):
             self._recover(error, data)
         if self._started_at is not None:
             self._check_unfinished()
-        elif self._template is not None:
-            self.out.on_idle = self._join_batch
+        elif self._template and (head := self._repeatable) and (direct := head.endpoint.direct):
+            self.out.on_idle = lambda: self._join(direct.batch, head, self._template) if self._template else None
 
-    def _join_batch(self) -> None:
+    def _take_poll(self, data: bytes) -> bool:
+        if (polls := self._server.polls) is None or (start := polls.find(data)) is None:
+            return False
+        self._template = self._repeatable = None
+        if (mover := self._server.mover) is not None and mover.only_reads:
+            self.out.on_idle = partial(self._join, polls.batch, None, None)
+        start(self.out.next_turn())
+        return True
+
+    def _join(self, batch: SocketBatch, head: Head | None, template: Template | None) -> None:
         """Only for a socket without TLS, whose bytes are the client's."""
-        head, template = self._repeatable, self._template
-        if head and template and (direct := head.endpoint.direct) and self._server.tls is None and self.is_plain:
+        if self._server.tls is None and self.is_plain and not (self._unread or self._ended or self._batched):
             with contextlib.suppress(OSError):
-                descriptor = self._transport.get_extra_info("socket").fileno()
-                self._batched = direct.batch.add(self, descriptor, head, template)
-                self.out.before_abort, self._reader.batched = self._batched.close, True
-                self._reader.apply()
+                self._batched = batch.add(self, self._transport.get_extra_info("socket").fileno(), head, template)
+                self.out.before_abort, self.out.batched = self._batched.close, True
+                self.out.update_reading()
 
     @property
     def is_plain(self) -> bool:
@@ -140,9 +220,9 @@ class Connection(asyncio.Protocol):
         return is_clear and self._welcome and self.out.is_plain
 
     def resume_after_batch(self, unparsed: bytes) -> None:
-        self._batched, self.out.before_abort, self._reader.batched = None, None, False
+        self._batched, self.out.before_abort, self.out.batched = None, None, False
         self.out.note_activity(self._server.now)
-        self._reader.apply()
+        self.out.update_reading()
         if unparsed:
             self.data_received(unparsed)
 
@@ -173,7 +253,7 @@ class Connection(asyncio.Protocol):
             )
         else:
             self._accept_new_head()
-        self._opening = b""
+        self._whole, self._opening = self._opening, b""
         self._target.clear()
         self._fields.clear()
         self._replaced.clear()
@@ -182,16 +262,29 @@ class Connection(asyncio.Protocol):
         head = self._head
         if head is not None:
             body = b"".join([self._body, *self._pieces] if self._body else self._pieces)
+            keep_alive = self._welcome and self._parser.should_keep_alive()
+            if head.endpoint.access is Access.INGEST:
+                self._reads_to_stay = READS_BEFORE_MOVING
             if len(body) > head.endpoint.body_bytes:
                 self._fail(head.too_large())
-            else:
-                self.out.take(head, body, self._welcome and self._parser.should_keep_alive())
+            elif not (keep_alive and self._accept_poll(head)):
+                self.out.take(head, body, keep_alive)
+        self._whole = b""
         self._drop_body()
         self._fields.clear()  # trailers
         self._replaced.clear()
         self._in_body = False
         self._started_at = None
         self._framing_bytes = self._received_bytes = 0
+
+    def _accept_poll(self, head: Head) -> bool:
+        data, polls = self._whole, self._server.polls
+        if polls is None or head.request.method != "GET" or not (self.out.idle and self.out.chunked):
+            return False
+        if data.find(_HEAD_END) + len(_HEAD_END) != len(data):
+            return False
+        polls.accept(head, data)
+        return self._take_poll(data)
 
     @property
     def idle(self) -> bool:
@@ -222,7 +315,7 @@ class Connection(asyncio.Protocol):
             batched.used = False
             self.out.note_activity(now)
             return
-        if self._started_at is None or self.out.phase is not Phase.OPEN or self._reader.holds:
+        if self._started_at is None or self.out.phase is not Phase.OPEN or self.out.held:
             self._started_at = None if self._started_at is None else now
             self.out.check_time(now)
         elif now > self._started_at + limits.SLOW_REQUEST_S + self._received_bytes / limits.SLOW_BODY_BYTES_PER_S or (
@@ -241,7 +334,11 @@ class Connection(asyncio.Protocol):
         self._repeatable = None
         self.out.chunked = self._parser.get_http_version() == "1.1"
         self._must_continue = self.out.chunked and expects_continue(self._fields)
+        if (mover := self._server.mover) is not None and mover.only_reads and has_body(self._fields):
+            self._welcome = False  # There is no telling where the next request would begin.
         try:
+            if time.monotonic() > self._server.informed_until:
+                raise Unavailable("this gateway's node has stopped answering; use another")
             check_lines(bytes(self._target), self._parser.get_http_version(), self._lines())
             self._head = Head(self._server.api, self._client, method, bytes(self._target), self._fields)
         except KestrelError as error:
@@ -289,7 +386,8 @@ class Connection(asyncio.Protocol):
 
     def _refuse(self, error: KestrelError, head_only: bool) -> None:
         """Answers before the body has come. The connection goes on unless the client may never send that body."""
-        keep_alive = self._parser.should_keep_alive() and not self._must_continue and error.status not in (413, 431)
+        keep_alive = self._welcome and self._parser.should_keep_alive() and not self._must_continue
+        keep_alive &= error.status not in (413, 431)
         self._note_failure(error)
         self.out.refuse(error, keep_alive, head_only)
         self._drop_body()

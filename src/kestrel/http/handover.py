@@ -1,7 +1,7 @@
 """Passes open connections between two processes of one machine, each with the bytes already read from it."""
 
 import asyncio
-import contextlib
+import errno
 import logging
 import os
 import socket
@@ -18,6 +18,8 @@ _INLINE_BYTES = 32 * limits.KIB
 _LEAD = b"-"
 """An empty message would read as the end."""
 _AT_ONCE = 16
+_RETRY_S = 0.05
+_SHORTAGES = errno.ENOMEM, errno.ENOBUFS, errno.ETOOMANYREFS
 
 
 def pair() -> tuple[socket.socket, socket.socket]:
@@ -36,7 +38,7 @@ class Handover:
         self._loop = asyncio.get_running_loop()
         self._unsent: deque[tuple[bytes, list[int]]] = deque()
         self.adopted = 0
-        self._loop.add_reader(end.fileno(), self.receive, end)
+        self._watch()
 
     def send(self, transport: asyncio.Transport, data: bytes) -> bool:
         """Returns False, and leaves the transport as it is, if there is no room. It must have nothing unwritten."""
@@ -54,7 +56,8 @@ class Handover:
             descriptors.append(os.dup(connection.fileno()))
             if len(data) > _INLINE_BYTES:
                 descriptors.append(memory_file("request"))
-                os.write(descriptors[1], data)
+                if os.write(descriptors[1], data) < len(data):
+                    raise OSError(errno.ENOMEM, "no room for the request")
         except OSError:
             _close(descriptors)
             return False
@@ -67,28 +70,29 @@ class Handover:
         """Adopts some of the connections that wait at `end`. Returns how many."""
         for count in range(_AT_ONCE):
             try:
+                # The kernel closes a connection for which the receiver has no descriptor, so it must wait for two.
+                with end.dup(), end.dup():
+                    pass
                 data, descriptors, _, _ = socket.recv_fds(end, len(_LEAD) + _INLINE_BYTES, 2)
+            except BlockingIOError:
+                return count
             except OSError:
-                return count
+                data = b""
             if not data:
-                self._loop.remove_reader(end.fileno())
+                self._loop.remove_reader(self._end.fileno())
+                self._loop.call_later(_RETRY_S, self._watch)
                 return count
-            data = data[len(_LEAD) :]
-            if len(descriptors) == 2:
-                with open(descriptors.pop(), "rb") as file:
-                    file.seek(0)
-                    data = file.read()
-            if descriptors:
-                os.set_inheritable(descriptors[0], False)
-                self.adopted += 1
-                self._adopt(socket.socket(fileno=descriptors[0]), data)
+            self.adopted += 1
+            self._unpack(data, descriptors)
         return _AT_ONCE
 
     def take_back(self, other_end: socket.socket) -> None:
         """Adopts what the other process has not taken, and now never will."""
         other_end.setblocking(False)
-        while self.receive(other_end) or self._unsent:
-            self._flush()
+        while self.receive(other_end):
+            pass
+        while self._unsent:
+            self._unpack(*self._unsent.popleft())
 
     def close(self) -> None:
         self._loop.remove_reader(self._end.fileno())
@@ -97,7 +101,26 @@ class Handover:
             _close(self._unsent.pop()[1])
         self._end.close()
 
+    def _watch(self) -> None:
+        if self._end.fileno() >= 0:
+            self._loop.add_reader(self._end.fileno(), self.receive, self._end)
+
+    def _unpack(self, data: bytes, descriptors: list[int]) -> None:
+        try:
+            if descriptors:
+                first = data[len(_LEAD) :]
+                for file in descriptors[1:]:
+                    first = os.pread(file, os.fstat(file).st_size, 0)
+                os.set_inheritable(descriptors[0], False)
+                self._adopt(socket.socket(fileno=descriptors.pop(0)), first)
+        except OSError as error:
+            log.warning("dropping a connection that could not be taken over: %s", error)
+        _close(descriptors)
+
     def _flush(self) -> None:
+        if self._end.fileno() < 0:
+            return
+        self._loop.remove_writer(self._end.fileno())
         while self._unsent:
             data, descriptors = self._unsent[0]
             try:
@@ -106,15 +129,19 @@ class Handover:
                 self._loop.add_writer(self._end.fileno(), self._flush)
                 return
             except OSError as error:
+                if error.errno in _SHORTAGES:
+                    self._loop.call_later(_RETRY_S, self._flush)
+                    return
                 log.warning("dropping a connection that could not be handed over: %s", error)
             _close(self._unsent.popleft()[1])
-        self._loop.remove_writer(self._end.fileno())
 
 
 async def connect(client: socket.socket, protocol: Callable[[], asyncio.Protocol]) -> None:
     """Puts an adopted connection on this process's loop."""
-    with contextlib.suppress(OSError):
+    try:
         await asyncio.get_running_loop().connect_accepted_socket(protocol, client)
+    except OSError:
+        client.close()
 
 
 def _close(descriptors: list[int]) -> None:

@@ -11,6 +11,7 @@ from kestrel.http.api import Api, Sender
 from kestrel.http.messages import BadRequest, Caller, Coding, HeadTooLarge, TooLarge, UnsupportedType
 
 Fields = dict[bytes, bytes]
+Template = tuple[bytes, bytes]
 
 SMALL_BYTES = 64 * limits.KIB
 """A larger request may not fit in the socket's buffer while it waits for its batch to be read."""
@@ -89,7 +90,7 @@ class Head:
         return TooLarge(f"the body is over the limit of {self.endpoint.body_bytes} bytes; send it in smaller parts")
 
 
-def template_of(head: Head, data: bytes) -> tuple[bytes, bytes] | None:
+def template_of(head: Head, data: bytes) -> Template | None:
     """The accepted head's bytes before and after its length, if they are the first of `data`."""
     lines = data[: data.find(b"\r\n\r\n") + 4]
     if not lines.startswith(f"{head.request.method} ".encode()) or not (length := _LENGTH.search(lines)):
@@ -98,7 +99,7 @@ def template_of(head: Head, data: bytes) -> tuple[bytes, bytes] | None:
 
 
 @lru_cache(maxsize=256)
-def _shared(before: bytes, after: bytes) -> tuple[bytes, bytes]:
+def _shared(before: bytes, after: bytes) -> Template:
     """Senders with the same head share one copy, which then stays in the processor's cache."""
     return before, after
 
@@ -118,6 +119,11 @@ def head_too_large() -> HeadTooLarge:
 
 def expects_continue(fields: Fields) -> bool:
     return any(name.lower() == b"expect" and value.strip().lower() == b"100-continue" for name, value in fields.items())
+
+
+def has_body(fields: Fields) -> bool:
+    framing = b"content-length", b"transfer-encoding"
+    return any(name.lower() in framing and value.strip() != b"0" for name, value in fields.items())
 
 
 def without_upgrade(method: bytes, target: bytes, version: str, lines: list[tuple[bytes, bytes]]) -> bytes:

@@ -27,6 +27,12 @@ _LINGERING = 32
 """Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
 
 
+def usable_descriptors() -> int:
+    """Clients may have so many, and the rest are kept for files and peers."""
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    return most - min(limits.RESERVED_DESCRIPTORS, most // 4)
+
+
 class Listener:
     def __init__(
         self, new_protocol: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None, refusal: Callable[[str], bytes]
@@ -72,8 +78,7 @@ class Listener:
             self._loop.add_reader(listening, self._accept, listening)
 
     def _accept(self, listening: socket.socket) -> None:
-        now, most = time.monotonic(), resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        usable = most - min(limits.RESERVED_DESCRIPTORS, most // 4)
+        now, usable = time.monotonic(), usable_descriptors()
         for _ in range(_ACCEPTED_AT_ONCE):
             try:
                 client, _ = listening.accept()

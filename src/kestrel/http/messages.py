@@ -146,6 +146,8 @@ class Response:
     headers: Mapping[str, str] | None = None
     rest: tuple[bytes, ...] = ()
     """More of a body that is too large to join on the loop."""
+    lines: bytes = b""
+    """More headers, as they are sent. For those that differ in each response, and hold no text from a client."""
 
 
 @dataclass(slots=True)
@@ -162,9 +164,7 @@ class Download:
 
 
 class Outlet(Protocol):
-    congested: bool
-
-    def push(self, data: bytes) -> None: ...
+    def push(self, *pieces: bytes) -> None: ...
 
     def end_stream(self) -> None: ...
 
@@ -179,27 +179,36 @@ class Feed:
         self.content_type = content_type
         self.on_close = on_close
         self.closed = False
+        self.congested = False
+        """The reader is behind. Hold changes back and merge them, if that is possible."""
+        self.write_chunk: Callable[[bytes], None] | None = None
+        """The transport's `write`. Among thousands of feeds, each object on the way to it is a cache miss."""
         self.takes_advice = False
         """Its reader asked for comments. Others may expect every message to begin with its id."""
         self._outlet: Outlet | None = None
         self._early: list[bytes] = []
 
-    @property
-    def congested(self) -> bool:
-        """The reader is behind. Hold changes back and merge them, if that is possible."""
-        return self._outlet is not None and self._outlet.congested
-
     def send(self, data: bytes) -> None:
+        if self.write_chunk is None or self.congested or not data:
+            self.send_pieces([data])
+            return
+        try:  # noqa: SIM105
+            self.write_chunk(b"%x\r\n%b\r\n" % (len(data), data))
+        except RuntimeError:  # The transport has closed, and its connection is about to hear of that.
+            pass
+
+    def send_pieces(self, pieces: list[bytes]) -> None:
+        """They are not copied, so many feeds can share large ones."""
         if self._outlet is not None:
-            self._outlet.push(data)
+            self._outlet.push(*pieces)
         elif not self.closed:
-            self._early.append(data)
+            self._early += pieces
 
     def close(self) -> None:
         if self.closed:
             return
         self.closed = True
-        outlet, self._outlet = self._outlet, None
+        outlet, self._outlet, self.write_chunk = self._outlet, None, None
         if outlet is not None:
             outlet.end_stream()
         if self.on_close is not None:

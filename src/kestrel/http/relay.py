@@ -14,6 +14,7 @@ import ssl
 import time
 from collections.abc import Callable
 from enum import Enum, IntEnum, auto
+from typing import cast
 
 from kestrel import limits
 
@@ -59,6 +60,18 @@ class _Session:
         """What has been read and not yet written. Nothing more is read meanwhile."""
         self.deadline = time.monotonic() + limits.SLOW_REQUEST_S
         self.watched: dict[int, int] = {}
+
+
+class Encrypted(asyncio.Protocol):
+    """A new connection to a gateway with TLS. It leaves for a relay before anything is read."""
+
+    def __init__(self, relay: Callable[[socket.socket], None]) -> None:
+        self._relay = relay
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        with contextlib.suppress(OSError):
+            self._relay(socket.socket(fileno=os.dup(transport.get_extra_info("socket").fileno())))
+        cast(asyncio.Transport, transport).abort()
 
 
 class Relay:
@@ -234,23 +247,21 @@ class Relay:
 
     def _rank(self, session: _Session, rank: Rank) -> None:
         if rank is not session.rank:
-            watched = session.watched
+            watched = dict(session.watched)
             self._watch(session, {})
             session.rank = rank
             self._watch(session, watched)
 
     def _watch(self, session: _Session, wanted: dict[int, int]) -> None:
+        """Each step is noted as it succeeds, so that a session can be closed after the kernel has refused one."""
         poller, watched = self._pollers[session.rank], session.watched
         for descriptor in watched.keys() - wanted.keys():
             poller.unregister(descriptor)
-            del self._by_descriptor[descriptor]
+            del self._by_descriptor[descriptor], watched[descriptor]
         for descriptor, events in wanted.items():
-            if descriptor not in watched:
-                poller.register(descriptor, events)
-                self._by_descriptor[descriptor] = session
-            elif events != watched[descriptor]:
-                poller.modify(descriptor, events)
-        session.watched = wanted
+            if events != watched.get(descriptor):
+                (poller.modify if descriptor in watched else poller.register)(descriptor, events)
+                self._by_descriptor[descriptor], watched[descriptor] = session, events
 
     def _close(self, session: _Session) -> None:
         self._watch(session, {})

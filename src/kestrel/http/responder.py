@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
-import random
 import time
 from collections import deque
 from collections.abc import AsyncGenerator, Callable
@@ -16,11 +15,12 @@ from typing import TYPE_CHECKING
 from kestrel import limits, metrics
 from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.hints import AVOID_COMMENT
+from kestrel.http.api import Endpoint
 from kestrel.http.head import Head
-from kestrel.http.messages import Download, Feed, Reply, Response, problem
-from kestrel.http.reading import Hold, Reader
-from kestrel.http.tokens import Token, Unauthorized
+from kestrel.http.messages import Download, Feed, Reply, Request, Response, problem
+from kestrel.http.tokens import Token
 from kestrel.http.unzip import unzip
+from kestrel.overload import REFUSE_AFTER_S
 
 if TYPE_CHECKING:
     from kestrel.http.server import Server
@@ -30,19 +30,24 @@ log = logging.getLogger(__name__)
 _LINGER_S = 5.0
 """Closing a socket that has unread input resets it, and the client may lose the answer. So input is drained first."""
 
-REST_S = 1.0
 _PROBE_AFTER_S = 2.0
 _CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
 
 
 class Phase(Enum):
-    """A connection only moves down this list."""
+    """A connection only moves down this table.
+
+    | Phase     | Input                     | Output                  | Ends when                                 |
+    |-----------|---------------------------|-------------------------|-------------------------------------------|
+    | OPEN      | Parsed, batched or `held` | Answers, in order       | Either side asks to close, or input fails |
+    | CLOSING   | Dropped                   | The answers that remain | They are written                          |
+    | LINGERING | Dropped                   | Shut down               | The client closes, or `_LINGER_S` passes  |
+    | GONE      | None                      | None                    | It was lost, aborted or handed over       |
+    """
 
     OPEN = auto()
     CLOSING = auto()
-    """It takes no further request, and answers those that it has."""
     LINGERING = auto()
-    """All is answered, and it waits for the client to close."""
     GONE = auto()
 
 
@@ -61,10 +66,15 @@ class Turn:
         self.head_only = head_only
         self.public = False
         self.answer: Response | None = None
-        self.unstarted: tuple[Head, bytes] | None = None
+        self.unstarted: tuple[Endpoint, Request, bytes] | None = None
 
     def respond(self, response: Response) -> None:
         self.answer = response
+        self._responder.advance()
+
+    def delegate(self, endpoint: Endpoint, request: Request, body: bytes = b"") -> None:
+        self.head_only, self.public = request.method == "HEAD", request.token is None
+        self.unstarted = endpoint, request, body
         self._responder.advance()
 
 
@@ -81,26 +91,28 @@ class DirectTurn(Turn):
 class Responder:
     """Direct requests run as they arrive. Any other waits until all before it are answered, and sees their effects."""
 
-    def __init__(self, server: Server, transport: asyncio.Transport, reader: Reader) -> None:
+    def __init__(self, server: Server, transport: asyncio.Transport) -> None:
         self.phase = Phase.OPEN
         self.stream_token: Token | None = None
         """The token of the feed or download being sent."""
         self.chunked = True
         """False for HTTP/1.0, where a body of unknown length ends with the connection."""
         self.congested = False
+        self.held = self.batched = False
+        """The loop reads no input: until the requests in hand are answered, or while a `SocketBatch` does."""
+        self.at_end = False
+        """The client will send no more."""
         self.on_idle: Callable[[], None] | None = None
         """Called once, when it has next answered every request."""
         self.before_abort: Callable[[], object] | None = None
         self._server = server
         self._transport = transport
-        self._reader = reader
         self._turns: deque[Turn] = deque()
-        self._running: tuple[Head, asyncio.Task[None]] | None = None
+        self._running: tuple[Endpoint, Request, asyncio.Task[None]] | None = None
         self._feed: Feed | None = None
         self._drained: asyncio.Event | None = None
         self._active_at = server.now
         self._unsent = 0
-        self._refused_at = float("-inf")
         self._owes_continue = False
         self._outstayed = self._head_only = False
 
@@ -115,7 +127,7 @@ class Responder:
     @property
     def is_plain(self) -> bool:
         """It is idle, and the next answer may be written as it is."""
-        return self.idle and not (self.congested or self._outstayed or self._owes_continue or self._reader.holds)
+        return self.idle and not (self.congested or self._outstayed or self._owes_continue or self.held)
 
     def note_activity(self, at: float) -> None:
         """For requests that were answered without it."""
@@ -123,28 +135,8 @@ class Responder:
 
     def next_turn(self) -> Turn:
         """For a request that keeps the connection alive, and that the caller answers."""
-        turn = Turn(self, True)
-        if self._turns or self._owes_continue:
-            self._enqueue(turn)
-        else:
-            self._turns.append(turn)
+        self._enqueue(turn := Turn(self, True))
         return turn
-
-    def answer_next(self, turn: Turn, json: bytes) -> None:
-        """`turn.respond` for status 200, with a short way if nothing else is going on."""
-        turns = self._turns
-        busy = self.congested or self._outstayed or self._owes_continue or self._reader.holds
-        if busy or len(turns) != 1 or self.phase is not OPEN:
-            turn.respond(Response(json))
-        else:
-            turns.pop()
-            self._active_at = self._server.now
-            self.write(self._server.wire.json % (len(json), json))
-
-    def answer_with(self, turn: Turn, head: Head) -> None:
-        """Leaves such a request to its handler after all."""
-        turn.unstarted = head, b""
-        self.advance()
 
     def take(self, head: Head, body: bytes, keep_alive: bool) -> None:
         if self.phase is not Phase.OPEN:
@@ -157,12 +149,9 @@ class Responder:
                 exchange.respond(problem(error))
             return
         self._enqueue(turn := Turn(self, keep_alive))
-        turn.head_only = head.request.method == "HEAD"
-        turn.public = head.request.token is None
-        turn.unstarted = (head, body)
         if len(self._turns) > 1:
-            self._hold_back()
-        self.advance()
+            self.hold_input()
+        turn.delegate(head.endpoint, head.request, body)
 
     def refuse(self, error: KestrelError, keep_alive: bool, head_only: bool) -> None:
         if self.phase is Phase.OPEN:
@@ -191,7 +180,7 @@ class Responder:
 
     def client_finished(self) -> bool:
         """The client will send no more. Returns whether to stay open for answers that it may still be waiting for."""
-        self._reader.at_end = True
+        self.at_end = True
         if not self.congested:
             self._active_at = self._server.now
         self._take_no_more()
@@ -206,7 +195,7 @@ class Responder:
         if not turn.keep_alive:
             self._take_no_more()
         if depth == limits.PIPELINED_REQUESTS // 4:
-            self._hold_back()
+            self.hold_input()
 
     def advance(self) -> None:
         """Sends the answers that are next in order and ready, and starts the handler after them."""
@@ -217,8 +206,8 @@ class Responder:
                 return
             if turn.answer is None:
                 if turn.unstarted is not None:
-                    (head, body), turn.unstarted = turn.unstarted, None
-                    self._running = head, self._server.start(self._run(turn, head, body))
+                    (endpoint, request, body), turn.unstarted = turn.unstarted, None
+                    self._running = endpoint, request, self._server.start(self._run(turn, endpoint, request, body))
                 return
             turns.popleft()
             self._active_at = self._server.now
@@ -229,8 +218,9 @@ class Responder:
                 self.write(self._server.wire.whole(turn.answer, turn.keep_alive, turn.head_only, turn.public))
                 if turn.answer.rest and not (turn.head_only or self._transport.is_closing()):
                     self._transport.writelines(turn.answer.rest)
-        if self._reader.holds:
-            self._reader.release(Hold.BACKLOG)
+        if self.held:
+            self.held = False
+            self.update_reading()
         if self.phase is not Phase.OPEN:
             self._linger()
         elif self._owes_continue:
@@ -240,29 +230,36 @@ class Responder:
             on_idle, self.on_idle = self.on_idle, None
             on_idle()
 
-    async def _run(self, turn: Turn, head: Head, body: bytes) -> None:
+    async def _run(self, turn: Turn, endpoint: Endpoint, request: Request, body: bytes) -> None:
+        started = time.monotonic()
         try:
-            reply = await self._handle(head, body)
+            reply = await self._handle(endpoint, request, body)
             if isinstance(reply, Feed):
-                self._open_feed(turn, head, reply)
+                self._open_feed(turn, request, reply)
             elif isinstance(reply, Download):
-                await self._download(turn, head, reply)
+                await self._download(turn, request, reply)
             else:
                 turn.respond(reply)
         except KestrelError as error:
-            if isinstance(error, Overloaded) and head.endpoint.only_reads:
-                self.hold_to_retry_after()
-            turn.respond(problem(error))
+            if isinstance(error, Overloaded) and endpoint.only_reads:
+                asyncio.get_running_loop().call_later(
+                    started + REFUSE_AFTER_S - time.monotonic(), turn.respond, problem(error)
+                )
+            else:
+                turn.respond(problem(error))
         except Exception:
-            log.exception("the handler of %s %s failed", head.endpoint.method, head.endpoint.path)
+            log.exception("the handler of %s %s failed", endpoint.method, endpoint.path)
             turn.respond(problem(KestrelError("the gateway met a bug; its log has the details")))
 
-    async def _handle(self, head: Head, body: bytes) -> Reply:
-        endpoint, request = head.endpoint, head.request
+    async def _handle(self, endpoint: Endpoint, request: Request, body: bytes) -> Reply:
         if endpoint.handler is None:
             raise TypeError(f"{endpoint.path} has no handler")
-        if request.token is not None and len(self._server.tasks) > limits.RUNNING_REQUESTS:
-            raise Overloaded(f"this gateway is working on {limits.RUNNING_REQUESTS} requests; try again, or another")
+        if request.token is not None:
+            self._server.api.check(request.token)  # It may have waited behind others.
+            if len(self._server.tasks) > limits.RUNNING_REQUESTS:
+                raise Overloaded(
+                    f"this gateway is working on {limits.RUNNING_REQUESTS} requests; try again, or another"
+                )
         started = time.monotonic()
         try:
             with self._server.holding(len(body)):
@@ -272,23 +269,26 @@ class Responder:
         finally:
             metrics.HANDLER_SECONDS.labels(endpoint.path).observe(time.monotonic() - started)
 
-    def _open_feed(self, turn: Turn, head: Head, feed: Feed) -> None:
+    def _open_feed(self, turn: Turn, request: Request, feed: Feed) -> None:
         try:
             if self._server.streams >= limits.STREAMS:
                 raise Overloaded(f"this gateway has {limits.STREAMS} streams; use another")
-            self._begin_stream(turn, head, feed.content_type, {"X-Accel-Buffering": "no"})
+            self._begin_stream(turn, request, feed.content_type, {"X-Accel-Buffering": "no"})
         except KestrelError:
             feed.close()
             raise
         self._server.streams += 1
         self._feed = feed
-        if Hold.BACKLOG in self._reader.holds:
-            self._hold_back()
-        if turn.head_only or self._reader.at_end:
+        feed.congested = self.congested
+        if self.chunked and not turn.head_only:
+            feed.write_chunk = self._transport.write
+        if self.held:
+            self.hold_input()
+        if turn.head_only or self.at_end:
             feed.close()
         feed.attach(self)
 
-    async def _download(self, turn: Turn, head: Head, download: Download) -> None:
+    async def _download(self, turn: Turn, request: Request, download: Download) -> None:
         chunks = download.chunks
         async with contextlib.AsyncExitStack() as stack:
             if isinstance(chunks, AsyncGenerator):
@@ -297,38 +297,34 @@ class Responder:
                 download = await stack.enter_async_context(self._server.spool.measured(download))
                 chunks = download.chunks
             chunk = await anext(chunks, None)
-            self._begin_stream(turn, head, download.content_type, dict(download.headers or {}))
+            self._begin_stream(turn, request, download.content_type, dict(download.headers or {}))
             try:
                 while chunk is not None and not turn.head_only:
                     self.push(chunk)
                     await (self._drained.wait() if self._drained else asyncio.sleep(0))
                     chunk = await anext(chunks, None)
             except Exception as error:
-                log.warning(
-                    "%s was cut short: %s", head.endpoint.path, error, exc_info=not isinstance(error, KestrelError)
-                )
+                log.warning("%s was cut short: %s", request.path, error, exc_info=not isinstance(error, KestrelError))
                 self.abort("failed_download")
                 return
         self.end_stream()
 
-    def _begin_stream(self, turn: Turn, head: Head, content_type: str, headers: dict[str, str]) -> None:
+    def _begin_stream(self, turn: Turn, request: Request, content_type: str, headers: dict[str, str]) -> None:
         if self.phase is Phase.GONE:
             raise Unavailable("the client has left")
-        if head.request.token is not None and head.request.token.is_among(self._server.api.revoked()):
-            raise Unauthorized("the token was revoked; ask an admin for a new one")
+        if request.token is not None:
+            self._server.api.check(request.token)  # From here on, the server reviews it.
         if not self.chunked:
             turn.keep_alive = False
             self._take_no_more()
-        self.stream_token, self._head_only = head.request.token, turn.head_only
-        if self.stream_token is not None:
-            self._server.api.watch_expiry(self.stream_token)
+        self.stream_token, self._head_only = request.token, turn.head_only
         self.write(self._server.wire.stream_head(content_type, headers, self.chunked, turn.keep_alive))
 
-    def push(self, data: bytes) -> None:
+    def push(self, *pieces: bytes) -> None:
         if self.congested and self._transport.get_write_buffer_size() > limits.STREAM_BACKLOG_BYTES:
             self.abort("stalled_reader")
-        elif data and not self._head_only:
-            self.write(b"%x\r\n%b\r\n" % (len(data), data) if self.chunked else data)
+        elif (size := sum(map(len, pieces))) and not (self._head_only or self._transport.is_closing()):
+            self._transport.writelines((b"%x\r\n" % size, *pieces, b"\r\n") if self.chunked else pieces)
 
     def end_stream(self) -> None:
         if self._feed is not None:
@@ -345,41 +341,31 @@ class Responder:
             self._transport.write(data)
 
     def pause(self) -> None:
-        self.congested = True
+        self._set_congested(True)
         self._drained = asyncio.Event()
-        self._active_at = self._server.now
         self._unsent = self._transport.get_write_buffer_size()
 
     def resume(self) -> None:
-        self.congested = False
-        self._active_at = self._server.now
+        self._set_congested(False)
         if self._drained is not None:
             self._drained.set()
             self._drained = None
         self.advance()
 
-    def _hold_back(self) -> None:
-        if self._feed is None:
-            self._reader.hold(Hold.BACKLOG)
-        else:
-            # A feed may never end, and only by reading can the server see its client leave.
+    def _set_congested(self, congested: bool) -> None:
+        self.congested, self._active_at = congested, self._server.now
+        if self._feed is not None:
+            self._feed.congested = congested
+
+    def hold_input(self) -> None:
+        self.held = self._feed is None
+        if not self.held:  # A feed may never end, and only by reading can the server see its client leave.
             self._take_no_more()
-            self._reader.release(Hold.BACKLOG)
+        self.update_reading()
 
-    def rest(self) -> Callable[[], None] | None:
-        if Hold.REST in self._reader.holds:
-            return None
-        self._reader.hold(Hold.REST)
-        return lambda: self._reader.release(Hold.REST)
-
-    def hold_to_retry_after(self) -> None:
-        """A refusal costs nearly as much as an answer, so after repeated ones the next request is left unread a while.
-
-        One alone has no such effect, since a proxy's connection carries the requests of many clients.
-        """
-        before, self._refused_at = self._refused_at, time.monotonic()
-        if self._refused_at < before + 2 * REST_S and (resume := self.rest()):
-            asyncio.get_running_loop().call_later(random.uniform(0.8, 1.2) * REST_S, resume)
+    def update_reading(self) -> None:
+        if not (self.at_end or self._transport.is_closing()):
+            self._transport.pause_reading() if self.held or self.batched else self._transport.resume_reading()
 
     def _take_no_more(self) -> None:
         if self.phase is Phase.OPEN:
@@ -390,7 +376,7 @@ class Responder:
             return
         self.phase = Phase.LINGERING
         self._active_at = self._server.now
-        if self._reader.at_end or not self._transport.can_write_eof():
+        if self.at_end or not self._transport.can_write_eof():
             self._transport.close()
         else:
             self._transport.write_eof()
@@ -403,15 +389,15 @@ class Responder:
             self._transport.abort()
         elif not self._turns and quiet > limits.IDLE_CONNECTION_S:
             self.abort("idle")
-        elif self._reader.at_end and quiet > _PROBE_AFTER_S:
+        elif self.at_end and quiet > _PROBE_AFTER_S:
             self._probe()
 
     def _probe(self) -> None:
         """Ends a long read whose client has left. That looks like one that has only finished sending, until a write."""
         if self._running is None or self.stream_token is not None:
             return
-        head, task = self._running
-        if head.endpoint.only_reads and head.request.token is not None and not task.done():
+        endpoint, request, task = self._running
+        if endpoint.only_reads and request.token is not None and not task.done():
             if self.chunked:
                 self.write(_CONTINUE)
             else:  # HTTP/1.0 has no interim answer.
@@ -440,8 +426,8 @@ class Responder:
             self._feed.close()
         # A change runs to its end whether or not anyone hears the answer.
         if self._running is not None:
-            head, task = self._running
-            if head.endpoint.only_reads or self.stream_token is not None:
+            endpoint, _, task = self._running
+            if endpoint.only_reads or self.stream_token is not None:
                 task.cancel()
         self._turns.clear()
 

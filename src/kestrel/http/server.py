@@ -9,10 +9,10 @@ from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
 from kestrel import limits, times
-from kestrel.errors import Overloaded
-from kestrel.http.api import Api
-from kestrel.http.connection import Connection
-from kestrel.http.listener import Listener
+from kestrel.errors import KestrelError, Overloaded
+from kestrel.http.api import Api, Polls
+from kestrel.http.connection import Connection, Mover
+from kestrel.http.listener import Listener, usable_descriptors
 from kestrel.http.messages import problem
 from kestrel.http.spool import Spool
 from kestrel.http.wire import Wire
@@ -46,8 +46,10 @@ class Server:
         self.avoided = False
         self.now = time.monotonic()
         """The time of the last sweep."""
-        self.forgetters: list[Callable[[], None]] = []
-        """Each drops the requests that it remembers as valid, because a token has been revoked or has expired."""
+        self.polls: Polls | None = None
+        self.mover: Mover | None = None
+        self.informed_until = math.inf
+        """After this time it can't tell which tokens are valid, and answers 503."""
         self._revoked = 0
         self.listener: Listener | None = None
 
@@ -110,20 +112,19 @@ class Server:
 
     def review_tokens(self) -> None:
         """Checks again every token that a connection or a stream relies on."""
-        revoked, now_ms, self.api.next_expiry = self.api.revoked(), times.now_ms(), math.inf
-        secrets = self.api.tokens.keyring.secrets if self.api.tokens else {}
-        for forget in self.forgetters:
-            forget()
+        self.api.next_expiry = math.inf
+        if self.polls is not None:
+            self.polls.clear()
         for connection in list(self.connections):
             connection.forget_head()
             if (token := connection.out.stream_token) is not None:
-                if token.is_among(revoked) or token.has_expired(now_ms) or token.secret not in secrets:
+                try:
+                    self.api.check(token)
+                except KestrelError:
                     connection.out.abort("revoked")
-                else:
-                    self.api.watch_expiry(token)
 
-    def has_room(self) -> bool:
-        return len(self.connections) <= limits.CONNECTIONS
+    def has_room(self, descriptor: int) -> bool:
+        return len(self.connections) <= limits.CONNECTIONS and descriptor < usable_descriptors()
 
     def start(self, handling: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(handling)

@@ -6,7 +6,7 @@ from functools import lru_cache
 from http import HTTPStatus
 
 from kestrel.hints import AVOID_HEADER
-from kestrel.http.messages import JSON, Response
+from kestrel.http.messages import Response
 
 _DEFAULT_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
 _ANY_ORIGIN = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
@@ -23,13 +23,8 @@ class Wire:
         self._heads.clear()
         self._advice = {AVOID_HEADER: "true"} if avoided else {}
         self._date = formatdate(usegmt=True)
-        self.json = self._head(200, JSON, True, _ANY_ORIGIN) + b"Content-Length: %d\r\n\r\n%b"
-        """The commonest response, with places for its body's length and its body."""
-        self.ok = lru_cache(maxsize=1024)(self._ok)
-        """That response, for a body that many clients get."""
-
-    def _ok(self, body: bytes) -> bytes:
-        return self.json % (len(body), body)
+        self.ok = lru_cache(maxsize=1024)(lambda body: self.whole(Response(body), True, False, False))
+        """Status 200, for JSON that many clients get."""
 
     def whole(self, response: Response, keep_alive: bool, head_only: bool, public: bool) -> bytes:
         """Pages of other origins may read any answer but a `public` one, for which they would need no token."""
@@ -39,9 +34,9 @@ class Wire:
             extra = {**({} if public else _ANY_ORIGIN), **(headers or {})}
             head = self._heads[key] = self._head(response.status, response.content_type, keep_alive, extra)
         if response.status in (204, 304):
-            return head + b"\r\n"
+            return b"%b%b\r\n" % (head, response.lines)
         size = len(response.body) + (sum(map(len, response.rest)) if response.rest else 0)
-        return b"%bContent-Length: %d\r\n\r\n%b" % (head, size, b"" if head_only else response.body)
+        return b"%b%bContent-Length: %d\r\n\r\n%b" % (head, response.lines, size, b"" if head_only else response.body)
 
     def stream_head(self, content_type: str, headers: Mapping[str, str], chunked: bool, keep_alive: bool) -> bytes:
         framing = b"Transfer-Encoding: chunked\r\n\r\n" if chunked else b"\r\n"

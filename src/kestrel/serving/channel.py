@@ -19,8 +19,6 @@ from kestrel.serving.loader import Loader
 from kestrel.serving.messages import Fetch, Load, Loaded, Subject, Update
 
 UNREAD_S = 30.0
-TURN_BYTES = 2 * limits.MIB
-"""A channel writes about this much, and then lets the loop turn."""
 _EVICT_EVERY_S = 10.0
 _EVICT_AFTER_BYTES = 32 * limits.MIB
 

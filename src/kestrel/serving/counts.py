@@ -87,11 +87,8 @@ def query_of(request: Request) -> Query:
     return Query(request.advertiser, campaign_of(request), edges, step != "minute", top_of(request), steps)
 
 
-async def get(node: Asker, request: Request) -> Response | Download:
-    advertiser, form = request.advertiser, request.query.get("format", "json")
-    if form not in ("json", "csv"):
-        raise Invalid(f"format {form[:64]!r} is unknown; use json or csv")
-    after = source.parse_cursor(request.query.get("after"))
+async def get(node: Asker, request: Request, after: int | None) -> Response | Download:
+    advertiser, form = request.advertiser, request.choice("format", "json", "csv")
     read = ReadCounts(
         query_of(request), form == "csv", partition=partition_of(advertiser, node.view.settings.partitions)
     )

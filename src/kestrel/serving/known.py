@@ -1,83 +1,93 @@
-"""Recognises a poll that was found valid before, from its bytes alone."""
+"""Recognises a poll that the parser has accepted before, from its bytes alone, and reads such polls in batches."""
 
+from __future__ import annotations
+
+import asyncio
 import re
-from functools import lru_cache
-from urllib.parse import unquote
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
 
 from kestrel import limits
 from kestrel.errors import KestrelError
-from kestrel.serving.poll import Minutes, Question, polled_minutes
-from kestrel.times import parse_minute
+from kestrel.http.api import Endpoint, Waiter
+from kestrel.http.batching import SocketBatch
+from kestrel.http.head import Head
+from kestrel.http.messages import Request
+from kestrel.serving.poll import Poll, Question
+from kestrel.serving.reads import COUNTS, STREAM, Reads
+from kestrel.serving.source import parse_cursor
 
-PREFIX = b"GET /v1/counts"
+POLLS, STREAMS = f"GET {COUNTS}?".encode(), f"GET {STREAM}".encode()
+"""How the requests begin that a serving process answers."""
 _split_at_cursor = re.compile(rb"&after=(\d{1,18})(?=[& ])").split
-_find_range = re.compile(rb"GET [!-~]*?[?&]from=([-\w:.%]{1,40})&to=([-\w:.%]{1,40})(?![^& ])").match
-_KNOWN_BYTES = 16 * limits.MIB
-_ENTRY_BYTES = 500
+_KNOWN_BYTES = 48 * limits.MIB
+_ENTRY_BYTES = 1500
+_READ_BYTES = 2 * limits.MIB
+_CROWD = 8
+"""With so many polls in a round, the batch is read once in each tick, and its sockets no longer wake the process."""
 
-Key = tuple[bytes, bytes]
+_Key = tuple[bytes, bytes]
 """A request before its cursor, and after it."""
 
 
 class KnownPolls:
-    """Requests that were found valid, token included. When it is full, it keeps only those that come again."""
+    def __init__(self, reads: Reads, batch: SocketBatch) -> None:
+        self._reads, self.batch = reads, batch
+        self._known: dict[_Key, tuple[Question, Endpoint, Request]] = {}
+        self._room = self._minute = self._arrived = 0
+        self._watching = False
+        self._watch(True)
+        reads.rounds.before.insert(0, self._before_round)
 
-    def __init__(self) -> None:
-        self.recent: dict[Key, Question] = {}
-        self._older: dict[Key, Question] = {}
-        self._room = _KNOWN_BYTES
+    def accept(self, head: Head, data: bytes) -> None:
+        key, after = _key_of(data)
+        try:
+            cursor = parse_cursor(head.request.query.get("after"))
+            question = self._reads.question(head.request) if head.endpoint.path == COUNTS else None
+        except KestrelError:  # The handler finds it again.
+            return
+        # Text that only looks like a cursor, as in a header, must not be taken for one next time.
+        if question is None or cursor != after or (after is not None and b"\n" in key[0]):
+            return
+        # Most dashboards ask for another range each minute.
+        if (minute := int(time.time() // 60)) != self._minute or self._room < 0:
+            self._known, self._room, self._minute = {}, _KNOWN_BYTES, minute
+        self._known[key] = question, head.endpoint, head.request
+        self._room -= 2 * len(data) + _ENTRY_BYTES
 
-    def find(self, data: bytes) -> tuple[Question, int | None] | None:
-        """The question and the cursor."""
-        key, after = key_of(data)
-        question = self.recent.get(key) or (self.recall(key) if data.startswith(PREFIX) else None)
-        return None if question is None else (question, after)
-
-    def recall(self, key: Key) -> Question | None:
-        """Also if only its range is new, as that of every dashboard is when a minute begins."""
-        if not (question := self._older.get(key)):
-            like, minutes = _without_range(key)
-            if minutes is None or not (question := self.recent.get(like) or self._older.get(like)):
-                return None
-            self._keep(like, question)
-            question = question._replace(minutes=minutes)
-        self._keep(key, question)
-        return question
-
-    def add(self, key: Key, question: Question) -> None:
-        self._keep(key, question)
-        like, minutes = _without_range(key)
-        if minutes == question.minutes:
-            self._keep(like, question)
+    def find(self, data: bytes) -> Callable[[Waiter], None] | None:
+        key, after = _key_of(data)
+        return None if (known := self._known.get(key)) is None else partial(self._start, *known, after)
 
     def clear(self) -> None:
-        self._older, self.recent, self._room = {}, {}, _KNOWN_BYTES
+        self._known = {}
 
-    def _keep(self, key: Key, question: Question) -> None:
-        if key not in self.recent:
-            self._room -= len(key[0]) + len(key[1]) + _ENTRY_BYTES
-            if self._room < 0:
-                self._older, self.recent, self._room = self.recent, {}, _KNOWN_BYTES
-            self.recent[key] = question
+    def _start(
+        self, question: Question, endpoint: Endpoint, request: Request, after: int | None, waiter: Waiter
+    ) -> None:
+        def pass_on() -> None:
+            waiter.delegate(replace(endpoint, handler=partial(self._reads.long_read, after=after)), request)
+
+        self._reads.offer(Poll(question, after, waiter.respond, pass_on))
+
+    def _read(self) -> None:
+        self._arrived += self.batch.read_polls(self.find, _READ_BYTES)
+
+    def _before_round(self, now: float) -> bool:
+        self._read()
+        arrived, self._arrived = self._arrived, 0
+        self._watch(arrived < (_CROWD if self._watching else 1))
+        return not self._watching
+
+    def _watch(self, watching: bool) -> None:
+        if watching != self._watching:
+            loop, self._watching = asyncio.get_running_loop(), watching
+            loop.add_reader(self.batch.fileno(), self._read) if watching else loop.remove_reader(self.batch.fileno())
 
 
-def key_of(data: bytes) -> tuple[Key, int | None]:
+def _key_of(data: bytes) -> tuple[_Key, int | None]:
     if len(parts := _split_at_cursor(data, 1)) == 1:
         return (data, b""), None
     return (parts[0], parts[2]), int(parts[1])
-
-
-def _without_range(key: Key) -> tuple[Key, Minutes | None]:
-    """The first half begins with a length, as no request does, so that the range's place is part of the key."""
-    if not (found := _find_range(key[0])):
-        return key, None
-    like = b"%d%b%b" % (found.start(1), key[0][: found.start(1)], key[0][found.end() :])
-    return (like, key[1]), _minutes_between(found[1], found[2])
-
-
-@lru_cache(maxsize=256)
-def _minutes_between(start: bytes, end: bytes) -> Minutes | None:
-    try:
-        return polled_minutes(*(parse_minute(unquote(text.decode())) for text in (start, end)))
-    except KestrelError:
-        return None

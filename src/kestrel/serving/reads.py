@@ -4,63 +4,63 @@ from __future__ import annotations
 
 import asyncio
 import time
-from collections.abc import Callable
-from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
 
-from kestrel import limits, metrics
+from kestrel import limits
 from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import Feed, Reply, Request, Response
 from kestrel.names import partition_of
-from kestrel.resources import runnable_s
-from kestrel.serving import counts, shares, source
+from kestrel.overload import Level
+from kestrel.serving import counts, source
+from kestrel.serving.admission import LONG_READ, Admission, Read
 from kestrel.serving.calendar import check_range
 from kestrel.serving.channel import Memory
 from kestrel.serving.host import Asker
 from kestrel.serving.messages import Selection, Subject
-from kestrel.serving.poll import Outcome, Poll, Question, polled_minutes
+from kestrel.serving.poll import MOST_WINDOWS, Poll, Question
 from kestrel.serving.polling import PollChannel
-from kestrel.serving.rounds import UPDATE_S, Rounds
+from kestrel.serving.rounds import Rounds
 from kestrel.serving.stream import LAST_HOUR, Stream
 from kestrel.serving.streaming import StreamChannel
 from kestrel.serving.tops import LARGEST_TOP, Tops
 
+T = TypeVar("T")
+
 COUNTS, STREAM = "/v1/counts", "/v1/counts/stream"
 FEW_STREAMS = 16
-_CACHED = {"advertiser": None, "from": None, "to": None, "campaign": None, "after": None}
+_CACHED = {"advertiser", "from", "to", "campaign", "after"}
 _CACHED_IF = {"step": "minute", "format": "json", "tz": "UTC"}
 
 
-@dataclass(frozen=True)
-class Allowance:
-    """What reads may take of their process."""
+class _Ticket:
+    """A handler's place in the queue of reads."""
 
-    busy: float
-    """Past this share of the time, the heaviest readers are refused."""
-    cache_bytes: int
+    cost = LONG_READ
 
+    def __init__(self, advertiser: str) -> None:
+        self.advertiser = advertiser
+        self.outcome: asyncio.Future[KestrelError | None] = asyncio.get_running_loop().create_future()
 
-OWN_PROCESS = Allowance(0.95, 256 * limits.MIB)
-BESIDE_INGEST = Allowance(0.6, 128 * limits.MIB)
+    def begin(self) -> None:
+        _settle(self.outcome, None)
 
-
-class OverShare(Overloaded):
-    def __init__(self) -> None:
-        super().__init__("this gateway is past its capacity for reads, and this advertiser uses most; read less often")
+    def fail(self, error: KestrelError) -> None:
+        _settle(self.outcome, error)
 
 
 class Reads:
-    def __init__(self, host: Asker, allowance: Allowance) -> None:
+    def __init__(self, host: Asker, cache_bytes: int) -> None:
         self._host = host
         self._polls: dict[int, PollChannel] = {}
         self._streams: dict[tuple[int, bool], StreamChannel] = {}
         """By partition, and whether it stands by for streams that resume while the usual one is stalled."""
-        self.rounds, self._memory = Rounds(host), Memory(allowance.cache_bytes)
-        self.shares = shares.Shares(allowance.busy)
-        self._in_use = asyncio.Event()
-        self._tops = Tops(host)
-        host.spawn(self._sweep())
-        host.spawn(self.rounds.run())
+        self._memory, self._admission, self._tops = Memory(cache_bytes), Admission(), Tops(host)
+        self.rounds = rounds = Rounds(host)
+        rounds.before.append(lambda now: self._admission.round(rounds.machine >= Level.READS, now))
+        rounds.overload.watch(self._admission.wait_s)
+        host.spawn(rounds.run())
         host.spawn(self._tops.run())
 
     @property
@@ -75,31 +75,32 @@ class Reads:
         """None unless the cache can hold the answer."""
         if any(name not in _CACHED and _CACHED_IF.get(name) != value for name, value in request.query.items()):
             return None
-        advertiser, minutes = request.advertiser, polled_minutes(request.minute("from"), request.minute("to"))
-        if minutes is None:
+        advertiser, minutes = request.advertiser, range(request.minute("from"), request.minute("to"))
+        check_range(minutes.start, minutes.stop)
+        if not 0 < len(minutes) <= MOST_WINDOWS:
             return None
-        return Question(advertiser, self._partition(advertiser), _subject(request), minutes)
+        if (channel := self._polls.get(partition := self._partition(advertiser))) is None:
+            channel = self._polls[partition] = PollChannel(self._host, partition, self._memory, self.rounds.wake)
+            self.rounds.channels.append(channel)
+        question = Question(advertiser, partition, _subject(request), minutes, channel.add)
+        return question.negotiate(request.headers.get("accept-encoding", ""), request.headers.get("if-none-match", ""))
 
-    def poll(self, question: Question, after: int | None, respond: Callable[[Outcome], None]) -> None:
-        """Calls `respond` once, perhaps at once."""
-        if self._admit(question.advertiser, shares.POLL):
-            _, partition, subject, minutes = question
-            poll = Poll(partition, subject, minutes, after, respond, time.monotonic())
-            (self._polls.get(partition) or self._poll_channel(partition)).add(poll)
-        else:
-            respond(OverShare())
+    def offer(self, read: Read) -> None:
+        if not self._admission.offer(read, time.monotonic()):
+            self.rounds.wake()
 
     async def counts(self, request: Request) -> Reply:
-        if (question := self.question(request)) is None:
-            return await self.long_read(request)
         after = source.parse_cursor(request.query.get("after"))
-        waiter: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
-        self.poll(question, after, lambda outcome: None if waiter.done() else waiter.set_result(outcome))
-        if (outcome := await waiter) is None:
-            return await self.long_read(request)
-        if isinstance(outcome, KestrelError):
-            raise outcome
-        return Response(outcome)
+        if (question := self.question(request)) is not None:
+            answer: asyncio.Future[Response | None] = asyncio.get_running_loop().create_future()
+            self.offer(Poll(question, after, partial(_settle, answer), partial(_settle, answer, None)))
+            if response := await answer:
+                return response
+        return await self.long_read(request, after)
+
+    async def long_read(self, request: Request, after: int | None) -> Reply:
+        await self._admit(request.advertiser)
+        return await counts.get(self._host, request, after)
 
     async def stream(self, request: Request) -> Feed:
         start = LAST_HOUR
@@ -111,8 +112,9 @@ class Reads:
         after = max((cursor for cursor in map(source.parse_cursor, given) if cursor is not None), default=None)
         advertiser, stream = request.advertiser, Stream(_subject(request), start, after, request.flag("delta"))
         stream.takes_advice = request.flag("advice")
-        if not self._admit(advertiser, shares.STREAM):
-            raise OverShare()
+        if (top := counts.top_of(request)) is not None and top.count > LARGEST_TOP:
+            raise Invalid(f"a stream's top may be {LARGEST_TOP:,} at most; leave it out to get every campaign")
+        await self._admit(advertiser)
         channel = self._stream_channel(partition := self._partition(advertiser), False)
         if after is not None and channel.is_stalled:
             channel = self._stream_channel(partition, True)
@@ -121,12 +123,10 @@ class Reads:
             raise Overloaded(
                 f"this gateway keeps its last streams for advertisers with under {FEW_STREAMS}; use another"
             )
-        if (top := counts.top_of(request)) is not None:
-            if top.count > LARGEST_TOP:
-                raise Invalid(f"a stream's top may be {LARGEST_TOP:,} at most; leave it out to get every campaign")
-            await self._tops.add(stream, partition, top.count, channel.redirect)
-        channel.add(stream)
         try:
+            if top is not None:
+                await self._tops.add(stream, partition, top.count, channel.redirect)
+            channel.add(stream)
             if error := await stream.ready:
                 raise error
         except asyncio.CancelledError:
@@ -134,26 +134,17 @@ class Reads:
             raise
         return stream
 
-    async def long_read(self, request: Request) -> Reply:
-        if not self._admit(request.advertiser, shares.LONG_READ):
-            raise OverShare()
-        reply = await counts.get(self._host, request)
-        self.shares.charge(request.advertiser, len(reply.body) if isinstance(reply, Response) else 0)
-        return reply
+    def end_streams(self, error: KestrelError) -> None:
+        for channel in self._streams.values():
+            channel.end_all(error)
 
-    def _admit(self, advertiser: str, cost: float) -> bool:
-        self._in_use.set()
-        if not (admitted := self.shares.admit(advertiser, cost)):
-            metrics.REFUSED_READS.inc()
-        return admitted
+    async def _admit(self, advertiser: str) -> None:
+        self.offer(ticket := _Ticket(advertiser))
+        if error := await ticket.outcome:
+            raise error
 
     def _partition(self, advertiser: str) -> int:
         return partition_of(advertiser, self._host.view.settings.partitions)
-
-    def _poll_channel(self, partition: int) -> PollChannel:
-        self._polls[partition] = channel = PollChannel(self._host, partition, self._memory, self.rounds.wake)
-        self.rounds.channels.append(channel)
-        return channel
 
     def _stream_channel(self, partition: int, standby: bool) -> StreamChannel:
         if (channel := self._streams.get((partition, standby))) is None:
@@ -162,15 +153,10 @@ class Reads:
             self.rounds.channels.append(channel)
         return channel
 
-    async def _sweep(self) -> None:
-        while await self._in_use.wait():
-            self._in_use.clear()
-            began, worked = time.monotonic(), runnable_s()
-            await asyncio.sleep(UPDATE_S)
-            now = time.monotonic()
-            if now - began > UPDATE_S / 2:
-                # On a crowded machine, a process is saturated long before it has had a whole core.
-                self.shares.review(min(1.0, (runnable_s() - worked) / (now - began)))
+
+def _settle(future: asyncio.Future[T], outcome: T) -> None:
+    if not future.done():
+        future.set_result(outcome)
 
 
 def _subject(request: Request) -> Subject:

@@ -17,7 +17,7 @@ class Rendered:
     def __init__(self, text: bytes, version: bytes, minutes: range, labelled_at: int) -> None:
         self.minutes, self.labelled_at, self.size = minutes, labelled_at, len(text)
         self._parts = text.split(version) if version else [text]
-        self.tag = b'W/"%b"' % xxh3_64_hexdigest(b"".join(self._parts)).encode()
+        self.tag = b'"%b"' % xxh3_64_hexdigest(b"".join(self._parts)).encode()
         self._deflated: list[bytes] = []
         self._width = 0
 

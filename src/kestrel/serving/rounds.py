@@ -6,8 +6,10 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
+from collections.abc import Callable
 
 from kestrel.errors import KestrelError, NotLeader, Unconfirmed, Unreachable
+from kestrel.overload import Level, Overload
 from kestrel.serving import source
 from kestrel.serving.channel import Channel
 from kestrel.serving.host import Asker
@@ -28,8 +30,11 @@ class Rounds:
     def __init__(self, host: Asker) -> None:
         self._host = host
         self.channels: list[Channel] = []
-        self.slowed = False
-        """While the machine sheds reads, the time between updates grows by a tick with each."""
+        self.before: list[Callable[[float], bool]] = []
+        """Each is called with the time as a round begins, and returns whether it wants one at the next tick."""
+        self.overload = Overload()
+        """Of this process. Its signal is how late the rounds are."""
+        self.machine = Level.NONE
         self._woken = asyncio.Event()
         self.wake = self._woken.set
         self._timer: asyncio.TimerHandle | None = None
@@ -39,25 +44,30 @@ class Rounds:
         self._update_s, self._update_at, self._review_at = UPDATE_S, 0.0, 0.0
 
     async def run(self) -> None:
-        readers = 0
+        crowded = False
         while await self._woken.wait():
             # A client that reads alone would gain nothing by waiting for others.
-            if readers > 1 and time.monotonic() < self._review_at - TICK_S / 2:
+            if crowded:
                 await asyncio.sleep(until_next(TICK_S))
-            self._woken.clear()
-            readers, now = sum(channel.waiting for channel in self.channels), time.monotonic()
+            now = time.monotonic()
+            more = any([prepare(now) for prepare in self.before])  # noqa: C419
+            self._woken.set() if more else self._woken.clear()
+            crowded = more or sum(channel.waiting for channel in self.channels) > 1
             if now > self._review_at - TICK_S / 2:
                 self._review(now)
-            self._fetch(now)
+            self._fetch(now, crowded)
 
     def _review(self, now: float) -> None:
+        """While reads are shed, the time between updates grows by a tick with each."""
+        self.overload.observe(now - self._review_at - TICK_S / 2 if self._review_at else 0.0, now)
         if update := now > self._update_at - TICK_S / 2:
-            self._update_s = min(self._update_s + TICK_S, SLOWEST_UPDATE_S) if self.slowed else UPDATE_S
+            is_slowed = max(self.machine, self.overload.level) >= Level.READS
+            self._update_s = min(self._update_s + TICK_S, SLOWEST_UPDATE_S) if is_slowed else UPDATE_S
             self._update_at = now + self._update_s
         in_use = [channel for channel in self.channels if channel.review(now, update)]
         self._review_at = min(self._update_at, now + UPDATE_S) if in_use else 0.0
 
-    def _fetch(self, now: float) -> None:
+    def _fetch(self, now: float, crowded: bool) -> None:
         batches: defaultdict[tuple[str, bool], dict[Channel, Fetch]] = defaultdict(dict)
         leaders, stalled = self._host.leaders, False
         for channel in self.channels:
@@ -81,7 +91,7 @@ class Rounds:
         for (leader, bulk), batch in batches.items():
             self._host.spawn(self._ask_leader(leader, batch, bulk))
         if self._review_at:
-            self._wake_in(TICK_S if stalled else self._review_at - now)
+            self._wake_in(TICK_S if stalled else self._review_at - now - TICK_S / 2 * crowded)
 
     def _wake_in(self, delay_s: float) -> None:
         if self._timer is not None:

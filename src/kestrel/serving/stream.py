@@ -14,7 +14,7 @@ from kestrel.errors import Invalid, KestrelError
 from kestrel.http.messages import Feed, Outlet, problem
 from kestrel.serving import source
 from kestrel.serving.cache import Cache, Effects, View, present_end
-from kestrel.serving.messages import Subject
+from kestrel.serving.messages import LARGE_BYTES, Subject
 from kestrel.serving.render import EMPTY, MESSAGE_END, Moment
 from kestrel.serving.windows import check_kept
 from kestrel.settings import END_OF_TIME, MINUTE_MS
@@ -44,7 +44,7 @@ class Stream(Feed):
         """The windows that have changed since they were sent."""
         self.lacking: set[int] = set()
         """Those among them that may hold new events. It must get these before its `as_of` moves on."""
-        self.sent_at = time.monotonic()
+        self.sent_at, self.sent_bytes = time.monotonic(), 0
         self._held: Moment | None = None
         """The last snapshot of which it has every event, while it lacks any."""
         self._shown: dict[int, bytes] | None = {} if delta else None
@@ -113,10 +113,11 @@ class Stream(Feed):
             if minute < present or counts[minute] != EMPTY:
                 pieces += b"},", *self._window(cache, minute)
         self.owed, self.lacking, self.plain = self.owed - ready, set(), self._shown is None
-        if pieces or not self.started:
-            self.started = True
-            self._send(cache.moment, [*pieces[1:], b"}"] if pieces else [])
-        return sum(map(len, pieces))
+        if not pieces and self.started:
+            return 0
+        self.started, self.sent_bytes = True, sum(map(len, pieces))
+        self._send(cache.moment, [*pieces[1:], b"}"] if pieces else [])
+        return self.sent_bytes
 
     def beat(self, current: Moment) -> None:
         moment = self._held if self.lacking else current
@@ -132,7 +133,8 @@ class Stream(Feed):
 
     def _send(self, moment: Moment, windows: list[bytes]) -> None:
         self.sent_at = now = time.monotonic()
-        self.send(b"".join([moment.event, self.view.opening, moment.fields(now), *windows, MESSAGE_END]))
+        pieces = [moment.event, self.view.opening, moment.fields(now), *windows, MESSAGE_END]
+        self.send_pieces(pieces) if self.sent_bytes > LARGE_BYTES and windows else self.send(b"".join(pieces))
 
     def _window(self, cache: Cache, minute: int) -> tuple[bytes, bytes]:
         """Its JSON up to the value of `campaigns`, and from there to its last brace."""

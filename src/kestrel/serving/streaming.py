@@ -16,9 +16,9 @@ from kestrel import limits
 from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable
 from kestrel.serving import source
 from kestrel.serving.cache import Cache, Effects, View, present_end
-from kestrel.serving.channel import TURN_BYTES, Channel, Memory
+from kestrel.serving.channel import Channel, Memory
 from kestrel.serving.host import Asker
-from kestrel.serving.messages import Fetch, Gap, Interest, Subject, Update, interest_in, selection_of
+from kestrel.serving.messages import LARGE_BYTES, Fetch, Gap, Interest, Subject, Update, interest_in, selection_of
 from kestrel.serving.render import MESSAGE_END
 from kestrel.serving.stream import Stream, difference
 from kestrel.settings import END_OF_TIME
@@ -30,6 +30,10 @@ HEARTBEAT_S = 0.7
 """A silent stream gets a message at the first review after this long."""
 BYTES_PER_S = 16 * limits.MIB
 """A subject with large windows is fetched less often, rather than take over its leader's loop."""
+TURN_BYTES = 2 * limits.MIB
+"""A channel writes about this much in large messages, and then lets the loop turn."""
+UNSENT_BYTES = 128 * limits.MIB
+"""No more large messages are begun for a subject while its readers have this much left to read."""
 _STALLED_S = 1.0
 _SWITCH_S = 3.0
 """A switch reaches a crowd of streams over about this long, so that live counts keep their pace."""
@@ -127,6 +131,10 @@ class StreamChannel(Channel):
                 (fetch.large if view.large else fetch.gaps).append(gap)
         return fetch
 
+    def end_all(self, error: KestrelError) -> None:
+        for stream in [*self._joining, *self._streams]:
+            stream.fail(error)
+
     def cursors(self) -> list[int]:
         return [stream.after for stream in self._unstarted() if stream.after is not None]
 
@@ -208,11 +216,16 @@ class StreamChannel(Channel):
             self._owing[stream] = None
 
     def _deliver(self, streams: Iterable[Stream]) -> None:
-        is_scheduled, room = bool(self._postponed), TURN_BYTES
+        is_scheduled, room, unsent = bool(self._postponed), TURN_BYTES, dict[View, int]()
         for stream in streams:
             if stream.closed or stream.congested or (cache := self._cache) is None:
                 continue
-            if room <= 0 and (stream.view.large or not stream.started):
+            if (view := stream.view).large and (not stream.started or stream.sent_bytes > LARGE_BYTES):
+                if view not in unsent:
+                    unsent[view] = sum(each.sent_bytes for each in view.streams if each.congested)
+                if unsent[view] > UNSENT_BYTES and stream.attached:
+                    continue
+            if room <= 0 and (view.large or not stream.started):
                 self._postponed[stream] = None
                 continue
             room -= stream.deliver(cache)

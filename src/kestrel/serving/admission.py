@@ -1,0 +1,57 @@
+"""Which reads a round starts, which wait, and which are refused. Pure: the caller supplies the time.
+
+Each round starts a fixed quantum of work, and the loop does all other work before the next. So reads get the CPU that
+the process is given, and there is no rate to estimate. See `journal/reads-under-overload.md`.
+"""
+
+from typing import Protocol
+
+from kestrel import metrics
+from kestrel.errors import KestrelError, Overloaded
+from kestrel.fair import FairQueue
+from kestrel.overload import REFUSE_AFTER_S
+
+QUANTUM, SHEDDING_QUANTUM = 1024, 128
+"""In small polls. The first takes a core for about a tick, and the second an eighth of one."""
+LONG_READ = 16
+"""What opening a stream costs, or a read that needs a replica's worker."""
+UNIT_BYTES = 16 * 1024
+"""An answer costs a poll more for each of these."""
+
+
+class Read(Protocol):
+    advertiser: str
+    cost: int
+
+    def begin(self) -> None: ...
+
+    def fail(self, error: KestrelError) -> None: ...
+
+
+class Admission:
+    def __init__(self) -> None:
+        self._waiting = FairQueue[Read]()
+        self._room = QUANTUM
+
+    def wait_s(self, now: float) -> float:
+        return max(0.0, now - self._waiting.oldest_arrival())
+
+    def offer(self, read: Read, now: float) -> bool:
+        """Returns whether it has begun. If not, it waits for a round."""
+        if self._room <= 0:
+            self._waiting.add(read, read.cost, now, read.advertiser)
+            return False
+        self._room -= read.cost
+        read.begin()
+        return True
+
+    def round(self, shedding: bool, now: float) -> bool:
+        """Begins the reads of the lightest advertisers, and refuses those that are overdue. Returns if any wait."""
+        self._room, waiting = SHEDDING_QUANTUM if shedding else QUANTUM, self._waiting
+        while waiting and self._room > 0:
+            self._room -= (read := waiting.take()).cost
+            read.begin()
+        for read, _ in waiting.older_than(now - REFUSE_AFTER_S):
+            metrics.REFUSED_READS.inc()
+            read.fail(Overloaded("this gateway is past its capacity, and serves first those who read least; try again"))
+        return bool(waiting)

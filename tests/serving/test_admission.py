@@ -1,0 +1,45 @@
+"""More reads than a process can answer, on a clock that the test moves."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+import pytest
+
+from kestrel.errors import Overloaded
+from kestrel.overload import REFUSE_AFTER_S
+from kestrel.serving.admission import QUANTUM, SHEDDING_QUANTUM, Admission
+from kestrel.serving.rounds import TICK_S
+
+
+@dataclass
+class Read:
+    advertiser: str
+    outcomes: list
+    offered: float
+    cost: int = 1
+
+    def begin(self):
+        self.outcomes.append((self, "begun"))
+
+    def fail(self, error):
+        assert isinstance(error, Overloaded)
+        self.outcomes.append((self, "refused"))
+
+
+@pytest.mark.parametrize(("shedding", "quantum"), [(False, QUANTUM), (True, SHEDDING_QUANTUM)])
+def test_a_flood_delays_only_itself_and_is_refused_in_time_and_the_overload_ends(shedding, quantum):
+    admission, outcomes, totals, slowest = Admission(), [], Counter(), Counter()
+    admission.round(shedding, 0)
+    for tick in range(140):
+        now = tick * TICK_S
+        for advertiser in ["flood"] * 3 * quantum + [f"light{tick % 20}"] if tick < 100 else ():
+            admission.offer(Read(advertiser, outcomes, now), now)
+        waits = admission.round(shedding, now)
+        for read, outcome in outcomes:
+            totals[key := (read.advertiser[:5], outcome)] += 1
+            slowest[key] = max(slowest[key], now - read.offered)
+        outcomes.clear()
+    assert (totals["light", "begun"], slowest["light", "begun"], waits) == (100, 0, False)
+    assert totals["flood", "begun"] + totals["flood", "refused"] == 300 * quantum
+    assert 99 * quantum < totals["flood", "begun"] < 130 * quantum
+    assert slowest["flood", "refused"] < REFUSE_AFTER_S + 2 * TICK_S
