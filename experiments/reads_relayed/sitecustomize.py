@@ -5,6 +5,8 @@
 
 `relay`: the node keeps the socket, and copies bytes to and from its serving process.
 `loop`: the node answers from a cache of its own, as it does while it has no serving process.
+
+It patches classes of release 0.2.0, so run it in a checkout of that.
 """
 
 import asyncio

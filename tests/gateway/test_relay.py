@@ -12,10 +12,9 @@ import pytest
 
 from kestrel import limits
 from kestrel.cluster.config import TlsFiles
-from kestrel.gateway.connections import Encrypted
 from kestrel.http import relay
 from kestrel.http.handover import connect
-from kestrel.http.relay import Relay, address_of
+from kestrel.http.relay import Encrypted, Relay, address_of
 from tests.gateway.harness import Client, eventually, request, running
 from tests.launch.certificates import make_certificates
 
