@@ -9,6 +9,7 @@ import asyncio
 
 import pyarrow as pa
 
+from kestrel.changes.emptied import list_emptied
 from kestrel.counting.definition import COUNT_NAMES
 from kestrel.counting.epoch import Epoch
 from kestrel.epochs import orders, staging
@@ -107,5 +108,7 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
     staged = await staging.staged_view(node, partition, replay)
     restated = await node.workers.run("audit", restate, *staged)
     changed = tuple(restated.counts) if order.notice else ()
+    listed = await list_emptied(node, partition, replay, "audit")
     async with staging.caught_up(node, partition, replay):
+        await list_emptied(node, partition, replay, "step", since=listed)
         return await partition.propose(Switch(number, changed, restated))
