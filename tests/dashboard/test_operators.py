@@ -47,7 +47,7 @@ def test_a_replay_is_staged_previewed_paused_cancelled_and_activated(cluster, pa
     expect(dialog.get_by_role("alert")).to_contain_text("nonsense")
     stage('{"block_publishers": ["bot"]}')
     expect(newest.locator("td")).to_contain_text(["2", "staged", "<b>first</b> try", "6 of 6 events"])
-    expect(page.locator("#new-replay")).to_be_disabled()
+    expect(page.locator("#new-replay")).to_have_text("New rules")
 
     press(newest, "Preview")
     expect(dialog.locator("#preview-advertisers tbody td")).to_have_text(["a1", "0", "-6", "-$3.00"])
@@ -64,11 +64,13 @@ def test_a_replay_is_staged_previewed_paused_cancelled_and_activated(cluster, pa
     assert epoch(2)["state"] == "paused"
     expect(newest).to_contain_text("Nothing more is recounted until you resume.")
     press(newest, "Activate")
-    expect(dialog).to_contain_text("It stays paused. Only once you resume it do advertisers' past counts change")
+    expect(dialog).to_contain_text("While it is paused, that waits.")
     press(dialog, "Go back")
     press(newest, "Resume")
     expect(newest).to_contain_text("staged")
     press(newest, "Activate")
+    expect(dialog).to_contain_text("Past minutes switch")
+    expect(dialog).not_to_contain_text("paused")
     press(dialog, "Go back")
     press(newest, "Cancel")
     press(dialog, "Cancel the epoch")
@@ -99,7 +101,7 @@ def test_an_epoch_shows_its_difference_asks_with_the_money_and_is_undone_whole(s
         expect(newest.locator("td")).to_contain_text([str(number), "staged"])
         expect(page.locator("#in-force")).to_have_text(f"Epoch {number - 1} is in force")
         press(newest, "Activate")
-        expect(dialog.get_by_role("status")).to_have_text(stakes)
+        expect(dialog.get_by_role("status")).to_contain_text(stakes)
         press(dialog, "Activate")
         expect(newest.locator(".badge")).to_have_text(["active", "in force"], timeout=CLOSING_MS)
 
@@ -114,7 +116,7 @@ def test_an_epoch_shows_its_difference_asks_with_the_money_and_is_undone_whole(s
     expect(page.get_by_role("button", name="Undo", exact=True)).to_be_disabled()
     expect(newest).to_contain_text("staged")
     press(newest, "Activate")
-    expect(dialog.get_by_role("status")).to_have_text("+$3.00 for 1 advertiser: impressions 0, clicks +6.")
+    expect(dialog.get_by_role("status")).to_contain_text("+$3.00 for 1 advertiser: impressions 0, clicks +6.")
     press(dialog, "Go back")
 
     users = [f"user-{number}" for number in range(1000)]
@@ -165,16 +167,23 @@ def test_rejections_are_added_up_over_the_gateways(cluster, page):
     expect(page.locator("#refusals-note")).to_contain_text("3 of 3 gateways")
 
 
-def test_many_rejections_rise_to_the_top_with_their_samples(start_cluster, visit):
+@pytest.mark.parametrize("options", [PHONE, None], ids=["phone", "wide"])
+def test_many_rejections_raise_an_alarm_that_leaves_the_health_in_view(start_cluster, visit, options):
     cluster = start_cluster()
-    page = visit(cluster, "/admin", options=PHONE, token=cluster.admin_token)
+    page = visit(cluster, "/admin", options=options, token=cluster.admin_token)
     expect(page.locator("#rejections")).to_contain_text("Nothing has been rejected")
-    expect(page.locator("#refusals-card")).not_to_be_in_viewport()
-    cluster.post("/v1/events", events(12, "<b>a1</b>", type="hover"), headers={"X-Forwarded-For": "192.0.2.7"})
+    token = cluster.post("/v1/tokens", {"kind": "ingest", "name": "<i>Paris</i> servers"}).json()["token"]
+    bad = events(12, "<b>a1</b>", type="hover")
+    cluster.post("/v1/events", bad, headers={"X-Forwarded-For": "192.0.2.7"}, token=token)
     cluster.send(events(1, "a1"), token="wrong")
     expect(page.locator("#rejections-alarm")).to_contain_text("12 of 12 events were rejected")
     expect(page.locator("#rejections-alarm")).to_be_in_viewport()
-    expect(page.locator("#rejections tr", has_text="192.0.2.7")).to_contain_text('"advertiser": "<b>a1</b>"')
+    expect(page.locator("#summary")).to_be_in_viewport(ratio=1)
+    press(page, "See who sent them")
+    sample = page.locator("#rejections tr", has_text="192.0.2.7")
+    expect(sample).to_be_in_viewport()
+    expect(sample).to_contain_text('"advertiser": "<b>a1</b>"')
+    expect(sample).to_contain_text("token “<i>Paris</i> servers”")
     expect(page.locator("#rejections tbody tr").first).to_contain_text("All")
     assert fits_the_screen(page)
 

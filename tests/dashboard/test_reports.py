@@ -145,6 +145,62 @@ def test_a_mistyped_advertiser_is_not_live_but_a_quiet_one_is(cluster, visit):
     typo.expect_state("live")
 
 
+def test_a_mistyped_campaign_or_a_token_for_a_mistyped_name_is_not_live(cluster, visit, dashboard):
+    save(cluster, events(3, "shop", "spring") + events(1, "shop", "winter", time=minutes_ago(5000)))
+    typo = Dashboard(visit(cluster, token=cluster.token("advertiser", "shop"), campaign="Spring"))
+    ended = dashboard(cluster, "shop", campaign="winter")
+    expect(typo.banner).to_contain_text("Unknown campaign")
+    typo.expect_tiles(impressions=DASH)
+    ended.expect_tiles(impressions="0")
+    ended.expect_state("live")
+    press(typo.page, "spring")
+    typo.expect_tiles(impressions="3")
+    typo.expect_state("live")
+
+    new = dashboard(cluster, "Shop")
+    expect(new.page.locator("#pulse-state")).to_have_text("No traffic yet")
+    expect(new.page.locator("#no-traffic")).to_contain_text("check the spelling")
+    save(cluster, events(2, "Shop"))
+    new.expect_tiles(impressions="2")
+    expect(new.page.locator("#pulse-state")).to_have_text("Live")
+
+
+def test_signing_out_leaves_nothing_of_the_view_for_the_next_reader(cluster, visit):
+    save(cluster, events(1, "first", "secret plan") + events(2, "second"))
+    page = visit(cluster, token=cluster.admin_token, advertiser="first", campaign="secret plan", search="secret")
+    Dashboard(page).expect_tiles(impressions="1")
+    press(page, "Sign out")
+    page.get_by_label("Token", exact=True).fill(cluster.token("advertiser", "second"))
+    assert page.url == f"{cluster.gateways[0]}/"
+    press(page, "Sign in")
+    Dashboard(page).expect_tiles(impressions="2")
+    expect(page.locator("body")).not_to_contain_text("secret")
+
+
+def test_no_label_of_the_chart_is_cut_off_on_a_phone(cluster, dashboard):
+    """Whichever day the range ends on, since the labels fall on every second, seventh or fourteenth."""
+    save(cluster, events(1, "narrow"))
+    page = dashboard(cluster, "narrow", options=PHONE).page
+    page.evaluate("""() => {
+      const { prototype } = CanvasRenderingContext2D;
+      const { fillText } = prototype;
+      window.labels = [];
+      prototype.fillText = function (text, x, y) {
+        const right = x + this.measureText(text).width / 2;
+        if (this.textAlign === "center") labels.push({ text, spare: this.canvas.width - right });
+        fillText.call(this, text, x, y);
+      };
+    }""")
+    for ago in range(1, 15):
+        last = datetime.now(ZoneInfo("UTC")) - timedelta(days=ago)
+        page.get_by_label("First day").fill(f"{last - timedelta(days=30):%F}")
+        page.get_by_label("Last day").fill(f"{last:%F}")
+        press(page, "Show dates")
+        expect(page.get_by_role("slider")).to_have_attribute("aria-valuetext", re.compile(f"{last:%b} {last.day}\\b"))
+    spare = page.evaluate("Math.min(...labels.map(({ spare }) => spare))")
+    assert 0 <= spare < 20
+
+
 def test_calendar_ranges_are_local_and_the_address_holds_the_view(cluster, dashboard, tmp_path):
     now = datetime.now(ZoneInfo("Europe/Berlin"))
     zone = ZoneInfo("Asia/Tokyo") if now.hour in (23, 0) else now.tzinfo

@@ -28,9 +28,9 @@ class Gateways:
         """Dead ones too. While the metadata store is down, those that this node has heard of."""
         async with self._reading:
             if time.monotonic() >= self._due:
-                self._due = time.monotonic() + _TRUSTED_S
                 with contextlib.suppress(KestrelError, TimeoutError):
                     await asyncio.wait_for(self._read(), _WAIT_S)
+                self._due = time.monotonic() + _TRUSTED_S  # Not before: the browser may hang up during the read.
         view = self._view
         known = self._listed | view.directory.watched | {view.me.name: view.me}
         return [member for member in known.values() if Role.GATEWAY in member.roles]

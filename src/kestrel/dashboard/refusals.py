@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from kestrel import metrics
 from kestrel.dashboard.gateways import Gateways
+from kestrel.dashboard.token_names import TokenNames
 from kestrel.errors import KestrelError
 from kestrel.http.api import Api
 from kestrel.http.messages import Request, Response, json_response
@@ -38,12 +39,12 @@ class Refusals(Struct, frozen=True):
     samples: list[Sample]
 
 
-def install(api: Api, network: Network, gateways: Gateways, rejections: Rejections) -> None:
+def install(api: Api, network: Network, gateways: Gateways, rejections: Rejections, tokens: TokenNames) -> None:
     network.handle(AskRefusals, partial(_own, network.name, rejections))
-    api.route("GET", "/v1/refusals", partial(_gather, network, gateways))
+    api.route("GET", "/v1/refusals", partial(_gather, network, gateways, tokens))
 
 
-async def _gather(network: Network, gateways: Gateways, request: Request) -> Response:
+async def _gather(network: Network, gateways: Gateways, tokens: TokenNames, request: Request) -> Response:
     async def ask(name: str) -> Refusals | None:
         try:
             return await network.call(name, AskRefusals(SAMPLES // min(len(names), ASKED)), Refusals, _WAIT_S)
@@ -53,7 +54,9 @@ async def _gather(network: Network, gateways: Gateways, request: Request) -> Res
     names = sorted(member.name for member in await gateways.members())
     replies = await asyncio.gather(*map(ask, names[:ASKED]))
     unanswered = [name for name, reply in zip(names, replies, strict=False) if reply is None]
-    return json_response({"gateways": len(names), "unanswered": unanswered, "answers": [*filter(None, replies)]})
+    answers = [*filter(None, replies)]
+    named = await tokens.among({sample.token for answer in answers for sample in answer.samples if sample.token})
+    return json_response({"gateways": len(names), "unanswered": unanswered, "answers": answers, "token_names": named})
 
 
 async def _own(name: str, rejections: Rejections, request: AskRefusals) -> Refusals:

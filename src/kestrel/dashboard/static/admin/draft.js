@@ -1,37 +1,90 @@
-// The form for a new replay. It only stages the epoch, so that the preview comes before any change.
+// The form for a new epoch. It only stages it, so that the preview comes before any change.
 
 import { byId, fill } from "../shared/dom.js";
+import { plural } from "../shared/format.js";
 
 const DEFAULT_REACH_MS = 86400e3;
+const NAMED = 5;
+/** A comment, or a spreadsheet's quotes or columns. As part of a value, they would make it block nothing. */
+const NOT_BARE = /^["“#]|\s#|\t/;
 
-/** The rules are a whole set, so the form begins with those in force. */
-export function draftReplay(order, inForce) {
+const asInput = (time) => new Date(time).toISOString().slice(0, 16);
+
+/** The members that hold the whole rule set, as JSON. Parsing would hide a repeated key, and round a long integer. */
+function wholeSet({ rules }) {
+  try {
+    if (JSON.parse(rules.value) !== null) return `"rules":${rules.value}`;
+  } catch (error) {
+    throw new Error(`The rules are not JSON: ${error.message}`);
+  }
+  throw new Error("Give the rules as an object. Only {} lifts them all.");
+}
+
+function listEdit({ action, list, values }) {
+  const lines = values.value.split("\n").map((line) => line.trim());
+  const odd = lines.findIndex((line) => NOT_BARE.test(line));
+  if (odd >= 0) throw new Error(`Line ${odd + 1} has a comment, quotes or columns. Give only the value.`);
+  if (!lines.some(Boolean)) throw new Error("Give at least one value.");
+  return `"${action.value}":${JSON.stringify({ [list.value]: lines.filter(Boolean) })}`;
+}
+
+function describeLeftovers({ epoch, not_removed: { total, values } }) {
+  const why = { unlisted: "is not listed", covered: "stays blocked by a wider value" };
+  const named = values.slice(0, NAMED).map(({ value, reason }) => `“${value}” ${why[reason]}`);
+  const more = total > NAMED ? `; and ${plural(total - NAMED, "other")}` : "";
+  return `Epoch ${epoch} is staged, but ${named.join("; ")}${more}.`;
+}
+
+/**
+ * With `edits` it changes one list, and otherwise the whole set, beginning with the one in force. `replaying` is the
+ * unfinished replay, if there is one. `clock()` gives the cluster's time.
+ */
+export function draftEpoch(order, { edits, inForce, replaying, clock }) {
   const dialog = byId("draft");
   const form = dialog.querySelector("form");
-  const { rules, from, note, notice } = form.elements;
+  const { rules, values, from, note, notice } = form.elements;
   const report = (text) => fill(byId("draft-error"), text);
+  byId("draft-whole").hidden = byId("draft-whole").disabled = edits;
+  byId("draft-edit").hidden = byId("draft-edit").disabled = !edits;
   rules.value = JSON.stringify(inForce.rules, null, 2);
-  from.value = new Date(Date.now() - DEFAULT_REACH_MS).toISOString().slice(0, 16);
-  note.value = notice.value = "";
-  report(inForce.rules ? "" : "The lists in force are too long to edit here. Change them with kestrel replay.");
+  values.value = note.value = notice.value = "";
+  from.value = edits || replaying ? "" : asInput(clock() - DEFAULT_REACH_MS);
+  from.disabled = Boolean(replaying);
+  const reach = edits ? "Each minute since then keeps its own rules, but for this change" : "In UTC";
+  fill(
+    byId("draft-reach"),
+    replaying
+      ? `Not while the replay of epoch ${replaying.epoch} is unfinished. If this is activated first, that replay ` +
+          "can correct only older minutes."
+      : `${edits ? "In UTC. " : ""}${reach}. Leave it empty to change only open and new windows.`,
+  );
+  const name = () => {
+    fill(byId("draft-title"), edits ? "Block or unblock" : from.value ? "New replay" : "New rules");
+    fill(byId("stage"), from.value ? "Stage the replay" : "Stage the change");
+  };
+  (from.oninput = name)();
+  report(edits || inForce.rules ? "" : "The lists in force are too long to edit here. Use Block or unblock.");
   byId("close-draft").onclick = () => dialog.close();
   form.onsubmit = async (event) => {
     event.preventDefault();
+    if (from.value > asInput(clock())) {
+      return report("Replay from is in the future. New rules can't be scheduled; they apply once they are activated.");
+    }
+    let change;
     try {
-      if (JSON.parse(rules.value) === null) return report("Give the rules as an object. Only {} lifts them all.");
+      change = (edits ? listEdit : wholeSet)(form.elements);
     } catch (error) {
-      return report(`The rules are not JSON: ${error.message}`);
+      return report(error.message);
     }
     const rest = JSON.stringify({
       replay_from: from.value ? `${from.value}:00Z` : null,
       note: note.value,
       notice: notice.value,
-      based_on: inForce.epoch,
+      based_on: edits ? null : inForce.epoch,
       activate: false,
     });
-    // The rules go as typed: parsing would hide a key that is given twice, and round a long integer.
-    const body = `{"rules":${rules.value},${rest.slice(1)}`;
-    if (await order("/v1/epochs", { body, report })) dialog.close();
+    const warning = (answer) => answer.not_removed && describeLeftovers(answer);
+    if (await order("/v1/epochs", { body: `{${change},${rest.slice(1)}`, report, warning })) dialog.close();
   };
   dialog.showModal();
 }

@@ -29,11 +29,13 @@ const freshness = new Freshness(times);
 const order = ordersThrough(api, () => (hurryStatus(), hurryReplays()));
 const partitions = partitionTable();
 const nodes = nodeTable(api, order);
-const replays = new Replays(api, order, times);
+const replays = new Replays(api, order, times, () => Date.now() + clockOffset);
 const refusals = new Refusals(times);
 const searchNodes = byId("search-nodes");
 const allNodes = byId("all-nodes");
 let listAll = false;
+/** How far the cluster's clock is ahead of the browser's. */
+let clockOffset = 0;
 
 const clock = async () => Date.parse((await api.get("/v1/status")).time);
 const breakdown = new Breakdown(api, times, clock);
@@ -43,6 +45,7 @@ async function readStatus() {
   const at = now();
   const status = await api.get("/v1/status", { nodes: listAll ? "all" : null });
   const took = performance.now() - at.steady;
+  clockOffset = Date.parse(status.time) - Date.now();
   showOverview(status, times);
   showProblems(status);
   partitions.show(status.partitions);

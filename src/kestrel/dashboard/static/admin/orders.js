@@ -4,23 +4,44 @@ import { NoAnswer } from "../shared/api.js";
 import { byId, fill } from "../shared/dom.js";
 import { sentence } from "../shared/format.js";
 
-/** Returns `order(path, {body, question, report})`, which resolves to whether the order was carried out. */
+/**
+ * Returns `order(path, {body, question, report, warning})`, which resolves to whether the order was carried out.
+ * `warning(answer)` may give text to show all the same.
+ */
 export function ordersThrough(api, onSent) {
+  const underWay = new Set();
   byId("dismiss").onclick = () => showFailure("");
-  return async (path, { body, question, report = showFailure } = {}) => {
+  ignoreRepeatedPresses();
+  return async (path, { body, question, report = showFailure, warning } = {}) => {
     if (question && !(await confirmed(question))) return false;
+    const key = JSON.stringify([path, body]);
+    if (underWay.has(key)) return false;
+    underWay.add(key);
     report("");
     try {
-      await api.post(path, body);
+      const answer = await api.post(path, body);
+      if (warning) showFailure(warning(answer));
       return true;
     } catch (error) {
       const unknown = "No answer came, so the order may or may not have taken effect. Look before you repeat it.";
       report(error instanceof NoAnswer ? unknown : sentence(error.message));
       return false;
     } finally {
+      underWay.delete(key);
       onSent();
     }
   };
+}
+
+/** The second half of a double click, or a held key, would press whatever button has taken the first one's place. */
+function ignoreRepeatedPresses() {
+  const ignore = (event) => {
+    const repeated = event.type === "click" ? event.detail > 1 : event.repeat && event.key === "Enter";
+    if (!repeated || !event.target.closest("button") || event.target.closest(".pager, th")) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  for (const type of ["click", "keydown"]) addEventListener(type, ignore, { capture: true });
 }
 
 function showFailure(text) {

@@ -17,20 +17,33 @@ const change = (amount, currency) => (currency ? moneyIn(currency, { signDisplay
 const moneyOf = ({ money }) => Object.entries(money).map(([currency, amount]) => change(amount, currency));
 const read = (api, epoch, signal) => api.get(`/v1/epochs/${epoch}/preview`, {}, { signal, patience: PATIENCE_MS });
 
-/** The preview in one sentence, or why there is none. */
-export async function stakesOf(api, epoch, signal) {
+/** Exact counts and money say nothing of the open windows, which activation counts again at once. */
+function openWindows({ rules, current }, times) {
+  if (!rules.length) return "Open windows keep their rules.";
+  const total = (key, noun) => rules.reduce((sum, rule) => sum + rule[key][`${noun}s`], 0);
+  const caught = (key) => ["impression", "click"].map((noun) => plural(total(key, noun), noun)).join(" and ");
+  const since = `Since ${times.minute(current.from)} UTC, the changed rules would catch ${caught("current")}`;
+  return `Open windows are counted again. ${since}; now they catch ${caught("in_force")}.`;
+}
+
+function exactCounts({ total, advertisers_affected: affected }) {
+  if (!affected) return "No exact count changes.";
+  const money = moneyOf(total).join(" and ") || "No priced amount";
+  const counts = `impressions ${signed(total.impressions)}, clicks ${signed(total.clicks)}`;
+  return `${money} for ${plural(affected, "advertiser")}: ${counts}.`;
+}
+
+/** The preview in a few sentences, or why there is none. An `overtaken` replay leaves the open windows alone. */
+export async function stakesOf(api, times, { epoch, replay_from: from }, overtaken, signal) {
   try {
-    const { total, advertisers_affected: affected } = await read(api, epoch, signal);
-    if (!affected) return "No exact count changes.";
-    const money = moneyOf(total).join(" and ") || "No priced amount";
-    const counts = `impressions ${signed(total.impressions)}, clicks ${signed(total.clicks)}`;
-    return `${money} for ${plural(affected, "advertiser")}: ${counts}.`;
+    const preview = await read(api, epoch, signal);
+    return [from && exactCounts(preview), !overtaken && openWindows(preview, times)].filter(Boolean).join(" ");
   } catch (error) {
-    return sentence(`the money is not known: ${error.message}`);
+    return sentence(`${from ? "the money" : "what it catches"} is not known: ${error.message}`);
   }
 }
 
-export async function showPreview(api, times, { epoch, replay_from: from }) {
+export async function showPreview(api, times, { epoch, replay_from: from }, overtaken) {
   const dialog = byId("preview");
   const wanted = new AbortController();
   dialog.onclose = () => wanted.abort();
@@ -43,8 +56,9 @@ export async function showPreview(api, times, { epoch, replay_from: from }) {
   dialog.showModal();
   try {
     const preview = await read(api, epoch, wanted.signal);
-    if (from) showChanges(preview);
-    else fill(byId("preview-note"), "It replays no history, so only open and new windows would change.");
+    const live = overtaken ? "A newer epoch has the open windows." : openWindows(preview, times);
+    if (from) showChanges(preview, live);
+    else fill(byId("preview-note"), `It replays no history. ${live}`);
     showRules(preview, times);
   } catch (error) {
     if (!wanted.signal.aborted) fill(byId("preview-note"), sentence(error.message));
@@ -71,9 +85,12 @@ function showRules({ rules, current }, times) {
   }).show(rules.flatMap((rule) => caught(rule).map((key) => ({ rule: rule.rule, among: AMONG[key], ...rule[key] }))));
 }
 
-function showChanges({ total, advertisers, advertisers_affected: affected }) {
+function showChanges({ total, advertisers, advertisers_affected: affected }, live) {
   const listed = affected > advertisers.length ? ` The ${advertisers.length} most affected are listed.` : "";
-  fill(byId("preview-note"), `Changes to billable counts, each at the rates of its minute.${listed}`);
+  fill(
+    byId("preview-note"),
+    `${live} Below are the changes to exact counts, each at the rates of its minute.${listed}`,
+  );
   fill(
     byId("preview-total"),
     fact("Advertisers", count(affected)),
@@ -85,7 +102,7 @@ function showChanges({ total, advertisers, advertisers_affected: affected }) {
     label: "Advertisers affected",
     key: (row) => `${row.currency} ${row.advertiser}`,
     pageSize: 10,
-    empty: "No count would change.",
+    empty: "No exact count would change.",
     columns: [
       { title: "Advertiser", kind: "name", value: (row) => row.advertiser, show: foreign },
       numeric("Impressions", "impressions", signed),

@@ -15,9 +15,10 @@ const LARGE_SHARE = 0.01;
 
 const muted = (...parts) => element("p", { class: "muted" }, parts);
 
-function sender({ address, forwarded_for: forwardedFor, token, node }) {
-  const through = [forwardedFor && `through ${address}`, token && `token ${token}`, `to ${node}`];
-  return [foreign(forwardedFor || address), muted(through.filter(Boolean).join(", "))];
+function sender({ address, forwarded_for: forwardedFor, token, node }, name) {
+  const signed = token && (name ? ["token “", foreign(name), `” (${token})`] : `token ${token}`);
+  const through = [forwardedFor && `through ${address}`, signed, `to ${node}`].filter(Boolean);
+  return [foreign(forwardedFor || address), muted(...through.flatMap((part) => [", ", part].flat()).slice(1))];
 }
 
 /** What was lost in the last five minutes, if that is much. */
@@ -56,10 +57,13 @@ export class Refusals {
   });
 
   #samples;
-  #card = byId("refusals-card");
-  #usualPlace = this.#card.nextElementSibling;
+  #names = {};
 
   constructor(times) {
+    byId("show-rejections").onclick = () => {
+      byId("refusals-card").scrollIntoView();
+      byId("refusals-title").focus({ preventScroll: true });
+    };
     this.#samples = new Table(byId("rejections"), {
       label: "Samples of rejections",
       key: (row) => [row.node, row.cause, row.address, row.forwarded_for, row.token].join(" "),
@@ -68,7 +72,7 @@ export class Refusals {
       empty: "Nothing has been rejected in the last 7 days.",
       columns: [
         { title: "When", kind: "number", value: (row) => Date.parse(row.time), show: (at) => times.full(at) },
-        { title: "Sender", value: (row) => row.forwarded_for || row.address, show: (_, row) => sender(row) },
+        { title: "Sender", value: (row) => row.forwarded_for || row.address, show: (_, row) => this.#sender(row) },
         { title: "Events", value: (row) => row.rejected ?? "", show: (lost) => (lost ? count(lost) : "All") },
         {
           title: "Why, and what",
@@ -79,15 +83,19 @@ export class Refusals {
     });
   }
 
-  #showRejections(answers) {
-    this.#samples.show(answers.flatMap(({ node, samples }) => samples.map((sample) => ({ node, ...sample }))));
-    const [text, line] = [alarm(answers), byId("rejections-alarm")];
-    if (line.hidden === Boolean(text)) (text ? byId("summary") : this.#usualPlace).before(this.#card);
-    line.hidden = !text;
-    fill(line, text);
+  #sender(sample) {
+    return sender(sample, this.#names[sample.token]);
   }
 
-  show({ gateways, answers }) {
+  #showRejections(answers) {
+    this.#samples.show(answers.flatMap(({ node, samples }) => samples.map((sample) => ({ node, ...sample }))));
+    const text = alarm(answers);
+    byId("rejections-alarm").hidden = !text;
+    fill(byId("rejections-lost"), text);
+  }
+
+  show({ gateways, answers, token_names: names }) {
+    this.#names = names;
     this.#showRejections(answers);
     const now = { at: performance.now(), nodes: new Map() };
     const rows = new Map();

@@ -2,14 +2,23 @@
 
 import { badge, button, byId, element, fill, foreign } from "../shared/dom.js";
 import { NONE, count, plural, sentence } from "../shared/format.js";
+import { sleep } from "../shared/pace.js";
 import { Table } from "../shared/table.js";
-import { draftReplay } from "./draft.js";
+import { draftEpoch } from "./draft.js";
 import { stateBadge } from "./overview.js";
 import { showPreview, stakesOf } from "./preview.js";
 import { briefDifference, showRules } from "./rules.js";
 
 const ONE_AT_A_TIME = "Only one replay at a time may be unfinished";
+/** After Pause or Resume, the button that takes its place waits this long, so that a second press can't undo it. */
+const SETTLE_MS = 800;
 const unfinished = ({ state }) => state !== "active" && state !== "cancelled";
+
+function noteOf({ note, by, activated_by: activator }) {
+  const name = (author) => foreign(author.name || `token ${author.id}`);
+  const other = activator && activator.id !== by?.id && ["; activated by ", name(activator)];
+  return [foreign(note), by && element("p", { class: "muted" }, "By ", name(by), other)];
+}
 
 export class Replays {
   #api;
@@ -17,11 +26,16 @@ export class Replays {
   #times;
   #table;
   #epochs = [];
+  #settling = new Set();
 
-  constructor(api, order, times) {
+  /** `clock()` gives the cluster's time. */
+  constructor(api, order, times, clock) {
     this.#api = api;
     this.#order = order;
     this.#times = times;
+    const draft = (edits) => draftEpoch(order, { edits, inForce: this.#inForce(), replaying: this.#replay(), clock });
+    byId("new-replay").onclick = () => draft(false);
+    byId("edit-list").onclick = () => draft(true);
     const start = (time) => (time ? `${times.full(time)} UTC` : NONE);
     const state = (name, row) => [stateBadge(name), row === this.#inForce() && badge("in force", "accent")];
     this.#table = new Table(byId("replays"), {
@@ -31,7 +45,7 @@ export class Replays {
       columns: [
         { title: "Epoch", value: (row) => row.epoch },
         { title: "State", value: (row) => row.state, show: state },
-        { title: "Note", kind: "name", value: (row) => row.note, show: foreign },
+        { title: "Note", kind: "name", value: (row) => row.note, show: (_, row) => noteOf(row) },
         { title: "Changes", kind: "name", value: (row) => row.epoch, show: (_, row) => this.#rules(row) },
         { title: "Replays from", value: (row) => row.replay_from ?? "", show: start },
         { title: "Progress", kind: "name", value: (row) => row.events_done, show: (_, row) => this.#progress(row) },
@@ -43,10 +57,8 @@ export class Replays {
   show({ epochs }) {
     this.#epochs = epochs;
     fill(byId("in-force"), `Epoch ${this.#inForce().epoch} is in force`);
-    const create = byId("new-replay");
-    create.disabled = this.#busy();
-    create.title = create.disabled ? ONE_AT_A_TIME : "";
-    create.onclick = () => draftReplay(this.#order, this.#inForce());
+    byId("new-replay").disabled = byId("edit-list").disabled = false;
+    fill(byId("new-replay"), this.#replay() ? "New rules" : "New replay");
     this.#table.show(epochs.toReversed().sort((a, b) => unfinished(b) - unfinished(a)));
   }
 
@@ -57,7 +69,7 @@ export class Replays {
     const switching = after && epoch.state === "replaying" && `switches after ${this.#times.second(after)} UTC`;
     const stopped = epoch.activated ? "history does not switch" : "nothing more is recounted";
     const held = epoch.state === "paused" && epoch.replay_from && `${stopped} until you resume`;
-    const waits = [epoch.waiting, switching, held].filter(Boolean);
+    const waits = [epoch.waiting, switching, held, this.#obstacle(epoch)].filter(Boolean);
     return [
       element("progress", { value, "aria-label": `Replay of epoch ${epoch.epoch}` }),
       total > 0 && `${count(done)} of ${count(total)} events`,
@@ -69,55 +81,88 @@ export class Replays {
     return this.#epochs.findLast(({ activated }) => activated);
   }
 
-  #baseOf(number) {
-    return this.#epochs.findLast(({ epoch, activated }) => activated && epoch < number);
+  #baseOf({ epoch: number, based_on: base, activated, history_only: historyOnly }) {
+    const made = (!activated || historyOnly) && this.#epochs.find(({ epoch }) => epoch === base);
+    return made || this.#epochs.findLast(({ epoch, activated }) => activated && epoch < number);
   }
 
-  #busy() {
-    return this.#epochs.some((epoch) => unfinished(epoch) && epoch.replay_from);
+  /** The unfinished one, if there is any. */
+  #replay() {
+    return this.#epochs.find((epoch) => unfinished(epoch) && epoch.replay_from);
+  }
+
+  #isOvertaken({ epoch, replay_from: from }) {
+    return Boolean(from) && this.#inForce().epoch > epoch;
+  }
+
+  /** Why the cluster would refuse to activate it, if it would. */
+  #obstacle(row) {
+    const newest = this.#inForce().epoch;
+    const outdated = newest > row.epoch || (row.based_on ?? newest) !== newest;
+    if (row.activated || !outdated || this.#isOvertaken(row)) return null;
+    return `it lacks the changes of epoch ${newest}, which is in force now; cancel it, and make your change again`;
   }
 
   #rules(row) {
     const undoes = row.undo && element("p", {}, `Undoes epoch ${row.undo} and all after it`);
-    return [undoes, briefDifference(this.#baseOf(row.epoch), row)];
+    const edits =
+      row.edits_history &&
+      element("p", { class: "muted" }, "Each older minute keeps its own rules, with the same edit");
+    return [undoes, briefDifference(this.#baseOf(row), row), edits];
   }
 
-  /** A button outlives the answer that drew it, so each looks up the other epochs when it is pressed. */
   #controls(row) {
     const { epoch, state, activated } = row;
-    const control = (text, question) =>
-      button(text, () => this.#order(`/v1/epochs/${epoch}/${text.toLowerCase()}`, { question }));
-    const rules = button("Rules", () => showRules(this.#api, this.#baseOf(epoch), row));
+    const rules = button("Rules", () => showRules(this.#api, this.#baseOf(row), row));
     if (!unfinished(row)) {
-      const busy = this.#busy() && { disabled: true, title: ONE_AT_A_TIME };
+      const busy = this.#replay() && { disabled: true, title: ONE_AT_A_TIME };
       return [rules, activated && epoch > 1 && button("Undo", () => this.#undo(epoch), busy || {})];
     }
-    const cancel = {
+    const question = {
       title: `Cancel epoch ${epoch}?`,
       text: "What it has recounted is deleted. No count changes.",
       verb: "Cancel the epoch",
     };
+    const toggle = state === "paused" ? "Resume" : "Pause";
+    const settling = { "aria-disabled": this.#settling.has(epoch) && "true" };
+    const preview = () => showPreview(this.#api, this.#times, row, this.#isOvertaken(row));
     return [
       rules,
-      control(state === "paused" ? "Resume" : "Pause"),
-      state === "staged" && button("Preview", () => showPreview(this.#api, this.#times, row)),
-      !activated && [control("Cancel", cancel), button("Activate", () => this.#activate(row), { class: "primary" })],
+      button(toggle, () => this.#toggle(epoch, toggle.toLowerCase()), settling),
+      state === "staged" && button("Preview", preview),
+      !activated && [
+        button("Cancel", () => this.#order(`/v1/epochs/${epoch}/cancel`, { question })),
+        button("Activate", () => this.#activate(row), { class: "primary", disabled: Boolean(this.#obstacle(row)) }),
+      ],
     ];
   }
 
-  #activate({ epoch, state, replay_from: from }) {
-    const newest = this.#inForce().epoch;
-    const overtaken = newest > epoch && from;
+  async #toggle(epoch, action) {
+    if (this.#settling.has(epoch)) return;
+    this.#settling.add(epoch);
+    await this.#order(`/v1/epochs/${epoch}/${action}`);
+    await sleep(SETTLE_MS);
+    this.#settling.delete(epoch);
+    this.show({ epochs: this.#epochs });
+  }
+
+  /** Someone else may pause or resume it at any time, so the question must hold either way. */
+  #activate(row) {
+    const { epoch, state, replay_from: from } = row;
+    const overtaken = this.#isOvertaken(row);
     const reach = overtaken
-      ? `Epoch ${newest} is newer and stays in force, so this corrects only the minutes before a newer epoch began.`
-      : "Open windows are counted again too, and new ones follow these rules.";
-    const past = state === "paused" ? "It stays paused. Only once you resume it do advertisers'" : "Advertisers'";
-    const history = from ? `${past} past counts change, and their next invoices are adjusted. ` : "";
+      ? `Epoch ${this.#inForce().epoch} is newer and stays in force, so this corrects only the minutes before a newer ` +
+        "epoch began."
+      : "Open and new windows follow these rules within seconds.";
+    const held = state === "paused" ? " While it is paused, that waits." : "";
+    const history = from
+      ? `Past minutes switch to these rules, and the next invoices carry any difference.${held} `
+      : "";
     const question = {
       title: `Activate epoch ${epoch}?`,
       text: `${history}${reach} Only a further epoch can undo it.`,
       verb: "Activate",
-      stakes: from ? (signal) => stakesOf(this.#api, epoch, signal) : null,
+      stakes: (signal) => stakesOf(this.#api, this.#times, row, overtaken, signal),
     };
     this.#order(`/v1/epochs/${epoch}/activate`, { question, body: overtaken ? { history_only: true } : undefined });
   }

@@ -3,13 +3,12 @@
 import { button, byId, element, fact, fill, foreign } from "../shared/dom.js";
 import { count, sentence } from "../shared/format.js";
 import { repeat } from "../shared/pace.js";
-import { tabStorage } from "../shared/storage.js";
+import { handToDashboard } from "../shared/session.js";
 import { Table } from "../shared/table.js";
 import { COUNT_COLUMNS, events, filtered, lastMinutes, totalOf } from "./tallies.js";
 
 const POLL_MS = 15_000;
 const TOP = 1000;
-const DASHBOARD_SESSION = "session:/";
 
 export class Traffic {
   #api;
@@ -51,7 +50,6 @@ export class Traffic {
         hurry();
       };
     }
-    byId("sign-out").addEventListener("click", () => tabStorage.remove(DASHBOARD_SESSION), { capture: true });
   }
 
   #blank(note) {
@@ -82,9 +80,7 @@ export class Traffic {
   }
 }
 
-/** The token goes through the tab's storage, so that a copied link doesn't hold it. */
 function dashboardLink(advertiser) {
-  const { token } = tabStorage.get(`session:${location.pathname}`) ?? {};
-  const onclick = () => token && tabStorage.set(DASHBOARD_SESSION, { token, advertiser });
-  return element("a", { href: `/#${new URLSearchParams({ advertiser })}`, onclick }, foreign(advertiser));
+  const href = `./#${new URLSearchParams({ advertiser })}`;
+  return element("a", { href, onclick: () => handToDashboard(advertiser) }, foreign(advertiser));
 }

@@ -9,6 +9,8 @@ export class Account {
   /** The current ones. Null if there are none, and undefined until the cluster has said. */
   rates = undefined;
   times = timesIn("UTC");
+  /** Whether the rates, which name the zone, have been read, or that has failed. */
+  zoneSettled = false;
   money = () => NONE;
   shortMoney = () => "";
   /** Oldest first: `{from, rates, own}` for each change of a price, where `own` maps campaigns to their prices. */
@@ -33,12 +35,17 @@ export class Account {
     this.mayReadInvoices = kind !== "analyst";
   }
 
-  /** Resolves to whether any event is kept under this name, given a recent answer. */
-  async hasTraffic({ floor, as_of }) {
+  /** Resolves to whether any event is kept for the campaign, or for any if that is null, given a recent answer. */
+  async hasTraffic({ floor, as_of }, campaign) {
     const { api, advertiser, cursor } = this;
     const [from, to] = [Date.parse(floor) + STEP_MS.minute, roundDown(Date.parse(as_of), "hour") + STEP_MS.day];
-    const answer = await api.get("/v1/counts", { advertiser, from, to, step: "total", top: 0, after: cursor.after });
+    const scope = campaign == null ? { top: 0 } : { campaign };
+    const answer = await api.get("/v1/counts", { advertiser, from, to, step: "total", ...scope, after: cursor.after });
     return answer.windows.some(hasEvents);
+  }
+
+  pricesCampaign(campaign) {
+    return this.#history.some(({ own }) => own.has(campaign));
   }
 
   /** Resolves to whether they have changed. */

@@ -68,7 +68,8 @@ export class Chart {
     const axis = { stroke: () => this.#colour("muted"), font: this.#font(400), ticks: { show: false } };
     return {
       ...this.#size(),
-      padding: [26, 8, 0, 0],
+      // A label is centred on its bar, so half of the last one lies past the plot.
+      padding: [26, LABEL_PX / 2 - 8, 0, 0],
       legend: { show: false },
       cursor: { show: false },
       scales: {
@@ -111,7 +112,7 @@ export class Chart {
   #ticks() {
     if (!this.#view) return [];
     const { windows, step } = this.#view;
-    const least = (LABEL_PX * windows.length) / (this.#size().width - 60);
+    const least = (LABEL_PX * windows.length) / (this.#size().width - 76);
     const stride = STRIDES[step].find((each) => each >= least) ?? STRIDES[step].at(-1);
     return windows.flatMap((window, index) => (this.#ordinal(window) % stride ? [] : [index]));
   }

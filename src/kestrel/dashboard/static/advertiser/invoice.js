@@ -8,11 +8,12 @@ import { daysOf, decimal, localTime, saveCsv } from "./csv.js";
 const CAUSES = { amendment: "late events", epoch: "new rules", rates: "new prices" };
 const COLUMNS = [
   ...["invoice", "advertiser", "row", "campaign", "local_start", "local_end", "time_zone", "impressions", "clicks"],
-  ...["cpm", "cpc", "amount", "currency", "corrects_invoice", "because_of"],
+  ...["cpm", "cpc", "amount", "currency", "corrects_invoice", "because_of", "notice"],
 ];
 
 const digitsOf = (amount) => amount.split(".")[1]?.length ?? 0;
 const causesOf = ({ causes = [] }) => causes.map((cause) => CAUSES[cause]).join(", ");
+const noticesOf = ({ notices }, line) => (line.causes?.includes("epoch") && notices?.get(line.invoice)) || [];
 
 /** The lines of an invoice from before rates had dates carry no prices. */
 const priceOf = ({ rates }, line, name) => line[name] ?? rates.campaigns[line.campaign]?.[name] ?? rates[name];
@@ -36,7 +37,7 @@ function subtotal({ total }, rows) {
   return (sum < 0n ? "-" : "") + (digits ? `${text.slice(0, -digits)}.${text.slice(-digits)}` : text);
 }
 
-/** With `whole`, the tables have every row on one page. */
+/** `invoice.notices` is what `noticesFor` gave, or null. With `whole`, the tables have every row on one page. */
 export function showInvoice(invoice, times, whole) {
   const { lines, adjustments, currency } = invoice;
   const money = (amount) => billed(amount, currency);
@@ -65,6 +66,8 @@ export function showInvoice(invoice, times, whole) {
     numeric("Amount", "amount", money),
   ];
   const corrected = (_, line) => [element("div", {}, line.invoice), element("small", {}, period(times, line))];
+  const quoted = (notice) => element("div", { class: "muted" }, "“", foreign(notice), "”");
+  const explained = (causes, line) => [causes, noticesOf(invoice, line).map(quoted)];
   const paging = whole ? { pageSize: Number.MAX_SAFE_INTEGER } : {};
   new Table(byId("invoice-lines"), {
     ...paging,
@@ -83,7 +86,7 @@ export function showInvoice(invoice, times, whole) {
       campaign,
       { title: "Corrects invoice", kind: "words", value: (line) => line.from, show: corrected },
       ...figures(signed),
-      { title: "Because of", kind: "words", value: causesOf },
+      { title: "Because of", kind: "words", value: causesOf, show: explained },
     ],
   }).show(adjustments);
 }
@@ -96,7 +99,11 @@ export function saveInvoice(invoice, times) {
     return COLUMNS.map((name) => cells[name]);
   };
   const prices = (line) => ({ cpm: priceOf(invoice, line, "cpm"), cpc: priceOf(invoice, line, "cpc") });
-  const reasons = (line) => ({ corrects_invoice: line.invoice, because_of: causesOf(line) });
+  const reasons = (line) => ({
+    corrects_invoice: line.invoice,
+    because_of: causesOf(line),
+    notice: noticesOf(invoice, line).join(" "),
+  });
   saveCsv(
     [advertiser, daysOf(times, Date.parse(invoice.from), Date.parse(invoice.to)), id],
     [

@@ -7,6 +7,7 @@ import { amendFragment, fragment } from "../shared/session.js";
 import { Table, numeric } from "../shared/table.js";
 import { plainly } from "./errors.js";
 import { billed, isCredit, period, saveInvoice, showInvoice } from "./invoice.js";
+import { noticesFor } from "./notices.js";
 
 const POLL_MS = 5000;
 
@@ -55,6 +56,15 @@ export class Invoices {
     this.refresh();
   }
 
+  /** The invoice is shown even if its notices can't be read. The next reading of the list then tries again. */
+  async #load(id, newestFirst) {
+    const read = (id) => this.#account.api.get(`/v1/invoices/${encodeURIComponent(id)}`);
+    const invoice = id === this.#shown?.id ? this.#shown : await read(id);
+    const ids = newestFirst.map((each) => each.id);
+    const notices = await noticesFor(this.#account, invoice, ids.slice(ids.indexOf(id) + 1), read).catch(() => null);
+    return notices ? { ...invoice, notices } : invoice;
+  }
+
   async #read() {
     if (byId("invoices").hidden) return;
     const { api, advertiser, times } = this.#account;
@@ -63,7 +73,7 @@ export class Invoices {
     const id = (this.#wanted ??= newestFirst[0]?.id);
     const missing = id != null && !newestFirst.some((each) => each.id === id);
     if (id != null && !missing) {
-      const invoice = id === this.#shown?.id ? this.#shown : await api.get(`/v1/invoices/${encodeURIComponent(id)}`);
+      const invoice = id === this.#shown?.id && this.#shown.notices ? this.#shown : await this.#load(id, newestFirst);
       if (id !== this.#wanted) return;
       if (invoice !== this.#shown || times.zone !== this.#zone) showInvoice(invoice, times, false);
       [this.#shown, this.#zone] = [invoice, times.zone];

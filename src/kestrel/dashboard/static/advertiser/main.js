@@ -16,14 +16,12 @@ import { Traffic } from "./traffic.js";
 const DRAW_MS = 200;
 const RATES_MS = 60_000;
 const RATES_WAIT_MS = 500;
-const RETRY_MS = 2000;
-const UNKNOWN = ["Unknown advertiser", "This name has no traffic and no rates. Check its spelling; case matters."];
 
 const account = await signIn(Account.admit);
 const freshness = new Freshness(account.times);
-const traffic = new Traffic(account, freshness, startAfresh);
 const invoices = account.mayReadInvoices ? new Invoices(account) : null;
-const replays = new Replays(account);
+const replays = new Replays(account, fragment().get("campaign") || null);
+const traffic = new Traffic(account, freshness, { refollow: startAfresh, onCampaign: (name) => replays.narrow(name) });
 const rangeButtons = RANGES.map((each) => button(each.title, () => chooseRange(each)));
 const drawSoon = throttled(DRAW_MS, draw);
 
@@ -32,9 +30,6 @@ const linked = fragment();
 
 let range = between(linked.get("from"), linked.get("to")) ?? RANGES.find(({ id }) => id === linked.get("range"));
 range ??= RANGES[0];
-/** Whether any event is kept under this name. Null until that is known. */
-let hasTraffic = null;
-let askingForTraffic = false;
 let ledger = null;
 let feed = null;
 let undrawn = null;
@@ -50,20 +45,6 @@ function chooseDates(event) {
   const chosen = between(dates.from.value, dates.to.value);
   fill(byId("dates-error"), !chosen && "Choose a last day that is not before the first.");
   if (chosen) chooseRange(chosen);
-}
-
-/** Advertisers aren't registered anywhere. A name without rates or any traffic is new, or else mistyped. */
-function isUnknown() {
-  if (ledger.partial || ledger.campaigns.length) hasTraffic = true;
-  if (hasTraffic || account.rates !== null) return false;
-  if (hasTraffic === null && !askingForTraffic) {
-    askingForTraffic = true;
-    account.hasTraffic(ledger.snapshot).then(
-      (found) => (hasTraffic ||= found),
-      () => sleep(RETRY_MS).then(() => (askingForTraffic = false)),
-    );
-  }
-  return hasTraffic === false;
 }
 
 function startAfresh() {
@@ -94,12 +75,10 @@ function onAnswer(answer, { whole, dueMs }) {
 /** The time on screen moves on together with the figures, never before them. */
 function draw() {
   if (!undrawn) return;
-  if (undrawn.changed) replays.watch(ledger);
-  const unknown = isUnknown();
-  const vacant = unknown && account.typed ? UNKNOWN : null;
-  if (undrawn.changed || vacant !== freshness.vacant) traffic.show(range, vacant ? null : ledger);
-  byId("no-traffic").hidden = !unknown || account.typed;
-  freshness.vacant = vacant;
+  if (undrawn.changed) {
+    replays.watch(ledger);
+    traffic.show(range, ledger);
+  }
   if (undrawn) freshness.heard(undrawn);
   undrawn = null;
 }
@@ -122,7 +101,12 @@ function chooseView(view) {
 /** Prices and the zone shape every figure, so new rates start the view afresh. Counts don't wait long for them. */
 function followRates() {
   const read = async () => {
-    if ((await account.readRates()) && feed) startAfresh();
+    try {
+      if ((await account.readRates()) && feed) startAfresh();
+    } finally {
+      account.zoneSettled = true;
+      replays.draw();
+    }
   };
   return new Promise((resolve) => {
     repeat(

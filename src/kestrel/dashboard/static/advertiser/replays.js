@@ -1,7 +1,7 @@
 // Says when new rules have changed this advertiser's counts, and what a replay found and left.
 
 import { button, byId, element, fill, foreign } from "../shared/dom.js";
-import { count } from "../shared/format.js";
+import { count, plural } from "../shared/format.js";
 import { repeat } from "../shared/pace.js";
 import { browserStorage } from "../shared/storage.js";
 
@@ -11,22 +11,41 @@ const FIGURES = ["impressions", "clicks"];
 
 const reason = (notice) => ["The reason given: “", foreign(notice), /[.!?]$/.test(notice) ? "” " : "”. "];
 
+function moves({ before, after }, otherwise) {
+  const moved = FIGURES.filter((name) => before[name] !== after[name]);
+  const each = (name) => `billable ${name} went from ${count(before[name])} to ${count(after[name])}`;
+  return moved.map(each).join(", and ") || otherwise;
+}
+
+function ofCampaign(name, figures) {
+  const what = figures.changed
+    ? moves(figures, "billable counts stayed the same")
+    : figures.changed === false
+      ? "nothing changed"
+      : "the figures from before this replay were not kept";
+  return element("strong", {}, "In ", foreign(name), `, ${what}. `);
+}
+
 export class Replays {
   #account;
   #key;
   #hurry;
-  #notes = {};
   #dismissed;
-  #replays = {};
+  #campaign;
+  /** The last answer, and the `campaign` that it was asked for. */
+  #answer = { notes: {}, replays: {}, campaign: null };
   #epochs = new Map();
+  #showsAll = false;
 
-  constructor(account) {
+  constructor(account, campaign) {
     const { api, advertiser, tokenId } = (this.#account = account);
+    this.#campaign = campaign;
     this.#key = `replays:${tokenId}:${advertiser}`;
     this.#dismissed = new Set(browserStorage.get(this.#key));
     const read = async () => {
-      ({ notes: this.#notes, replays: this.#replays } = await api.get("/v1/epoch-notes", { advertiser }));
-      this.#draw();
+      const asked = this.#campaign;
+      this.#answer = { ...(await api.get("/v1/epoch-notes", { advertiser, campaign: asked })), campaign: asked };
+      this.draw();
     };
     // The banner already tells of an outage.
     this.#hurry = repeat(
@@ -34,6 +53,7 @@ export class Replays {
       read,
       () => {},
     );
+    byId("all-replays").onclick = () => ((this.#showsAll = !this.#showsAll), this.draw());
   }
 
   /** Asks at once when a window on screen has changed its epoch. */
@@ -43,34 +63,58 @@ export class Replays {
     if (windows.some(({ start, epoch }) => old.has(start) && old.get(start) !== epoch)) this.#hurry();
   }
 
-  #describe({ from, to, before, after }) {
-    const { dayAndMinute } = this.#account.times;
-    const moves = FIGURES.filter((name) => before[name] !== after[name]).map(
-      (name) => `billable ${name} went from ${count(before[name])} to ${count(after[name])}`,
+  /** Adds that campaign's figures to each note, or none if it is null. */
+  narrow(campaign) {
+    this.#campaign = campaign;
+    this.draw();
+    this.#hurry();
+  }
+
+  /** The times wait for the advertiser's zone. */
+  draw() {
+    if (!this.#account.zoneSettled) return;
+    const { notes, replays } = this.#answer;
+    const epochs = Object.keys({ ...notes, ...replays }).map(Number);
+    epochs.sort((a, b) => b - a);
+    const unread = epochs.filter((epoch) => !this.#dismissed.has(epoch)).slice(0, SHOWN);
+    const shown = this.#showsAll ? epochs : unread;
+    byId("replays").hidden = !shown.length;
+    fill(
+      byId("replays"),
+      shown.map((epoch) => this.#note(epoch)),
     );
-    const what = moves.join(", and ") || "your billable totals stayed the same";
-    return `Between ${dayAndMinute(from)} and ${dayAndMinute(to)}, ${what}. `;
+    const others = epochs.length - unread.length;
+    Object.assign(byId("all-replays"), { hidden: !others, ariaExpanded: this.#showsAll });
+    fill(byId("all-replays"), `${this.#showsAll ? "Hide" : "Show"} ${plural(others, "earlier note")}`);
+  }
+
+  #note(epoch) {
+    const { notes, replays } = this.#answer;
+    return element(
+      "p",
+      {},
+      element("strong", {}, `New rules changed some of your past counts (epoch ${epoch}). `),
+      replays[epoch] && this.#describe(replays[epoch]),
+      notes[epoch] && reason(notes[epoch]),
+      "A change to what was already billed is an adjustment on the invoice that follows. ",
+      replays[epoch] && this.#campaign == null && "Choose a campaign below to see its part. ",
+      !this.#dismissed.has(epoch) && button("Dismiss", () => this.#dismiss(epoch), { class: "link" }),
+    );
+  }
+
+  #describe(replay) {
+    const { dayAndMinute, zone } = this.#account.times;
+    const span = `Between ${dayAndMinute(replay.from)} and ${dayAndMinute(replay.to)} (${zone})`;
+    const narrowed = this.#campaign != null && this.#campaign === this.#answer.campaign;
+    return [
+      `${span}, ${moves(replay, "your billable totals stayed the same")}. `,
+      narrowed && ofCampaign(this.#campaign, replay.campaign),
+    ];
   }
 
   #dismiss(epoch) {
     browserStorage.set(this.#key, [...this.#dismissed.add(epoch)]);
-    this.#draw();
-  }
-
-  #draw() {
-    const epochs = Object.keys({ ...this.#notes, ...this.#replays }).map(Number);
-    const unread = epochs.filter((epoch) => !this.#dismissed.has(epoch)).sort((a, b) => b - a);
-    const paragraph = (epoch) =>
-      element(
-        "p",
-        {},
-        element("strong", {}, `New rules changed some of your past counts (epoch ${epoch}). `),
-        this.#replays[epoch] && this.#describe(this.#replays[epoch]),
-        this.#notes[epoch] && reason(this.#notes[epoch]),
-        "A change to what was already billed is an adjustment on the invoice that follows. ",
-        button("Dismiss", () => this.#dismiss(epoch), { class: "link" }),
-      );
-    byId("replays").hidden = !unread.length;
-    fill(byId("replays"), unread.slice(0, SHOWN).map(paragraph));
+    this.draw();
+    byId("all-replays").focus();
   }
 }

@@ -10,6 +10,17 @@ import { showDetail } from "./detail.js";
 import { measuresFor } from "./measures.js";
 import { Ranking } from "./ranking.js";
 import { Reasons } from "./reasons.js";
+import { Spelling } from "./spelling.js";
+
+const CHECK = "Check its spelling; case matters.";
+
+/** What the top bar says in place of "Live", for each doubt about a name. */
+const VACANT = {
+  asking: ["loading", "Loading", ""],
+  advertiser: ["vacant", "Unknown advertiser", `This name has no traffic and no rates. ${CHECK}`],
+  ownAdvertiser: ["live", "No traffic yet", ""],
+  campaign: ["vacant", "Unknown campaign", `This advertiser has had no traffic under that name. ${CHECK}`],
+};
 
 export class Traffic {
   #account;
@@ -20,7 +31,11 @@ export class Traffic {
   #table;
   #reasons;
   #ranking;
+  #spelling;
+  #freshness;
   #refollow;
+  #onCampaign;
+  #doubt = null;
   #range = null;
   #ledger = null;
   #campaign = fragment().get("campaign") || null;
@@ -30,10 +45,13 @@ export class Traffic {
   /** A campaign that the ledger didn't list, and that the feed must follow by itself. */
   followed = null;
 
-  /** `refollow()` is called when `followed` has changed. */
-  constructor(account, freshness, refollow) {
+  /** `refollow()` is called when `followed` has changed, and `onCampaign(name)` when the reader has chosen one. */
+  constructor(account, freshness, { refollow, onCampaign }) {
     this.#account = account;
+    this.#freshness = freshness;
     this.#refollow = refollow;
+    this.#onCampaign = onCampaign;
+    this.#spelling = new Spelling(account, () => this.#draw());
     this.#ranking = new Ranking(account, () => this.#drawTable());
     this.#measures = measuresFor(account);
     this.#measure = this.#measures.find(({ id }) => id === fragment().get("show")) ?? this.#measures[0];
@@ -104,6 +122,7 @@ export class Traffic {
   #narrow(campaign) {
     this.#campaign = campaign;
     amendFragment({ campaign });
+    this.#onCampaign(campaign);
     if (this.#ranking.active || this.followed != null) {
       this.followed = campaign;
       this.#refollow();
@@ -123,8 +142,19 @@ export class Traffic {
     return button(foreign(name), () => this.#narrow(name === this.#campaign ? null : name), { class: "link" });
   }
 
+  /** The ledger for the tiles and the chart. Zeros under a name that nobody uses would pass for real ones. */
+  get #charted() {
+    return this.#doubt ? null : this.#ledger;
+  }
+
   #draw() {
-    const ledger = this.#ledger;
+    const doubt = this.#ledger && this.#spelling.doubt(this.#ledger, this.#campaign);
+    // An advertiser with a token of its own is most likely waiting for its first events.
+    const isNew = doubt === "advertiser" && !this.#account.typed;
+    this.#doubt = isNew ? null : doubt;
+    this.#freshness.vacant = VACANT[isNew ? "ownAdvertiser" : doubt] ?? null;
+    byId("no-traffic").hidden = !isNew;
+    const ledger = this.#charted;
     const totals = ledger?.totals(this.#campaign);
     const only = this.#campaign != null;
     this.#measures.forEach((measure, index) => {
@@ -167,7 +197,7 @@ export class Traffic {
   #drawWindows() {
     const { step } = this.#range;
     const context = { measures: this.#measures, reasons: this.#reasons, times: this.#account.times, step };
-    if (!this.#ledger) {
+    if (!this.#charted) {
       this.#chart.show(null);
       return showDetail(null, null, context);
     }

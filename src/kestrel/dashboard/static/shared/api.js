@@ -7,6 +7,12 @@ const DOUBT_MS = 1100;
 const SIGN_OF_LIFE_MS = 400;
 const BETWEEN_MOVES_MS = 5000;
 
+/** Where the pages are served from, without the last slash. Behind a proxy it may have a path. */
+const ROOT = new URL(".", location.href).href.slice(0, -1);
+
+/** A page under a path is behind a proxy, even if that has told the gateway its own name. */
+const others = () => (ROOT === location.origin ? document.querySelector("meta[name=gateways]").content : "");
+
 /** The cluster's answer to a request that failed. */
 export class Problem extends Error {
   constructor({ status, type, detail }) {
@@ -27,7 +33,7 @@ export class NoAnswer extends Error {
 
 export class Api {
   #token;
-  #gateways = [location.origin, ...document.querySelector("meta[name=gateways]").content.split(" ").filter(Boolean)];
+  #gateways = [ROOT, ...others().split(" ").filter(Boolean)];
   #patience = new Map();
   #signOfLifeMs = SIGN_OF_LIFE_MS;
   #movedAt = -Infinity;
@@ -77,10 +83,12 @@ export class Api {
     }
   }
 
-  /** Is never repeated: without an answer, it may still have taken effect. */
-  /** `body` is a value, or text that is JSON already. */
+  /** Is never repeated: without an answer, it may still have taken effect. `body` may be JSON text already. */
   post(path, body) {
-    return this.#whole("POST", path, { body: typeof body === "string" ? body : JSON.stringify(body), patience: 30_000 });
+    return this.#whole("POST", path, {
+      body: typeof body === "string" ? body : JSON.stringify(body),
+      patience: 30_000,
+    });
   }
 
   /** Yields the data of server-sent events. It ends when the gateway advises leaving, or by throwing. */
@@ -88,7 +96,7 @@ export class Api {
     const gateway = this.gateway;
     let failed = false;
     for await (const line of this.#lines(path, query, signal)) {
-      if (line === ": avoid" || line === ": refer") {
+      if (line === ": avoid") {
         this.#avoid(gateway);
         if (gateway !== this.gateway) return;
       }

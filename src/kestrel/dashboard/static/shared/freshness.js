@@ -15,7 +15,7 @@ export class Freshness {
   #last = null;
   #error = null;
 
-  /** `[name, advice]` to show in place of "Live" while fresh answers have nothing to tell, or null. */
+  /** `[state, name, advice]` to show in place of "Live" while fresh answers have nothing to tell, or null. */
   vacant = null;
 
   constructor(times) {
@@ -85,7 +85,7 @@ export class Freshness {
     if (error) return ["stale", last ? "Not live" : "No figures", sentence(error.message) + again];
     if (!last) return ["loading", "Loading", ""];
     if (this.stale) return ["stale", "Not live", `${shown}Waiting for newer figures…`];
-    if (this.vacant) return ["vacant", ...this.vacant];
+    if (this.vacant) return this.vacant;
     return this.#age() > STALE_AFTER_MS ? ["delayed", "Delayed", ""] : ["live", "Live", ""];
   }
 

@@ -5,7 +5,10 @@ import { byId, fill } from "./dom.js";
 import { sentence } from "./format.js";
 import { tabStorage } from "./storage.js";
 
-const KEY = `session:${location.pathname}`;
+/** Each page has its own session. The argument is its address, relative to the dashboard's. */
+const keyOf = (page) => `session:${new URL(page, location.href).pathname}`;
+
+const KEY = keyOf("");
 const NOTICE = "notice";
 
 export const fragment = () => new URLSearchParams(location.hash.slice(1));
@@ -44,6 +47,12 @@ export async function signIn(admit) {
   }
 }
 
+/** Lets the dashboard open with this page's token, which a copied link then doesn't hold. */
+export function handToDashboard(advertiser) {
+  const { token } = tabStorage.get(KEY) ?? {};
+  if (token) tabStorage.set(keyOf("."), { token, advertiser });
+}
+
 let linked = null;
 
 function takeLink() {
@@ -73,8 +82,10 @@ function ask(message, earlier) {
   });
 }
 
+/** The next reader may be someone else. So the view leaves the address, and the token leaves both pages. */
 function signOut(notice) {
-  tabStorage.remove(KEY);
+  for (const page of [".", "admin"]) tabStorage.remove(keyOf(page));
+  history.replaceState(null, "", location.pathname);
   tabStorage.set(NOTICE, notice);
   location.reload();
 }

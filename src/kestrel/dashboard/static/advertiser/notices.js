@@ -1,0 +1,34 @@
+// Finds the operators' notices that explain an invoice's adjustments.
+
+/** The parts of an invoice's `basis` that lie in a period. Times in answers sort as text. */
+const basisOf = (invoice, { from, to }) => invoice.basis.filter((part) => from <= part.from && part.to <= to);
+
+/** Whether the epoch reached some minute after the one billing, and by the other. */
+function cameBetween(epoch, replay, before, after) {
+  const overlap = (...spans) => spans.every(({ from }) => spans.every(({ to }) => from < to));
+  const reached = (old, part) => (replay ? overlap(old, part, replay) : part.epoch === epoch && overlap(old, part));
+  return before.some((old) => old.epoch < epoch && after.some((part) => epoch <= part.epoch && reached(old, part)));
+}
+
+/**
+ * Resolves to a map from each invoice that new rules correct to the notices of those rules. `earlier` holds the ids of
+ * the invoices that were issued before this one, newest first, and `read(id)` gives one.
+ */
+export async function noticesFor({ api, advertiser }, invoice, earlier, read) {
+  const byRules = invoice.adjustments.filter(({ causes }) => causes?.includes("epoch"));
+  const periods = new Map(byRules.map((line) => [line.invoice, line]));
+  const found = new Map();
+  const { notes, replays } = periods.size ? await api.get("/v1/epoch-notes", { advertiser }) : { notes: {} };
+  const epochs = Object.keys(notes).map(Number);
+  for (const id of earlier) {
+    if (!epochs.length || found.size === periods.size) break;
+    const last = await read(id);
+    for (const [corrected, period] of periods) {
+      const [before, after] = [basisOf(last, period), basisOf(invoice, period)];
+      if (found.has(corrected) || !before.length) continue;
+      const between = epochs.filter((epoch) => cameBetween(epoch, replays[epoch], before, after));
+      found.set(corrected, [...new Set(between.map((epoch) => notes[epoch]))]);
+    }
+  }
+  return found;
+}

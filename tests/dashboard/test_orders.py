@@ -1,0 +1,86 @@
+"""Changing the rules from the operators' page: it says what will happen, and a press counts once."""
+
+import re
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.dashboard.pages import PHONE, events, fits_the_screen, minutes_ago, press, save
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster("--partitions", "1")
+
+
+def epochs(cluster):
+    return cluster.get("/v1/epochs").json()["epochs"]
+
+
+def row(page, number):
+    return page.locator("#replays tbody tr").filter(
+        has=page.locator("td:first-child", has_text=re.compile(f"^{number}$"))
+    )
+
+
+def edit_list(page, action, values):
+    press(page, "Block or unblock")
+    dialog = page.get_by_role("dialog")
+    dialog.get_by_label("Action").select_option(action)
+    dialog.get_by_label("Values").fill(values)
+    press(dialog, "Stage the change")
+
+
+@pytest.mark.parametrize("options", [PHONE, None], ids=["phone", "wide"])
+def test_live_traffic_is_blocked_beside_an_unfinished_replay(cluster, visit, options):
+    save(cluster, events(5, "a1", type="click", publisher="bot"))
+    replay = {"rules": {"block_publishers": ["bot"]}, "replay_from": minutes_ago(60), "activate": False}
+    assert cluster.post("/v1/epochs", replay).status == 202
+    page = visit(cluster, "/admin", options=options, token=cluster.admin_token)
+    dialog = page.get_by_role("dialog")
+    press(row(page, 2), "Preview")
+    expect(dialog).to_contain_text("No exact count would change.")
+    expect(dialog.get_by_role("status")).to_contain_text("Open windows are counted again.")
+    press(dialog, "Close")
+
+    edit_list(page, "Block", "bot # a farm")
+    expect(dialog.get_by_role("alert")).to_contain_text("Line 1 has a comment")
+    expect(dialog.get_by_label("Replay from")).to_be_disabled()
+    assert fits_the_screen(page)
+    press(dialog, "Go back")
+    edit_list(page, "Block", " bot \n\n")
+    edit_list(page, "Unblock", "nobody")
+    expect(page.locator("#failure")).to_contain_text("Epoch 4 is staged, but “nobody” is not listed.")
+    press(page, "Dismiss")
+    press(row(page, 3), "Activate")
+    expect(dialog.get_by_role("status")).to_contain_text("would catch 0 impressions and 5 clicks; now they catch 0")
+    press(dialog, "Activate")
+    expect(page.locator("#in-force")).to_have_text("Epoch 3 is in force")
+    assert epochs(cluster)[2]["rules"] == {"block_publishers": ["bot"]}
+    expect(row(page, 4)).to_contain_text("It lacks the changes of epoch 3")
+    expect(row(page, 4).get_by_role("button", name="Activate")).to_be_disabled()
+    assert cluster.post("/v1/epochs/4/activate").status == 409
+
+
+def test_a_second_press_neither_stages_another_epoch_nor_resumes(cluster, visit):
+    page = visit(cluster, "/admin", token=cluster.admin_token)
+    dialog = page.get_by_role("dialog")
+    press(page, "New replay")
+    dialog.get_by_label("Replay from").fill("2199-01-01T00:00")
+    press(dialog, "Stage the replay")
+    expect(dialog.get_by_role("alert")).to_contain_text("in the future")
+    dialog.get_by_label("Replay from").fill("")
+    dialog.locator("form").evaluate("form => (form.requestSubmit(), form.requestSubmit())")
+    expect(dialog).to_be_hidden()
+    press(page, "New replay")
+    dialog.get_by_label("Replay from").fill("")
+    dialog.get_by_role("button", name="Stage the change").dblclick(delay=20)
+    expect(row(page, 3)).to_contain_text("staged")
+
+    row(page, 3).get_by_role("button", name="Pause").hover()
+    for clicks in 1, 2:  # A double click whose second half is slow enough to meet the next button.
+        page.mouse.down(click_count=clicks)
+        page.mouse.up(click_count=clicks)
+        expect(row(page, 3).get_by_role("button", name="Resume")).to_be_enabled()
+    page.wait_for_timeout(500)
+    assert [each["state"] for each in epochs(cluster)] == ["active", "staged", "paused"]
