@@ -1,6 +1,7 @@
 """A node's background processes, run for real beside a stand-in for the rest of the node."""
 
 import asyncio
+import errno
 import os
 import pickle
 import signal
@@ -11,6 +12,7 @@ import time
 from pathlib import Path
 from types import SimpleNamespace
 
+import psutil
 import pytest
 
 from kestrel.errors import Unavailable
@@ -76,9 +78,7 @@ async def pool(tmp_path, monkeypatch, pytestconfig):
     for task in tasks:
         task.cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
-    for lane in pool._lanes.values():
-        if lane.process:
-            await asyncio.to_thread(lane.process.child.wait)
+    await until(lambda: all(lane.process.child.reaped for lane in pool._lanes.values() if lane.process))
 
 
 async def test_a_hung_process_is_replaced_and_a_busy_one_is_not(pool):
@@ -97,6 +97,32 @@ async def test_a_process_that_has_just_answered_is_not_idle_and_later_is(pool, m
     assert await pool.run("step", compute, 0) == first
     now += workers.IDLE_EXIT_S + 1
     await until(lambda: not pool._lanes["step"].running)
+
+
+async def test_a_worker_is_its_nodes_child_shows_its_lane_and_outlives_the_fork_server(pool):
+    worker = psutil.Process(await pool.run("breakdown", compute, 0))
+    assert (worker.ppid(), worker.name()[:12]) == (os.getpid(), "kestrel-brea")
+    assert worker.cmdline()[3:6] == ["kestrel.workers.worker", "breakdown", str(pool.node.files.store.root)]
+    server = psutil.Process(pool._forks._running[0].pid)
+    server.kill()
+    await until(lambda: server.status() == psutil.STATUS_ZOMBIE)
+    assert await pool.run("breakdown", compute, 0) == worker.pid
+    assert await pool.run("step", echo, 7) == 7
+
+
+@pytest.mark.parametrize("call", ["socket.socketpair", "socket.send_fds", "os.ftruncate", "asyncio.open_connection"])
+async def test_a_worker_that_can_not_be_started_fails_only_its_job_and_leaks_nothing(pool, monkeypatch, call):
+    def fail(*arguments, **options):
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    await pool.run("read", echo, 0)
+    before = psutil.Process().num_fds()
+    with monkeypatch.context() as patch:
+        patch.setattr(call, fail)
+        with pytest.raises(Unavailable, match="Too many open files"):
+            await pool.run("step", echo, 1)
+    assert psutil.Process().num_fds() <= before
+    assert await pool.run("step", echo, 2) == 2
 
 
 def test_a_process_that_only_waits_for_a_core_shows_signs_of_life():

@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import signal
 import socket
-import subprocess
 import time
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable
@@ -14,15 +14,15 @@ from typing import Any, Literal, TypeVar, cast, get_args
 
 from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.partition.screen import may_screen
-from kestrel.python import end_child, python_module, start_child
 from kestrel.resources import memory_file
 from kestrel.storage.store import with_files
 from kestrel.workers import wire
 from kestrel.workers.fair import FairQueue
+from kestrel.workers.forking import Child, ForkServer
 from kestrel.workers.host import Host
 from kestrel.workers.liveness import signs_of_life
 from kestrel.workers.meter import Meter
-from kestrel.workers.worker import IDLE_LANES, STOP_SIGNAL, load_readers, stoppable
+from kestrel.workers.worker import IDLE_LANES, STOP_SIGNAL, idle, stoppable
 
 T = TypeVar("T")
 Lane = Literal[
@@ -49,6 +49,8 @@ READS_AT_ONCE = 32
 READ_TURNS, READ_TURNS_EACH = 16, 2
 STOP_EVERY_S = 0.05
 IDLE_EXIT_S = 180.0
+BRIEF_LANES, BRIEF_IDLE_EXIT_S = ("recount", "lists", "compact", "audit"), 10.0
+"""Their jobs come in bursts, leave much memory behind, and cache nothing that the next burst needs."""
 PREPARE_EVERY_S = 5.0
 REVIEW_S = 5.0
 HUNG_S = 60.0
@@ -60,7 +62,7 @@ _Line = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 class _Process:
     """One run of a lane's process. It answers jobs in the order in which they were sent."""
 
-    def __init__(self, node: Host, lane: Lane, child: subprocess.Popen[bytes], line: _Line, meter: Meter) -> None:
+    def __init__(self, node: Host, lane: Lane, child: Child, line: _Line, meter: Meter) -> None:
         self.child = child
         self._answers, self._jobs = line
         self.meter = meter
@@ -92,8 +94,7 @@ class _Process:
 
     def kill(self) -> None:
         self.ended = True
-        with contextlib.suppress(ProcessLookupError):
-            self.child.kill()
+        self.child.signal(signal.SIGKILL)
 
     async def _listen(self) -> None:
         try:
@@ -106,7 +107,7 @@ class _Process:
                         waiter.set_result(reply)
         finally:
             self.ended = True
-            end_child(self.child)
+            self.child.end()
             self._jobs.transport.abort()
             while self._replies:
                 if not (waiter := self._replies.popleft()).done():
@@ -114,9 +115,10 @@ class _Process:
 
 
 class _Worker:
-    def __init__(self, node: Host, lane: Lane) -> None:
+    def __init__(self, node: Host, lane: Lane, forks: ForkServer) -> None:
         self.node = node
         self.lane = lane
+        self._forks = forks
         self.process: _Process | None = None
         self.prepared = float("-inf")
         self._queued = 0
@@ -158,14 +160,14 @@ class _Worker:
         """The signal is repeated, since the process may not have begun the job yet."""
         while not exchange.done():
             if process := self.running:
-                with contextlib.suppress(ProcessLookupError):
-                    process.child.send_signal(STOP_SIGNAL)
+                process.child.signal(STOP_SIGNAL)
             await asyncio.wait([exchange], timeout=STOP_EVERY_S)
 
     def review(self, now: float) -> None:
+        idle_s = BRIEF_IDLE_EXIT_S if self.lane in BRIEF_LANES else IDLE_EXIT_S
         if (process := self.running) and (
             process.is_hung(now, self.node.pacer.holds(process.child.pid))
-            or (not process.busy and now - process.used > IDLE_EXIT_S)
+            or (not process.busy and now - process.used > idle_s)
         ):
             process.kill()
 
@@ -174,11 +176,14 @@ class _Worker:
             if process := self.running:
                 return process
             ours, theirs = socket.socketpair()
-            with theirs, open(memory_file("meter"), "rb", 0) as memory:
+            with theirs, contextlib.ExitStack() as on_failure:
+                on_failure.enter_context(ours)
+                with open(memory_file("meter"), "rb", 0) as memory:
+                    meter = Meter(memory.fileno())
+                    child = await self._forks.fork(self.lane, [theirs.fileno(), memory.fileno()])
+                on_failure.callback(child.end)
                 line = await asyncio.open_connection(sock=ours, limit=1 << 22)
-                root, shared = str(self.node.files.store.root), memory.fileno()
-                meter, command = Meter(shared), python_module("kestrel.workers.worker", self.lane, root, str(shared))
-                child = start_child(command, [shared], theirs.fileno())
+                on_failure.pop_all()
             self.process = _Process(self.node, self.lane, child, line, meter)
             return self.process
 
@@ -199,7 +204,8 @@ class _Worker:
 class Workers:
     def __init__(self, node: Host) -> None:
         self.node = node
-        self._lanes = {lane: _Worker(node, lane) for lane in get_args(Lane)}
+        self._forks = ForkServer(node.files.store.root)
+        self._lanes = {lane: _Worker(node, lane, self._forks) for lane in get_args(Lane)}
 
     async def run(self, lane: Lane, function: Callable[..., T], *arguments: Any) -> T:
         """Calls `function(store, *arguments)` in the lane's process. The arguments are copied before this yields."""
@@ -232,11 +238,11 @@ class Workers:
             process.used = now
         elif now > worker.prepared + PREPARE_EVERY_S:
             worker.prepared = now
-            self.node.spawn(self._load_readers(worker))
+            self.node.spawn(self._wake(worker))
 
-    async def _load_readers(self, worker: _Worker) -> None:
+    async def _wake(self, worker: _Worker) -> None:
         with contextlib.suppress(KestrelError):
-            await worker.run(wire.pack((load_readers, ())))
+            await worker.run(wire.pack((idle, ())))
 
     def notify(self, lane: Lane, function: Callable[..., None], *arguments: Any) -> None:
         """Tells the lane's process something, if it is running, and doesn't wait."""
@@ -250,11 +256,13 @@ class Workers:
 
     async def retire(self) -> None:
         """A leader keeps its reader, which a dashboard would otherwise wait for. Idle and hung processes end."""
-        while True:
-            if any(partition.leading for partition in self.node.partitions.values()):
-                self.prepare("read")
-            if any(partition.fold and may_screen(partition.timeline) for partition in self.node.partitions.values()):
-                self.prepare("rules")
-            for worker in self._lanes.values():
-                worker.review(time.monotonic())
-            await asyncio.sleep(REVIEW_S)
+        with contextlib.closing(self._forks):
+            while True:
+                partitions = self.node.partitions.values()
+                if any(partition.leading for partition in partitions):
+                    self.prepare("read")
+                if any(partition.fold and may_screen(partition.timeline) for partition in partitions):
+                    self.prepare("rules")
+                for worker in self._lanes.values():
+                    worker.review(time.monotonic())
+                await asyncio.sleep(REVIEW_S)

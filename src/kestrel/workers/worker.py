@@ -1,6 +1,6 @@
-"""A node's background process: `python -m kestrel.workers.worker LANE STORE METER`. Jobs come on standard input."""
+"""A node's background processes. `python -m kestrel.workers.worker` is their fork server, and becomes each of them."""
 
-import ctypes
+import contextlib
 import gc
 import importlib
 import os
@@ -10,7 +10,7 @@ import traceback
 from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import pyarrow as pa
 
@@ -24,6 +24,7 @@ from kestrel.storage.store import FileStore
 from kestrel.storage.writeback import WritebackStore
 from kestrel.timeline.files import FileRef
 from kestrel.workers import wire
+from kestrel.workers.forking import end_with_parent, serve_forks
 from kestrel.workers.memory import keep_freed_memory, release_freed_memory
 from kestrel.workers.meter import publish_traffic
 from kestrel.workers.priority import become_idle
@@ -44,11 +45,12 @@ NICENESS = {
     "replay": 19,
     "breakdown": 19,
 }
-IDLE_LANES = {"replay": ["slowpath.replay"], "breakdown": ["breakdown.scan", "breakdown.search", "breakdown.render"]}
-"""They take only what live work leaves, in equal shares. Each comes with the modules of its jobs."""
+IDLE_LANES = ("replay", "breakdown")
+"""They take only what live work leaves, in equal shares."""
+PRELOADED = ("kestrel.node.node", "pyarrow.parquet")
+"""The first imports the module of every job. A plugin's is imported only by a worker that needs it."""
 STOP_SIGNAL = signal.SIGURG
 """Ignored by default, so it can't end a process that is still starting."""
-PR_SET_PDEATHSIG = 1
 
 
 class _Stopped(BaseException):
@@ -71,18 +73,12 @@ class ColdStore(WritebackStore):
     def end_job(self) -> None:
         super().end_job()
         while self._read:
-            try:
-                with self._read.pop().open("rb") as file:
-                    disk.uncache(file.fileno())
-            except FileNotFoundError:
-                continue
+            with contextlib.suppress(OSError), self._read.pop().open("rb") as file:
+                disk.uncache(file.fileno())
 
 
-def load_readers(store: FileStore) -> None:
-    """A first job, so that no reader waits for imports, or for a collection that walks through them."""
-    for module in "publish", "answers":
-        importlib.import_module(f"kestrel.serving.{module}")
-    gc.freeze()
+def idle(store: FileStore) -> None:
+    """A job that only starts its process."""
 
 
 def stoppable(store: FileStore, function: Callable[..., Any], *arguments: Any) -> Any:
@@ -107,14 +103,8 @@ def stoppable(store: FileStore, function: Callable[..., Any], *arguments: Any) -
 
 
 def _take_lane(lane: str) -> None:
-    # A worker that the pacer has stopped can't notice that its node has died.
-    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
     os.nice(NICENESS[lane])
     if lane in IDLE_LANES:
-        # On a busy machine, these imports would take many seconds afterwards.
-        for module in IDLE_LANES[lane]:
-            importlib.import_module(f"kestrel.{module}")
         become_idle()
     if lane in ("step", "recount", "compact", *IDLE_LANES):
         keep_freed_memory()
@@ -130,20 +120,34 @@ def _run(store: FileStore, job: list[bytes]) -> tuple[bool, Any]:
         return False, error
     except OSError as error:
         return False, Unavailable(f"a background job could not use the disk: {error}")
+    except MemoryError:
+        return False, Unavailable("a background job ran out of memory")
     except Exception as error:
         traceback.print_exc()
         return False, JobFailed(f"a background job failed: {type(error).__name__}: {error}")
 
 
-def main(lane: str, root: str, meter: str) -> None:
-    _take_lane(lane)
-    publish_traffic(int(meter))
+def main(root: str, requests: str) -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    os.dup2(2, 1)
+    for module in PRELOADED:
+        importlib.import_module(module)
+    gc.freeze()  # A collection would write to every object, and so copy the pages that the workers share.
+    lane, (line, meter) = serve_forks(int(requests))
+    with open(line, "rb") as jobs, open(line, "wb", closefd=False) as replies:
+        # The first job comes once the node has adopted this process. One that the pacer stops can't see its node die.
+        jobs.peek()
+        end_with_parent()
+        _take_lane(lane)
+        publish_traffic(meter)
+        _serve(lane, root, jobs, replies)
+
+
+def _serve(lane: str, root: str, jobs: IO[bytes], replies: IO[bytes]) -> None:
     store = ColdStore(root) if lane in IDLE_LANES else WritebackStore(root)
     if lane == "step":
         store.ranges = RangeCache(STEP_CACHE_BYTES, waits=False)
     read_lists_with(partial(read_list, store))
-    jobs, replies = sys.stdin.buffer, os.fdopen(os.dup(1), "wb")
-    os.dup2(2, 1)
     while job := wire.read(jobs):
         replies.writelines(wire.pack(_run(store, job)))
         del job
@@ -154,4 +158,4 @@ def main(lane: str, root: str, meter: str) -> None:
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main(*sys.argv[2:])
