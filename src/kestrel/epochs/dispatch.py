@@ -104,7 +104,7 @@ class Dispatcher:
         if staged is None:
             backlog.fail(minutes, name)
         elif backlog.finish(minutes, name, node.now().monotonic):
-            node.pacer.budget.spend(sum(block.size for block in staged.files))
+            node.pacer.budget.spend(sum(block.size for block in staged.files if len(block.holders) > 1))
             await self._publish(staged)
             self._unpublished -= 1
             if not self._unpublished:

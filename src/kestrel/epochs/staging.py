@@ -18,12 +18,13 @@ from kestrel.epochs.dispatch import Dispatcher
 from kestrel.epochs.host import Host
 from kestrel.epochs.turns import AskTurn, Turns, Unused
 from kestrel.errors import Conflict, Unavailable, Unconfirmed
+from kestrel.files.drafts import on_one_machine
 from kestrel.files.nearness import in_bucket, nearest
 from kestrel.files.slices import summaries
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
 from kestrel.slowpath.duties import longest_hold
 from kestrel.slowpath.patience import await_deferred
-from kestrel.slowpath.replay import Extents, count_range, each_task, screen_range, survey
+from kestrel.slowpath.replay import Extents, count_range, each_task, joined_tasks, screen_range, survey
 from kestrel.timeline.absences import Range
 from kestrel.timeline.epochs import Replay
 from kestrel.timeline.files import FileRef
@@ -40,6 +41,8 @@ MOST_TASKS = 64
 PLANNED_AT_ONCE = 8
 TASK_TIMEOUT_S = 60.0
 PUBLISH_EVERY_S = 0.2
+DRAFT_S = 30.0
+"""For this long, a replay that is not yet activated leaves its blocks with one copy. A failure costs no more work."""
 AVOID_S = 20.0
 CATCH_UP_ROUNDS = 5
 QUICK_ROUND_S = 2.0
@@ -64,6 +67,7 @@ class Task(Struct, frozen=True):
     turn: int = 0
     explain: bool = False
     """Whether to count what each rule catches. That is only for previews, and costs a little."""
+    draft: bool = False
 
 
 def install(node: Host) -> None:
@@ -90,9 +94,12 @@ async def run_task(node: Host, task: Task, lane: Lane = "replay") -> Staged:
     epoch = replace(epoch, exempt=epoch.exempt + exempt)
     job = count_range, task.partition, task.settings, task.files, epoch, *scope, task.explain
     blocks, events, caught = await node.workers.run(lane, *job)
-    if lane == "replay":
-        await node.pacer.spend(2 * sum(block.size for block in blocks), essential=False)
-    files = tuple(await node.files.spread_or_delete(list(blocks), task.replicas))
+    if task.draft:
+        files = tuple(replace(each, first=task.after + 1, last=task.through, holders=(node.name,)) for each in blocks)
+    else:
+        if lane == "replay":
+            await node.pacer.spend(2 * sum(block.size for block in blocks), essential=False)
+        files = tuple(await node.files.spread_or_delete(list(blocks), task.replicas))
     return Staged(task.epoch.number, task.after, task.through, task.start, task.end, files, events, exempt, caught)
 
 
@@ -123,6 +130,9 @@ async def caught_up(node: Host, partition: Partition, replay: Replay) -> AsyncIt
             if partition.timeline.replay is not replay or order is None or order.paused or order.cancelled:
                 raise Conflict(f"epoch {replay.epoch.number} was paused or ended while it was catching up")
             if replay.done or (rounds < CATCH_UP_ROUNDS and node.now().monotonic - began >= QUICK_ROUND_S):
+                continue
+            if order.activated and replay.governs and on_one_machine(partition.timeline, node.view.machine_of):
+                await asyncio.sleep(PUBLISH_EVERY_S)
                 continue
             await await_deferred(partition)
             async with partition.stepping:
@@ -169,6 +179,7 @@ class _Round:
         self._order = orders.known(node.view, replay.epoch.number)
         self._avoid_until: dict[str, float] = {}
         self._timeout = TASK_TIMEOUT_S
+        self._drafts_until = 0.0 if replay.rounds or replay.done else node.now().monotonic + DRAFT_S
 
     async def run(self, holding_steps: bool = False) -> None:
         """Ends when the round is complete, or early when the order changes. Finished tasks are never repeated."""
@@ -214,7 +225,7 @@ class _Round:
             (anywhere if in_bucket(read) else held).append(minutes)
             if number % PLANNED_AT_ONCE == 0:
                 await asyncio.sleep(0)
-        return held[::-1], anywhere
+        return joined_tasks(extents, held, self.after, self.through)[::-1], anywhere
 
     def _is_ordered(self) -> bool:
         return self._order == orders.known(self.node.view, self.replay.epoch.number)
@@ -266,7 +277,9 @@ class _Round:
         settings, replicas = partition.timeline.settings, partition.replica.route.nodes
         governs = self.replay.governs or END_OF_TIME
         task = Task(partition.number, settings, epoch, files, self.after, self.through, start, end, governs, replicas)
-        return replace(task, explain=not (self._order and self._order.activated))
+        previewed = not (self._order and self._order.activated)
+        draft = previewed and not self.replay.governs and self.node.now().monotonic < self._drafts_until
+        return replace(task, explain=previewed, draft=draft)
 
     async def _publish(self, staged: Staged) -> None:
         if not await self.partition.propose(staged):

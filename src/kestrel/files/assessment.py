@@ -17,9 +17,16 @@ class Wanted(Struct, frozen=True, gc=False):
 
 
 def assess(
-    catalog: Catalog, wanted: Mapping[str, Wanted], gone: Collection[str], unready: Collection[str]
+    catalog: Catalog,
+    wanted: Mapping[str, Wanted],
+    gone: Collection[str],
+    unready: Collection[str],
+    recounted: Collection[str] = (),
 ) -> Shortfall:
-    """`unready` nodes take no files at present. Copies for one that is silent wait for it, or for its replacement."""
+    """`unready` nodes take no files at present. Copies for one that is silent wait for it, or for its replacement.
+
+    `recounted` files need no copy to be remade from.
+    """
     holders = catalog.holders
     unheard = {name: holder for name, holder in holders.items() if holder.doubted or name in gone}
     heard = [holder for name, holder in holders.items() if name not in unheard]
@@ -28,6 +35,7 @@ def assess(
     for name, holder in holders.items():
         if name not in absent:
             unseen -= (holder.names.keys() & unseen) - (set() if holder.doubted else holder.missing)
+    unseen.difference_update(recounted)
     cut_off = {name: holder.names.keys() & unseen for name, holder in absent.items()}
     lost = unseen.difference(*cut_off.values())
 

@@ -77,9 +77,9 @@ class Files:
         return replicator.objects.offload if replicator else Offload()
 
     def lost(self, partition: int) -> tuple[str, ...]:
-        """The files that every holder lacks."""
+        """The files that every holder lacks, and the drafts that must be counted again."""
         replicator = self.replicators.get(partition)
-        return replicator.shortfall.lost_names if replicator else ()
+        return (*replicator.shortfall.lost_names, *replicator.stranded()) if replicator else ()
 
     async def fetch(self, refs: Iterable[FileRef]) -> None:
         """Makes the files local. Raises `Unfetchable` if no holder can supply some, or else `BucketTrouble`."""

@@ -19,6 +19,7 @@ from kestrel.errors import KestrelError, Unavailable
 from kestrel.files import placement
 from kestrel.files.assessment import Wanted, assess
 from kestrel.files.catalog import Catalog, Holder, Names
+from kestrel.files.drafts import is_draft, staged_blocks
 from kestrel.files.garbage import Verdicts
 from kestrel.files.holdings import Assigned
 from kestrel.files.host import Host
@@ -30,7 +31,7 @@ from kestrel.log.route import Voter
 from kestrel.settings import END_OF_TIME
 from kestrel.storage.copies import DAMAGED
 from kestrel.timeline.files import RUN_SUFFIX, FileRef
-from kestrel.timeline.records import Placed, Record
+from kestrel.timeline.records import Enforce, Placed, Record
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
@@ -117,6 +118,18 @@ class FileReplicator:
 
     def follow(self, record: Record) -> None:
         self._catalog.follow(record, self._partition.timeline.table)
+        if isinstance(record, Enforce):
+            self._catalog.changed |= {ref.name: None for ref in staged_blocks(self._partition.timeline)}
+
+    def stranded(self) -> list[str]:
+        """The drafts whose one holder has lost them, or doesn't answer."""
+        catalog, timeline = self._catalog, self._partition.timeline
+        return [
+            name
+            for node, holder in catalog.holders.items()
+            for name in (catalog.held_only_by([node]) if holder.silent or node in self._gone else holder.missing)
+            if name in timeline.files and is_draft(timeline, timeline.files[name])
+        ]
 
     async def judge(self, holder: str, names: list[str]) -> Verdicts:
         """Which of these files `holder` need not keep, as of a moment after it asked."""
@@ -164,9 +177,16 @@ class FileReplicator:
         nodes = [name for name in ref.holders or self._replicas if name not in self._down | self._gone]
         await self._node.files.uploads.upload(ref, url, sorted(nodes, key=lambda name: name != self._node.name))
 
+    def _stays_draft(self, ref: FileRef) -> bool:
+        timeline = self._partition.timeline
+        has_end = timeline.replay is None or timeline.replay.governs is not None
+        return not has_end and is_draft(timeline, ref) and ref.holders[0] not in self._draining
+
     def _targets(self, ref: FileRef) -> tuple[str, ...]:
         if ref.bucket:
             return ()
+        if self._stays_draft(ref):
+            return ref.holders
         day = placement.cold_day(ref, self._partition.timeline.exact_until)
         published = self._catalog.published.get(ref.name)
         if day is None or (published is not None and time.monotonic() < published + SETTLE_S):
@@ -257,7 +277,7 @@ class FileReplicator:
     def _assess(self) -> Shortfall:
         held = max((len(holder.names) for holder in self._catalog.holders.values()), default=0)
         self._assess_at = time.monotonic() + held / _ASSESSED_PER_S
-        short = assess(self._catalog, self._wanted, self._gone, self._down | self._refusing)
+        short = assess(self._catalog, self._wanted, self._gone, self._down | self._refusing, self.stranded())
         if lost := self.objects.lost & self._catalog.files.keys():
             names = tuple(sorted((*short.lost_names, *lost)))
             return replace(short, sourceless=short.sourceless + len(lost), lost=len(names), lost_names=names)
@@ -274,7 +294,7 @@ class FileReplicator:
         self._owed.pop(name, None)
         for queue in self._misplaced.values():
             queue.pop(name, None)
-        if (ref := self._catalog.files.get(name)) and not ref.bucket:
+        if (ref := self._catalog.files.get(name)) and not ref.bucket and not self._stays_draft(ref):
             targets = self._targets(ref)
             takers = tuple(node for node in targets if node not in ref.holders)
             if lacking := placement.lacking(ref, self._gone, self._node.view.machine_of):

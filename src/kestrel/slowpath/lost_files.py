@@ -6,12 +6,13 @@ from typing import Any, Protocol
 
 from kestrel.archive import index
 from kestrel.errors import Conflict, NotFound, Unavailable
+from kestrel.files.drafts import is_draft
 from kestrel.slowpath.backfill import backfillable, can_rebuild, count_the_rest, minutes_to_backfill, reindex
-from kestrel.slowpath.replay import plan_tasks
+from kestrel.slowpath.replay import count_range, plan_tasks
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.absences import Absence
 from kestrel.timeline.files import FileRef
-from kestrel.timeline.records import AcceptLoss, Backfill, Missing, Record
+from kestrel.timeline.records import AcceptLoss, Backfill, Missing, Record, Rewrite
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
 
@@ -93,18 +94,27 @@ class Backfiller:
     async def work(self, reported: Iterable[str]) -> bool:
         """`reported` are the files that all their holders say they lack. Returns whether anything changed."""
         timeline = self._partition.timeline
-        new = [
-            n
-            for n in reported
-            if n in timeline.files and n not in timeline.absent and timeline.files[n].kind != "incoming"
-        ]
+        files = [timeline.files[name] for name in reported if name in timeline.files]
+        drafts = {file.name: file for file in files if is_draft(timeline, file)}
+        new = [f.name for f in files if f.name not in timeline.absent and f.name not in drafts and f.kind != "incoming"]
         if new and (lacking := await unfetchable(self._fetch, timeline, new)):
             return await self._partition.propose(Missing(lacking))
         # A bucket that is down must not keep the others waiting.
         for group in sorted(backfillable(timeline), key=lambda group: any(each.file.bucket for each in group)):
             if await self._backfill(group):
                 return True
-        return False
+        return any([await self._count_again(draft) for draft in drafts.values()])
+
+    async def _count_again(self, draft: FileRef) -> bool:
+        timeline, start = self._partition.timeline, max(draft.start, self._partition.timeline.floor)
+        if not (timeline.replay and draft.name in timeline.files and is_draft(timeline, draft)):
+            return False
+        blocks = ()
+        if start < draft.end:
+            archives = [file for file in timeline.archives_around(start, draft.end) if file.first <= draft.last]
+            job = self._partition.number, timeline.settings, archives, timeline.replay.epoch
+            blocks, _, _ = await self._run(count_range, *job, draft.first - 1, draft.last, start, draft.end)
+        return await self._partition.propose(Rewrite((draft.name,), await self._spread(blocks)))
 
     async def _backfill(self, group: list[Absence]) -> bool:
         partition, timeline, names = self._partition, self._partition.timeline, [each.file.name for each in group]

@@ -1,0 +1,52 @@
+"""Staged blocks that have one copy, on a real cluster."""
+
+import time
+
+import pytest
+
+from tests.cluster import event, wait_until
+from tests.node.test_epochs import create, first_minute, reach, save
+
+
+def blocks(cluster, node):
+    return {path.name for path in cluster.node_dir(node).glob("files/*/*.block")}
+
+
+@pytest.fixture
+def staged(start_cluster):
+    """A cluster with a staged replay, the one node that has its block, and that block."""
+    cluster = start_cluster("--lateness", "1s", "--ahead", "1s", "--partitions", "1")
+    cluster.day = (int(time.time()) // 86_400 - 3) * 86_400_000
+    save(cluster, *(event(name, time=cluster.day + 5, publisher=name) for name in ("bad", "good")))
+    wait_until(lambda: blocks(cluster, 0) == blocks(cluster, 1) == blocks(cluster, 2) != set())
+    served = blocks(cluster, 0)
+    create(cluster, activate=False)
+    reach(cluster, 2, "staged")
+    cluster.wait_healthy()
+    [(holder, draft)] = [(node, name) for node in range(3) for name in blocks(cluster, node) - served]
+    return cluster, holder, draft
+
+
+def test_a_draft_has_its_copies_before_the_switch(staged):
+    cluster, holder, draft = staged
+    cluster.post("/v1/epochs/2/activate")
+    reach(cluster, 2, "active")
+    assert sum(draft in blocks(cluster, node) for node in range(3)) >= 2
+    cluster.kill(holder)
+    cluster.wipe(holder)
+    assert wait_until(lambda: first_minute(cluster)) == (2, 1, 1)
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_replay_goes_on_without_the_node_that_had_its_draft(staged, returns):
+    cluster, holder, _ = staged
+    cluster.kill(holder)
+    cluster.wipe(holder)
+    if returns:
+        cluster.restart(holder)
+    preview = wait_until(lambda: cluster.get("/v1/epochs/2/preview").json().get("total"), "a preview")
+    assert preview["impressions"] == -1
+    assert "can be read" not in cluster.cli("status").stdout
+    cluster.post("/v1/epochs/2/activate")
+    reach(cluster, 2, "active")
+    assert first_minute(cluster) == (2, 1, 1)
