@@ -2,14 +2,15 @@
 
 import os
 import struct
+from contextlib import nullcontext
 from pathlib import Path
-from typing import Self
+from typing import NoReturn, Self
 
 from xxhash import xxh3_64_digest
 
 from kestrel.errors import KestrelError, Unavailable
 from kestrel.storage.ranges import Remote
-from kestrel.storage.store import DamagedFile, Source
+from kestrel.storage.store import DamagedFile, Source, reading
 
 CHECKSUM_BYTES = 8
 _WRITE_BYTES = 2**16
@@ -26,6 +27,12 @@ def file_name(path: Source) -> str:
 
 def damage_in(path: Source) -> KestrelError:
     return path.damaged() if isinstance(path, Remote) else DamagedFile(file_name(path))
+
+
+def raise_unreadable(path: Source, error: OSError) -> NoReturn:
+    """A failed read is never damage. If it may lie in a local file, the error names that, so that it is replaced."""
+    with nullcontext() if isinstance(path, Remote) else reading(file_name(path)):
+        raise error
 
 
 def check_format(path: Source, found: int, *known: int) -> None:
@@ -62,7 +69,10 @@ class FrameWriter:
 class FrameReader:
     def __init__(self, path: Source) -> None:
         self.path = path
-        self._descriptor = -1 if isinstance(path, Remote) else os.open(path, os.O_RDONLY)
+        try:
+            self._descriptor = -1 if isinstance(path, Remote) else os.open(path, os.O_RDONLY)
+        except OSError as error:
+            raise_unreadable(path, error)
 
     def __enter__(self) -> Self:
         return self
@@ -90,4 +100,7 @@ class FrameReader:
     def unchecked(self, offset: int, size: int) -> bytes:
         if isinstance(self.path, Remote):
             return bytes(self.path.read(offset, size))
-        return os.pread(self._descriptor, size, offset)
+        try:
+            return os.pread(self._descriptor, size, offset)
+        except OSError as error:
+            raise_unreadable(self.path, error)

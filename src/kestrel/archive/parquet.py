@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest
 
 from kestrel.archive import pages, thrift
-from kestrel.archive.frames import check_format, damage_in
+from kestrel.archive.frames import check_format, damage_in, raise_unreadable
 from kestrel.archive.schema import DICTIONARIES, SCHEMA
 from kestrel.errors import Unavailable
 from kestrel.storage.ranges import Range, Remote
@@ -105,17 +105,19 @@ def open_writer(path: Path, record_bytes: int) -> "pq.ParquetWriter":
 def _reporting_damage(path: Source) -> Iterator[None]:
     try:
         yield
-    except (FileNotFoundError, MemoryError):
-        raise
-    except (OSError, *pages.FAILURES) as error:
+    except OSError as error:
+        raise_unreadable(path, error)
+    except pages.FAILURES as error:
         _contents.cache_clear()
         raise damage_in(path) from error
 
 
 def read_footer(file: BinaryIO, wanted: thrift.Wanted = None) -> tuple[thrift.Fields, int]:
     """Parquet's footer, and the offset at which it begins."""
-    end = file.seek(-8, os.SEEK_END)
-    start = file.seek(end - int.from_bytes(file.read(4), "little"))
+    end = file.seek(max(0, file.seek(0, os.SEEK_END) - 8))
+    if (start := end - int.from_bytes(file.read(4), "little")) < 0:
+        raise ValueError("the footer is longer than the file")
+    file.seek(start)
     return thrift.decode(file.read(end - start), wanted), start
 
 

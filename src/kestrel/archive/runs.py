@@ -24,7 +24,7 @@ from kestrel.errors import KestrelError
 from kestrel.limits import MIB
 from kestrel.settings import END_OF_TIME
 from kestrel.storage import disk
-from kestrel.storage.store import FileStore
+from kestrel.storage.store import DamagedFile, FileStore
 from kestrel.timeline.files import RUN_SUFFIX, RunRef
 
 logger = logging.getLogger(__name__)
@@ -86,14 +86,15 @@ def open_run(store: FileStore, ref: RunRef, others: Iterable[Run], lean: bool = 
             first, second = _read_filter(file, header.filters[0]), _read_filter(file, [] if lean else header.filters[1])
         descriptor = os.open(path, os.O_RDONLY)
     except (OSError, KestrelError) as error:
-        discard_run(path, error)
+        _do_without(path, error)
         return None
     extent = ref.file.rows, ref.file.start, ref.file.end
     run = Run(path, descriptor, range(ref.since, ref.until), *extent, header.width, (first, second), offsets)
     weakref.finalize(run, os.close, descriptor)
-    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
-    for each in run, *others:
-        disk.uncache(each.descriptor)
+    with contextlib.suppress(OSError):
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+        for each in run, *others:
+            disk.uncache(each.descriptor)
     return run
 
 
@@ -112,7 +113,7 @@ def load_counts(store: FileStore, ref: RunRef, fold: Fold, closed_until: int, sc
             header = _header(file)
             table = pa.ipc.open_stream(file.read(*header.counts)).read_all()
     except (OSError, KestrelError) as error:
-        discard_run(path, error)
+        _do_without(path, error)
         return END_OF_TIME
     since = max(closed_until, header.epochs[0][0])
     for start, end, number in header.epochs:
@@ -123,10 +124,15 @@ def load_counts(store: FileStore, ref: RunRef, fold: Fold, closed_until: int, sc
 
 
 def discard_run(path: Path, cause: Exception) -> None:
-    if not isinstance(cause, FileNotFoundError):
-        logger.warning("deleting a run of ids that can't be read, to get them elsewhere: %s", cause)
-        with contextlib.suppress(OSError):
-            path.unlink()
+    logger.warning("deleting a run of ids, to get them elsewhere: %s", cause)
+    with contextlib.suppress(OSError):
+        path.unlink()
+
+
+def _do_without(path: Path, cause: Exception) -> None:
+    """A run that merely can't be read now stays for the next attempt."""
+    if isinstance(cause, DamagedFile):
+        discard_run(path, cause)
 
 
 def _header(file: FrameReader) -> _Header:

@@ -37,12 +37,12 @@ async def fetch_runs(fetch: Fetch, store: FileStore, runs: Iterable[RunRef], rep
 
     One at a time, since the node that has them is counting, and its steps' files must not wait for a turn.
     """
-    if absent := await asyncio.to_thread(lambda: [run.file for run in runs if not store.has(run.file)]):
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(PATIENCE_S + sum(file.rows for file in absent) / REFOLDED_IDS_PER_S):
-                for file in absent:
-                    with contextlib.suppress(KestrelError):
-                        await fetch([replace(file, holders=tuple(replicas))])
+    with contextlib.suppress(OSError):  # Which includes the time-out.
+        absent = await asyncio.to_thread(lambda: [run.file for run in runs if not store.has(run.file)])
+        async with asyncio.timeout(PATIENCE_S + sum(file.rows for file in absent) / REFOLDED_IDS_PER_S):
+            for file in absent:
+                with contextlib.suppress(KestrelError):
+                    await fetch([replace(file, holders=tuple(replicas))])
 
 
 async def keep_up(fetch: Fetch, store: FileStore, fold: Fold, runs: Iterable[RunRef], replicas: Sequence[str]) -> None:

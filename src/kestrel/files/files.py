@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import random
 import time
@@ -21,11 +22,10 @@ from kestrel.files.holdings import Holdings
 from kestrel.files.host import Host
 from kestrel.files.shortfall import TakeCensus
 from kestrel.files.slices import in_slices
-from kestrel.files.transfer import Transfers, Urgency
+from kestrel.files.transfer import Transfers, Urgency, Withheld
 from kestrel.files.uploads import Uploads
-from kestrel.storage.bucket import BucketTrouble
 from kestrel.storage.copies import CHUNK_BYTES, DAMAGED, Copies
-from kestrel.storage.store import DamagedFile, FileStore, Unfetchable, partition_of_file
+from kestrel.storage.store import DamagedFile, FileStore, Unfetchable, UnreadableFile, partition_of_file
 from kestrel.timeline.files import FileRef
 
 if TYPE_CHECKING:
@@ -82,7 +82,7 @@ class Files:
         return (*replicator.shortfall.lost_names, *replicator.stranded()) if replicator else ()
 
     async def fetch(self, refs: Iterable[FileRef]) -> None:
-        """Makes the files local. Raises `Unfetchable` if no holder can supply some, or else `BucketTrouble`."""
+        """Makes the files local. Raises `Unfetchable` if no holder supplies some, and no other error occurs."""
         wanted = list(refs)
         absent = await self._copies.run(lambda: [ref for ref in wanted if not self.store.has(ref)])
         # The file replicator may have moved a file since the caller's copy of the timeline.
@@ -91,7 +91,7 @@ class Files:
         outcomes = await asyncio.gather(*downloads, return_exceptions=True)
         failures = {ref.name: outcome for ref, outcome in zip(absent, outcomes, strict=True) if outcome is not None}
         for failure in failures.values():
-            if isinstance(failure, BucketTrouble) or not isinstance(failure, Unavailable):
+            if not isinstance(failure, Unfetchable):
                 raise failure
         for ref in absent:
             if (
@@ -101,7 +101,17 @@ class Files:
             ):
                 replicator.objects.found_lost(ref.name)
         if failures:
-            raise Unfetchable(str(next(iter(failures.values()))), tuple(failures))
+            withheld = [failure for failure in failures.values() if isinstance(failure, Withheld)]
+            raise (Withheld if withheld else Unfetchable)(str((*withheld, *failures.values())[0]), tuple(failures))
+
+    async def replace(self, error: UnreadableFile) -> None:
+        """A reader could not read the local copy. Puts a verified one in its place, or raises the error again."""
+        partition = self._node.partitions.get(partition_of_file(error.name))
+        ref = self.holdings.ref(error.name) or (partition.timeline.files.get(error.name) if partition else None)
+        with contextlib.suppress(Unfetchable):
+            if ref:
+                return await self.transfers.download(ref, Urgency.NOW)
+        raise error
 
     async def _located(self, ref: FileRef) -> FileRef:
         """An epoch names its lists without their holders."""
@@ -141,7 +151,8 @@ class Files:
 
         def holders() -> tuple[str, ...]:
             # A copy that passed the checksum elsewhere has verified the original too.
-            done = {name for name, call in calls.items() if call.done() and len(call.result()) == len(refs)}
+            ended = {name: call for name, call in calls.items() if call.done() and not call.cancelled()}
+            done = {name for name, call in ended.items() if len(call.result()) == len(refs)}
             return tuple(name for name in targets if name in done or name not in calls)
 
         while len({self._node.view.machine_of(name) for name in holders()}) < 2:
@@ -198,7 +209,10 @@ class Files:
                 group.create_task(self.holdings.scrub())
                 while True:
                     await asyncio.sleep(ROUND_S * random.uniform(0.9, 1.1))
-                    for partition in {*self.holdings.of, *await self._copies.run(self.store.partitions)}:
+                    partitions = set(self.holdings.of)
+                    with contextlib.suppress(Unavailable):
+                        partitions.update(await self._copies.run(self.store.partitions))
+                    for partition in partitions:
                         if partition not in self._tidying or self._tidying[partition].done():
                             self._tidying[partition] = group.create_task(self.tidy(partition))
         finally:

@@ -19,7 +19,7 @@ from kestrel.files.host import Host
 from kestrel.files.transfer import Suspect, Transfers, Urgency
 from kestrel.limits import MIB
 from kestrel.storage.copies import CHUNK_BYTES, Copies
-from kestrel.storage.store import partition_of_file
+from kestrel.storage.store import UnreadableFile, partition_of_file
 from kestrel.timeline.files import FileRef
 
 log = logging.getLogger(__name__)
@@ -118,10 +118,17 @@ class Holdings:
             self._work.set()
 
     async def check(self, ref: FileRef, urgency: Urgency = Urgency.NOW) -> bool:
-        """Whether the local copy is intact. If not, it is set aside, and replaced if this node must hold it."""
+        """Whether the local copy is intact. If not, it is set aside, and replaced if this node must hold it.
+
+        One that can't be read stays until a verified copy takes its place, and `UnreadableFile` is raised.
+        """
         stamp = await self._copies.run(self._copies.stamp, ref.name)
-        if await self._copies.intact(ref, partial(self._transfers.pace, urgency)):
-            return True
+        try:
+            if await self._copies.intact(ref, partial(self._transfers.pace, urgency)):
+                return True
+        except UnreadableFile:
+            self.lacks(ref.name)
+            raise
         await self.set_aside(ref.name, stamp)
         return False
 
@@ -178,8 +185,7 @@ class Holdings:
 
     async def _restore(self, holding: Holding, name: str) -> None:
         if ref := holding.refs.get(name):
-            if not await self._copies.intact(ref, partial(self._transfers.pace, Urgency.REPAIR)):
-                await self._transfers.download(ref, Urgency.REPAIR)
+            if await self._transfers.ensure(ref, Urgency.REPAIR):
                 self.repaired += 1
             holding.missing.discard(name)
 

@@ -137,7 +137,8 @@ class FileReplicator:
         loss = self._partition.replica.route.loss
         verdicts, files = Verdicts([], [], [], loss.accepted_term if loss else 0), self._partition.timeline.files
         runs = {run.file.name for run in self._partition.timeline.runs}
-        for name in (name for name in names if name not in runs):
+        last_traces = {name + DAMAGED for name in (*self.shortfall.lost_names, *self._partition.timeline.absent)}
+        for name in (name for name in names if name not in runs and name not in last_traces):
             if ref := files.get(name):
                 if holder not in (*ref.holders, *self._targets(ref)) and name not in self.objects.lost:
                     verdicts.surplus.append(ref)

@@ -14,11 +14,21 @@ from functools import partial
 
 from msgspec import Struct
 
-from kestrel.errors import Damaged, KestrelError, NotFound, Overloaded, Unavailable, Unconfirmed, Unreachable
+from kestrel.errors import (
+    Damaged,
+    KestrelError,
+    NotFound,
+    Overloaded,
+    Unavailable,
+    Unconfirmed,
+    Unreachable,
+    Unreadable,
+)
 from kestrel.files.host import Host
 from kestrel.limits import FREE_DISK_BYTES, MIB
 from kestrel.storage.bucket import PART_BYTES, Bucket, BucketTrouble
 from kestrel.storage.copies import CHUNK_BYTES, Copies
+from kestrel.storage.store import Unfetchable, UnreadableFile
 from kestrel.timeline.files import FileRef
 
 log = logging.getLogger(__name__)
@@ -65,9 +75,13 @@ class Store(Struct, frozen=True):
 
 
 class Suspect(Struct, frozen=True):
-    """What was read from the receiver's copy failed the checksum."""
+    """The receiver's copy could not be read, or what was read of it failed the checksum."""
 
     ref: FileRef
+
+
+class Withheld(Unfetchable):
+    """A holder that may have a sound copy has answered without supplying it. So the file is not known to be lost."""
 
 
 @dataclass(slots=True)
@@ -104,7 +118,10 @@ class Transfers:
             return set()
 
     async def download(self, ref: FileRef, urgency: Urgency, source: str = "") -> None:
-        """Replaces any local copy. Callers that want the same file share one transfer."""
+        """Replaces any local copy. Callers that want the same file share one transfer.
+
+        Raises `Unfetchable` if no source supplied it, and another error if the cause lies in this node or the bucket.
+        """
         download = self._downloads.get(ref.name)
         if download and urgency > download.urgency:
             # A move may be paused for as long as the node is busy.
@@ -119,6 +136,14 @@ class Transfers:
             raise Unavailable(f"the transfer of {ref.name} was interrupted; try again")
         if error := download.task.result():
             raise error
+
+    async def ensure(self, ref: FileRef, urgency: Urgency, source: str = "") -> bool:
+        """`download`, unless the local copy proves intact. Returns whether it had to."""
+        with contextlib.suppress(UnreadableFile):
+            if await self._copies.intact(ref, partial(self.pace, urgency)):
+                return False
+        await self.download(ref, urgency, source)
+        return True
 
     async def read(self, ref: FileRef, offset: int, urgency: Urgency) -> memoryview:
         """One unverified chunk, from the first holder that gives it. `NotFound` says that `ref` may be out of date."""
@@ -180,8 +205,7 @@ class Transfers:
         async def store(ref: FileRef) -> None:
             with contextlib.suppress(KestrelError):
                 here = await self._copies.run(self._copies.claim, ref.name)
-                if not (here and await self._copies.intact(ref, partial(self.pace, request.urgency))):
-                    await self.download(ref, request.urgency, request.source)
+                await (self.ensure if here else self.download)(ref, request.urgency, request.source)
                 stored.add(ref.name)
 
         await asyncio.gather(*map(store, request.refs))
@@ -218,7 +242,9 @@ class Transfers:
                 await self._copies.write(ref, chunk_at)
         except (NotFound, Damaged) as error:
             cause = "is gone" if isinstance(error, NotFound) else "is damaged"
-            return Unavailable(f"no copy of {ref.name} can be fetched (its object in {ref.bucket} {cause})")
+            return Unfetchable(
+                f"no copy of {ref.name} can be fetched (its object in {ref.bucket} {cause})", (ref.name,)
+            )
         except KestrelError as error:
             return BucketTrouble(str(error))
         return None
@@ -226,7 +252,7 @@ class Transfers:
     async def _try_sources(self, ref: FileRef, urgency: Urgency, sources: set[str]) -> KestrelError | None:
         if ref.bucket:
             return await self._from_bucket(ref)
-        failures = []
+        failures, outcome = [], Unfetchable
         async with self._turns[urgency]:
             while sources:
                 source = self._best_of(sources)
@@ -237,11 +263,18 @@ class Transfers:
                 except Damaged:
                     failures.append(f"{source}: its copy is damaged")
                     self._node.network.send(source, Suspect(ref))
-                except KestrelError as error:
+                except (Unreachable, Unconfirmed) as error:
                     failures.append(f"{source}: {error}")
-                    if isinstance(error, Unreachable | Unconfirmed):
-                        self._silent[source] = time.monotonic() + _SHUN_S
-        return Unavailable(f"no copy of {ref.name} can be fetched ({'; '.join(failures) or 'no other node holds it'})")
+                    self._silent[source] = time.monotonic() + _SHUN_S
+                except KestrelError as error:
+                    if isinstance(error.__cause__, OSError):  # This node's own disk.
+                        return error
+                    failures.append(f"{source}: {error}")
+                    outcome = outcome if isinstance(error, NotFound) else Withheld
+                    if isinstance(error, Unreadable):
+                        self._node.network.send(source, Suspect(ref))
+        causes = "; ".join(failures) or "no other node holds it"
+        return outcome(f"no copy of {ref.name} can be fetched ({causes})", (ref.name,))
 
     def _best_of(self, sources: set[str]) -> str:
         now = time.monotonic()

@@ -7,6 +7,7 @@ from typing import Any, Protocol
 from kestrel.archive import index
 from kestrel.errors import Conflict, NotFound, Unavailable
 from kestrel.files.drafts import is_draft
+from kestrel.files.transfer import Withheld
 from kestrel.slowpath.backfill import backfillable, can_rebuild, count_the_rest, minutes_to_backfill, reindex
 from kestrel.slowpath.replay import count_range, plan_tasks
 from kestrel.storage.store import Unfetchable
@@ -65,7 +66,13 @@ async def accept_loss(fetch: Fetch, partition: Led, name: str) -> Absence:
         return timeline.absent[name]
     if (file := timeline.files.get(name)) is None:
         raise NotFound(f"the cluster has no file {name[:200]}; `kestrel status` names the lost ones")
-    if not await unfetchable(fetch, timeline, [name]):
+    try:
+        await fetch([file])
+    except Withheld as error:
+        raise Conflict(f"{name} may not be lost: {error}. Mend that holder's disk, or stop that node") from error
+    except Unfetchable:
+        pass
+    else:
         raise Conflict(f"{name} is not lost: a copy has just been read")
     if can_rebuild(timeline, file) or file.kind not in ("archive", "block"):
         raise Conflict(f"only an archive, or a block that can't be rebuilt, can be given up, and {name} is neither")

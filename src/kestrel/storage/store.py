@@ -186,9 +186,12 @@ class FileSource(Protocol):
 
     async def discard(self, name: str) -> None: ...
 
+    async def replace(self, error: UnreadableFile) -> None: ...
+
 
 async def with_files(files: FileSource, job: Callable[[], Awaitable[T]]) -> T:
-    """Run `job` until it stops asking for files that are missing or damaged here."""
+    """Run `job` until it stops asking for files that are missing, damaged or unreadable here."""
+    replaced = set()
     for _ in range(FETCH_ROUNDS):
         try:
             return await job()
@@ -196,4 +199,9 @@ async def with_files(files: FileSource, job: Callable[[], Awaitable[T]]) -> T:
             await files.fetch(error.refs)
         except DamagedFile as error:
             await files.discard(error.name)
+        except UnreadableFile as error:
+            if error.name in replaced:
+                raise
+            replaced.add(error.name)
+            await files.replace(error)
     raise Unavailable("a job's files are still missing or damaged after many fetches; see /v1/status")

@@ -62,20 +62,24 @@ class ForkServer:
     async def fork(self, lane: str, descriptors: Sequence[int]) -> Child:
         """Raises `OSError` if no worker could be started."""
         async with self._turn:
-            try:
-                if self._running and self._running[0].poll() is not None:
-                    self.close()
-                _, line = self._running = self._running or self._start()
-                with _adopting_orphans():
-                    socket.send_fds(line, [lane.encode()], descriptors)
-                    async with asyncio.timeout(FORK_S):
-                        reply = await asyncio.get_running_loop().sock_recv(line, _PID.size)
-                if not (pid := _PID.unpack(reply)[0] if reply else 0):
-                    raise OSError("it could not be forked")
-                return Child(pid)
-            except BaseException:
-                self.close()
-                raise
+            if self._running:
+                with contextlib.suppress(ConnectionError):  # It has ended since it was last used.
+                    return await self._ask(lane, descriptors)
+            return await self._ask(lane, descriptors)
+
+    async def _ask(self, lane: str, descriptors: Sequence[int]) -> Child:
+        _, line = self._running = self._running or self._start()
+        try:
+            with _adopting_orphans():
+                socket.send_fds(line, [lane.encode()], descriptors)
+                async with asyncio.timeout(FORK_S):
+                    reply = await asyncio.get_running_loop().sock_recv(line, _PID.size)
+            if not (pid := _PID.unpack(reply)[0] if reply else 0):
+                raise ConnectionError("it could not be forked")
+        except BaseException:
+            self.close()
+            raise
+        return Child(pid)
 
     def close(self) -> None:
         if running := self._running:
