@@ -8,9 +8,10 @@ from msgspec.structs import replace
 from kestrel.archive.refold import restore_fold
 from kestrel.archive.scan import Selection
 from kestrel.counting.fold import Fold
+from kestrel.epochs.restating import restate
 from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
 from kestrel.slowpath.raw import recount
-from kestrel.slowpath.replay import preview, restate
+from kestrel.slowpath.replay import preview
 from kestrel.slowpath.step import forget_partition, run_step
 from kestrel.timeline.records import Cancel, Expire
 from tests.slowpath.traffic import ADVERTISERS, RULE_SETS, Traffic
@@ -103,9 +104,10 @@ class Story:
                 sides = [roll_up(side, advertiser, replayed)[0].values() for side in (before, after)]
                 totals[advertiser] = tuple(sum(counts[at] for counts in side) for side in sides for at in (0, 1))
         staged = world.store, world.files("block"), timeline.schedule, replay.epoch.number, *edges
-        assert (preview(*staged), restate(*staged, by_campaign=True).counts) == (expected, totals)
-        moved = [name for name, changes in expected.items() if any(map(sum, zip(*changes.values(), strict=True)))]
-        assert restate(*staged).counts == {name: totals[name] for name in moved}
+        assert (preview(*staged), restate(*staged).counts) == (expected, totals)
+        for name, campaigns in restate(*staged).campaigns.items():
+            moves = {campaign: (new[2] - new[0], new[3] - new[1]) for campaign, new in campaigns.items()}
+            assert moves == {campaign: change[:2] for campaign, change in expected[name].items()}
 
     def check_counts(self) -> None:
         timeline = self.world.timeline

@@ -6,7 +6,7 @@ from itertools import chain, islice, zip_longest
 
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.schedule import replay_end
-from kestrel.slowpath.replay import _compare as compare
+from kestrel.slowpath.replay import compare
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range
 from kestrel.timeline.files import FileRef

@@ -4,7 +4,6 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
-from functools import partial
 from itertools import count
 from operator import sub
 from typing import cast
@@ -14,7 +13,7 @@ from numpy.typing import NDArray
 
 from kestrel import limits
 from kestrel.archive import sharing
-from kestrel.archive.block import read_batches, read_totals
+from kestrel.archive.block import read_batches
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
 from kestrel.archive.scan import Part, Selection
@@ -31,7 +30,6 @@ from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range, keeping
 from kestrel.timeline.files import FileRef, visible
-from kestrel.timeline.records import Restatement
 from kestrel.timeline.timeline import Timeline
 
 TASK_RECORDS = 32_000_000
@@ -216,7 +214,7 @@ def preview(
     frozen: Sequence[Range] = (),
 ) -> dict[str, dict[str, Counts]]:
     """What a staged epoch would add to each campaign's counts in the exact minutes [start, end), where not zero."""
-    compared = _compare(store, blocks, schedule, new_epoch_number, start, end, frozen)
+    compared = compare(store, blocks, schedule, new_epoch_number, start, end, frozen)
     changes: dict[str, dict[str, Counts]] = {}
     for (advertiser, campaign), before, after in compared:
         if before != after:
@@ -224,32 +222,7 @@ def preview(
     return changes
 
 
-def restate(
-    store: FileStore,
-    blocks: Sequence[FileRef],
-    schedule: Schedule,
-    new_epoch_number: int,
-    start: int,
-    end: int,
-    frozen: Sequence[Range] = (),
-    by_campaign: bool = False,
-) -> Restatement:
-    """The billable totals before and after the switch, of each advertiser whose four totals it changes.
-
-    `by_campaign` adds those whose campaigns' changes cancel out, but can't use the totals that blocks store.
-    """
-    compared = partial(_compare, store, blocks, schedule, new_epoch_number, start, end, frozen)
-    changed = {name for (name, _), before, after in compared() if before != after} if by_campaign else set()
-    totals = {
-        name: (*before[:2], *after[:2])
-        for (name, _), before, after in sorted(compared(totals=True))
-        if before != after or name in changed
-    }
-    end = min(end, replay_end(schedule, new_epoch_number))
-    return Restatement(start, end, totals)
-
-
-def _compare(
+def compare(
     store: FileStore,
     blocks: Sequence[FileRef],
     schedule: Schedule,
@@ -257,19 +230,15 @@ def _compare(
     start: int,
     end: int,
     frozen: Sequence[Range],
-    totals: bool = False,
 ) -> Iterator[tuple[tuple[str, str], list[int], list[int]]]:
-    """Each advertiser and campaign, with its served and its staged counts. Frozen minutes keep the served ones.
-
-    With `totals`, each advertiser has one campaign, without a name.
-    """
+    """Each advertiser and campaign, with its served and its staged counts. Frozen minutes keep the served ones."""
     end = min(end, replay_end(schedule, number))
     places: dict[bytes, int] = defaultdict(count().__next__)
     sums = np.zeros((0, 2, len(COUNT_NAMES)), np.int64)
     for side, epochs in enumerate((schedule, keeping(frozen, schedule, [(0, Epoch(number))]))):
         shown = visible(blocks, epochs, start, end)
         for (block, minutes), path in zip(shown, store.need(block for block, _ in shown), strict=True):
-            for rows in (read_totals if totals else read_batches)(path, block, np.array(minutes), ALL_KEYS):
+            for rows in read_batches(path, block, np.array(minutes), ALL_KEYS):
                 own = np.fromiter(map(places.__getitem__, rows.keys), np.int64, len(rows.keys))
                 if len(places) > len(sums):
                     sums = np.pad(sums, ((0, len(places)), (0, 0), (0, 0)))
