@@ -1,0 +1,97 @@
+-- Reproduces exact counts from the archive, in DuckDB. Set its variables first, as docs/archive.md shows.
+WITH records AS NOT MATERIALIZED (
+    SELECT *, time // 60000 AS minute FROM read_parquet(getvariable('files'))
+    WHERE position <= getvariable('through')
+        AND time >= (getvariable('minutes')[1]::BIGINT - getvariable('dedup_minutes')) * 60000
+        AND time < (getvariable('minutes')[2]::BIGINT + getvariable('dedup_minutes')) * 60000
+        AND advertiser >= getvariable('advertisers')[1]
+        AND (getvariable('advertisers')[2] IS NULL OR advertiser < getvariable('advertisers')[2])
+), repeated AS (
+    -- Only these records need a closer look. Ids that merely share a hash do no harm.
+    SELECT hash(id_uuid, id_text) AS id_hash FROM records GROUP BY ALL HAVING count(*) > 1
+), suspects AS (
+    -- An advertiser and a position name one record, however many files hold it.
+    SELECT DISTINCT ON (advertiser, position) * FROM records SEMI JOIN repeated ON id_hash = hash(id_uuid, id_text)
+), originals AS NOT MATERIALIZED (
+    SELECT * FROM records ANTI JOIN repeated ON id_hash = hash(id_uuid, id_text)
+    UNION ALL
+    SELECT * FROM suspects
+    QUALIFY position = min(position) OVER (
+        PARTITION BY advertiser, type, id_uuid, id_text ORDER BY minute
+        RANGE BETWEEN getvariable('dedup_minutes') PRECEDING AND getvariable('dedup_minutes') FOLLOWING)
+), networks AS (
+    SELECT split_part(network, '/', 1) AS address, try_cast(split_part(network, '/', 2) AS INTEGER) AS prefix
+    FROM unnest(getvariable('block_ips')) AS listed(network)
+), items AS (
+    -- Version 1 takes an `ip` whole. Later, it is a list whose items may have spaces, a port and brackets.
+    SELECT ip_text, unnest(if(getvariable('definition') = 1, [ip_text], [regexp_replace(regexp_replace(
+        regexp_replace(item, '^[\x00- ]+|[\x00- ]+$', '', 'g'), '^(.*\]|.*\..*):\d+$', '\1'), '^\[(.*)\]$', '\1')
+        FOR item IN string_split(ip_text, ',')])) AS address
+    FROM (SELECT DISTINCT ip_text FROM records)
+), dotted AS (
+    -- The next three steps read addresses in text as 128-bit numbers, with a.b.c.d at ::ffff:a.b.c.d.
+    SELECT address, regexp_extract(address,
+        '(?:^|:)((?:(?:25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)\.){3}(?:25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d))$', 1) AS quad,
+        string_split(nullif(quad, ''), '.')::INTEGER[] AS octets
+    FROM (SELECT address FROM networks UNION SELECT address FROM items)
+), hexadecimal AS (
+    SELECT address, address = quad AS is_v4,
+        if(quad = '', address, if(is_v4, '::ffff:', address[:-len(quad) - 1])
+            || printf('%x:%x', octets[1] * 256 + octets[2], octets[3] * 256 + octets[4])) AS hex,
+        regexp_extract_all(split_part(hex, '::', 1), '[^:]+') AS head,
+        regexp_extract_all(split_part(hex, '::', 2), '[^:]+') AS tail,
+        8 - len(head) - len(tail) AS zeros
+    FROM dotted
+), numbers AS (
+    SELECT address, is_v4, list_reduce(
+        [try_cast('0x' || part AS INTEGER)::UHUGEINT FOR part IN head || repeat(['0'], zeros) || tail],
+        lambda high, low: high << 16::UHUGEINT | low) AS number
+    FROM hexadecimal
+    WHERE regexp_full_match(hex, replace('(H(:H)*)?(::(H(:H)*)?)?', 'H', '[[:xdigit:]]{1,4}'))
+        AND if(contains(hex, '::'), zeros > 0, zeros = 0)
+), ranges AS (
+    SELECT number, coalesce(if(is_v4, 32, 128) - prefix, 0)::UHUGEINT AS host_bits,
+        is_v4 OR (getvariable('definition') > 1 AND number >> 32::UHUGEINT = 65535 AND host_bits <= 32) AS of_v4
+    FROM networks JOIN numbers USING (address)
+), blocked_texts AS (
+    SELECT ip_text FROM items JOIN numbers USING (address), ranges
+    WHERE numbers.number >> host_bits = ranges.number >> host_bits
+        AND (of_v4 OR getvariable('definition') = 1 OR numbers.number >> 32::UHUGEINT != 65535)
+), blocked_v4 AS (
+    SELECT (number >> host_bits << host_bits)::BIGINT - 281470681743360 AS low, low + (1 << host_bits::BIGINT) AS high
+    FROM ranges WHERE of_v4
+), blocked_ips AS (
+    -- Each network is listed under every /16 that it touches, which makes this a join on equal values.
+    SELECT ip_v4 FROM records
+    JOIN (SELECT *, unnest(range(low >> 16, (high + 65535) >> 16)) AS block FROM blocked_v4)
+        ON ip_v4 >> 16 = block AND ip_v4 >= low AND ip_v4 < high
+), blocked_agents AS (
+    SELECT user_agent
+    FROM (SELECT DISTINCT user_agent FROM records), (SELECT 'abcdefghijklmnopqrstuvwxyz' AS letters),
+        unnest(getvariable('block_user_agents')) AS listed(word)
+    WHERE contains(translate(user_agent, upper(letters), letters), translate(word, upper(letters), letters))
+), judged AS (
+    SELECT advertiser, campaign, minute, type, position, if(getvariable('definition') = 1
+        OR "user" NOT IN ('00000000-0000-0000-0000-000000000000', 'null', 'undefined'), "user", NULL) AS person,
+        if(type = 'click', person, NULL) AS clicker, coalesce(
+        publisher IN (SELECT unnest(getvariable('block_publishers')))
+        OR server IN (SELECT unnest(getvariable('block_servers'))) OR list_contains(getvariable('block_users'), person)
+        OR user_agent IN (FROM blocked_agents) OR ip_v4 IN (FROM blocked_ips) OR ip_text IN (FROM blocked_texts),
+        false) AS blocked
+    FROM originals
+    WHERE minute >= getvariable('minutes')[1] AND minute < getvariable('minutes')[2]
+), capped AS (
+    SELECT *, blocked AS invalid FROM judged WHERE clicker IS NULL
+    UNION ALL
+    SELECT *, blocked OR coalesce(getvariable('max_clicks_per_user') <
+        row_number() OVER (PARTITION BY advertiser, campaign, minute, clicker, blocked ORDER BY position), false)
+    FROM judged WHERE clicker IS NOT NULL
+)
+SELECT advertiser, campaign, epoch_ms(minute * 60000) AS start,
+    count(*) FILTER (type = 'impression' AND NOT invalid) AS impressions,
+    count(*) FILTER (type = 'click' AND NOT invalid) AS clicks,
+    count(*) FILTER (type = 'impression' AND invalid) AS invalid_impressions,
+    count(*) FILTER (type = 'click' AND invalid) AS invalid_clicks
+FROM capped
+GROUP BY ALL
+ORDER BY ALL;
