@@ -18,11 +18,13 @@ import pytest
 from kestrel.errors import Unavailable
 from kestrel.limits import MIB
 from kestrel.log.timing import Now
+from kestrel.overload import Level, Overload
 from kestrel.storage import writeback as writeback
 from kestrel.storage.bucket import TRAFFIC, Bucket
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 from kestrel.workers import pool as workers
+from kestrel.workers import priority
 from kestrel.workers.liveness import signs_of_life
 from kestrel.workers.pacer import Pacer
 from kestrel.workers.pool import HUNG_S
@@ -71,7 +73,8 @@ async def pool(tmp_path, monkeypatch, pytestconfig):
 
     node = SimpleNamespace(name="n0", files=SimpleNamespace(store=FileStore(tmp_path)), partitions={}, spawn=spawn)
     node.network = SimpleNamespace(listen=lambda kind, handler: None)
-    node.pacer = Pacer(node)
+    node.pacer, node.overload = Pacer(node), Overload()
+    node.wal, node.now = SimpleNamespace(sync_seconds=0.0), lambda: Now(time.monotonic(), time.time_ns() // 10**6)
     pool = workers.Workers(node)
     spawn(pool.retire())
     yield pool
@@ -217,7 +220,6 @@ async def test_what_a_worker_reads_from_the_bucket_is_charged_while_it_runs_and_
     node, ref = pool.node, FileRef("0/a.parquet", "archive", MIB, b"", 1, 0, 1, bucket=s3.url)
     s3.put("history/0/a.parquet", bytes(ref.size))
     await pool.run("replay", download, ref, 1)
-    node.wal, node.now = SimpleNamespace(sync_seconds=0.0), lambda: Now(time.monotonic(), time.time_ns() // 10**6)
     node.pacer, before, served = Pacer(node, "4"), TRAFFIC.bytes_read, s3.bytes_read
     node.spawn(node.pacer.run())
     job = asyncio.ensure_future(pool.run("replay", download, ref, 1000))
@@ -234,6 +236,58 @@ async def test_the_replay_worker_has_the_lowest_share_among_sessions_too(pool):
     session, group = await pool.run("replay", sessions)
     assert group is None or (session != own_session and group.endswith("nice 19\n"))
     assert await pool.run("step", sessions) == sessions(None) == (own_session, own_group)
+
+
+def wait_for(store, flag):
+    flag.with_suffix(".begun").touch()
+    while not flag.exists():
+        time.sleep(0.01)
+
+
+@pytest.mark.parametrize(("lane", "pauses"), [("replay", True), ("audit", True), ("compact", False), ("step", False)])
+async def test_under_overload_replays_and_audits_pause_and_the_others_go_on(pool, tmp_path, lane, pauses):
+    node, flag = pool.node, tmp_path / "go"
+    node.spawn(node.pacer.run())
+    pid = await pool.run(lane, compute, 0)
+    node.overload.level = Level.BACKGROUND
+    job = asyncio.ensure_future(pool.run(lane, wait_for, flag))
+    if pauses:
+        await until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED)
+    flag.touch()
+    if pauses:
+        assert not (await asyncio.wait([job], timeout=0.5))[0]
+        node.overload.level = Level.NONE
+    await asyncio.wait_for(job, 120)
+
+
+@pytest.mark.parametrize("cause", ["a closing", "time"])
+async def test_a_step_leaves_spare_cores_once_it_is_awaited(pool, tmp_path, monkeypatch, cause):
+    policies, state = [], SimpleNamespace(awaits_step=False, unarchived_bytes=64 * MIB)
+    monkeypatch.setattr(os, "sched_setscheduler", lambda pid, policy, _: policies.append(policy))
+    monkeypatch.setattr(priority, "SPARE_S", 0.2 if cause == "time" else 600)
+    pool.node.partitions[0] = SimpleNamespace(leading=True, state=state, fold=None)
+    await pool.run("step", compute, 0)
+    policies.clear()
+    job = asyncio.ensure_future(pool.run("step", wait_for, tmp_path / "go"))
+    await until((tmp_path / "go.begun").exists)
+    state.awaits_step = cause == "a closing"
+    await until(lambda: policies[0] == os.SCHED_IDLE and policies[-1] == os.SCHED_OTHER)
+    (tmp_path / "go").touch()
+    await job
+
+
+async def test_steps_are_never_idle_without_the_right_to_come_back(pool, monkeypatch):
+    idled = []
+
+    def set_policy(pid, policy, _):
+        if policy != os.SCHED_IDLE:
+            raise PermissionError
+        idled.append(pid)
+
+    monkeypatch.setattr(os, "sched_setscheduler", set_policy)
+    state = SimpleNamespace(awaits_step=False, unarchived_bytes=64 * MIB)
+    pool.node.partitions[0] = SimpleNamespace(leading=True, state=state, fold=None)
+    assert await pool.run("step", compute, 0) not in idled and len(idled) == 1
 
 
 async def test_a_group_of_one_client_gets_every_second_turn_beside_a_crowd(pool):

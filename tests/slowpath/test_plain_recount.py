@@ -130,16 +130,3 @@ def test_one_amended_window_among_many_is_always_sampled(tmp_path: Path, monkeyp
     world.send(event("late", OLD + 4, "click", "a7", user="u"))
     world.settle()
     assert all(audit(world).different == 1 for _ in range(5))
-
-
-@pytest.mark.parametrize(("shares", "rests"), [([0.0], 1), ([0.6, 0.6, 0.1], 3), ([0.6] * 9, 5)])
-async def test_a_node_that_is_short_of_cores_puts_its_checks_off_for_a_while(monkeypatch, shares, rests):
-    waits = []
-
-    async def sleep(seconds):
-        waits.append(seconds * shares[len(waits)])
-
-    monkeypatch.setattr(spotcheck, "asyncio", SimpleNamespace(sleep=sleep))
-    monkeypatch.setattr(spotcheck.resources, "waited_s", lambda: sum(waits))
-    await spotcheck.rest(30)
-    assert len(waits) == rests

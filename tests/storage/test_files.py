@@ -113,6 +113,19 @@ async def test_a_silent_third_node_is_not_waited_for_and_gets_its_copy_later(rig
     await until(lambda: rig.holders(ref) == rig.copies(ref) == "abc" and not rig.missing_copies)
 
 
+async def test_no_urgent_copies_pile_up_for_a_stalled_node_unless_it_is_needed(rig, monkeypatch):
+    monkeypatch.setattr(files, "STRAGGLER_S", 0.05)
+    leader, released = rig.nodes["a"].files, hold_downloads(rig, "c", monkeypatch)
+    refs = [rig.write(size=files.SENT_ALONG_BYTES + 1) for _ in range(6)]
+    for ref in refs[:5]:
+        assert (await leader.spread([ref], "abc"))[0].holders == ("a", "b")
+    await rig.stop("b")
+    needed = asyncio.ensure_future(leader.spread(refs[5:], "abc"))
+    released.set()
+    assert (await needed)[0].holders == ("a", "c")
+    assert not any("c" in rig.copies(ref) for ref in refs[1:5])
+
+
 async def test_new_files_need_two_machines_and_an_intact_original(rig):
     ref = rig.write()
     flip(rig.path("a", ref), 0)

@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, NamedTuple, Protocol
 
-from kestrel import metrics, resources
+from kestrel import metrics
 from kestrel.archive.parquet import groups_of
 from kestrel.archive.scan import Part, Reading
 from kestrel.audit.comparison import Evidence, compare
@@ -23,9 +23,6 @@ FIRST_S = 30.0
 EVERY_S = 120.0
 SHARE = 0.01
 """Of the time, at most."""
-CROWDED = 0.25
-"""A node that waits for a core for this share of its time puts its checks off, but not for ever."""
-_POSTPONEMENTS = 4
 QUIET_REACH_MINUTES = 30
 MANY_FILES = 2000
 """With more, only the archives of the last 24 hours and of some other day are considered."""
@@ -55,7 +52,7 @@ class SpotChecks:
         self._node, self._partitions, self._run = node, partitions, run
 
     async def run(self) -> None:
-        await rest(FIRST_S)
+        await asyncio.sleep(FIRST_S)
         while True:
             began = time.monotonic()
             for partition in [each for each in self._partitions.values() if each.leading]:
@@ -64,7 +61,7 @@ class SpotChecks:
                 except Exception as error:
                     metrics.SPOT_CHECKS.labels("failed").inc()
                     log.warning("partition %d: a spot check could not be made: %r", partition.number, error)
-            await rest(max(EVERY_S, (time.monotonic() - began) / SHARE))
+            await asyncio.sleep(max(EVERY_S, (time.monotonic() - began) / SHARE))
 
     async def check(self, partition: Led) -> None:
         if (archive := choose_archive(partition.timeline, self._node)) is None:
@@ -81,14 +78,6 @@ class SpotChecks:
                 f"exact counts of partition {partition.number} differ from a plain recount. This is a bug; see "
                 f"`kestrel audit --from {format_minute(start)} --to {format_minute(end)}`, and this node's log"
             )
-
-
-async def rest(seconds: float) -> None:
-    for _ in range(1 + _POSTPONEMENTS):
-        before = resources.waited_s()
-        await asyncio.sleep(seconds)
-        if resources.waited_s() - before < CROWDED * seconds:
-            return
 
 
 def choose_archive(timeline: Timeline, node: str) -> FileRef | None:

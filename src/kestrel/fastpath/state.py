@@ -169,6 +169,12 @@ class State:
         newest = timeline.closed_until * MINUTE_MS + timeline.settings.lateness_ms
         return (len(timeline.closings) - 1) * MINUTE_MS + max(0, timeline.time - newest)
 
+    @property
+    def awaits_step(self) -> bool:
+        """Whether a window or new rules are waiting for the slow path, or a second step's worth of log."""
+        timeline = self.timeline
+        return bool(timeline.closings) or timeline.archived < self.hurry_until or self.unarchived_bytes > 2 * STEP_BYTES
+
     def has_archived(self, position: int) -> bool:
         """Whether every event up to the position is in the archive."""
         return self.timeline.archived >= position or (self.position >= position and not self.unarchived_events)

@@ -7,6 +7,7 @@ import contextlib
 import logging
 import random
 import time
+from asyncio import FIRST_COMPLETED
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING
@@ -147,22 +148,28 @@ class Files:
 
         contents = await self._copies.run(at_hand)
         targets = list(dict.fromkeys(nodes))
-        calls = {name: self._store_on(name, refs, urgency, contents) for name in targets if name != self._node.name}
+        others = [name for name in targets if name != self._node.name]
+        # A node that has stalled would find a pile of urgent copies on its return. Repair sends them at its pace.
+        reserves = [name for name in others if name in self._late and self._unanswered[name]]
+        calls = {name: self._store_on(name, refs, urgency, contents) for name in others if name not in reserves}
 
         def holders() -> tuple[str, ...]:
             # A copy that passed the checksum elsewhere has verified the original too.
             ended = {name: call for name, call in calls.items() if call.done() and not call.cancelled()}
             done = {name for name, call in ended.items() if len(call.result()) == len(refs)}
-            return tuple(name for name in targets if name in done or name not in calls)
+            return tuple(name for name in targets if name in done or name not in others)
 
         while len({self._node.view.machine_of(name) for name in holders()}) < 2:
-            if not (pending := [call for call in calls.values() if not call.done()]):
+            if not ((pending := [call for call in calls.values() if not call.done()]) or reserves):
                 for ref in refs:
                     if not await self.holdings.check(ref):
                         raise DamagedFile(ref.name)
                 failed = ", ".join(name for name in targets if name not in holders())
                 raise Unavailable(f"new files need copies on two machines, but these nodes took none: {failed}")
-            await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            patience_s = STRAGGLER_S if reserves else None
+            if not (pending and (await asyncio.wait(pending, timeout=patience_s, return_when=FIRST_COMPLETED))[0]):
+                calls |= {name: self._store_on(name, refs, urgency, contents) for name in reserves}
+                reserves = []
         if awaited := [call for name, call in calls.items() if name not in self._late]:
             await asyncio.wait(awaited, timeout=STRAGGLER_S if urgency is Urgency.NOW else PACED_STRAGGLER_S)
         if urgency is Urgency.NOW:

@@ -139,9 +139,9 @@ def _apart(files: Iterable[FileRef], period: int) -> tuple[list[FileRef], list[F
 
 
 def _position_before(timeline: Timeline, minutes: int) -> int:
-    """About where the log stood that many minutes ago, or 0."""
+    """About where the log stood that many minutes ago, or 0. A replay's switch hides when its minutes closed."""
     span = timeline.span_of(timeline.exact_until - minutes) if timeline.spans else None
-    return span.version if span and span.start <= timeline.exact_until - minutes else 0
+    return span.version if span and span.cause == "close" and span.start <= timeline.exact_until - minutes else 0
 
 
 def _due(scattered: list[FileRef], overdue: int) -> list[FileRef]:

@@ -104,7 +104,7 @@ async def compact_once(node: Host, partition: Partition) -> bool:
 
 async def backfill(node: Host, partition: Partition) -> bool:
     spread = partial(_spread, node, partition, urgency=Urgency.REPAIR)
-    backfiller = Backfiller(partition, node.files.fetch, partial(node.workers.run, "audit"), spread)
+    backfiller = Backfiller(partition, node.files.fetch, partial(node.workers.run, "compact"), spread)
     return await backfiller.work(node.files.lost(partition.number))
 
 

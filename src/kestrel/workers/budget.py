@@ -21,12 +21,13 @@ REST_ROUNDS = 3
 SAMPLES = 8
 """The usual delay is the second highest of this many."""
 STALL = 3
-"""A delay of this many times the aim is a stall. It pauses background work, and does not pass for the usual."""
+"""A delay of this many times the aim is a stall. It does not pass for the usual."""
 HEALTHY_DELAY_S = 0.06
 ALLOWANCE_S = 0.02
 ALLOWED_SHARE = 0.15
 """Background work may add the larger of these two to the usual delay."""
-OVERLOADED_DELAY_S = 0.5
+HARMLESS_DELAY_S = HEALTHY_DELAY_S - ALLOWANCE_S
+"""A shorter delay changes nothing."""
 FORGET_AFTER_S = 5.0
 GROWTH = 0.06
 CUT = 0.1
@@ -53,9 +54,8 @@ class Budget:
         if size:
             self._last_spent = self._time
 
-    def owes(self, seconds: float = 0.0) -> bool:
-        """Whether it would still be in debt after so long."""
-        return self._tokens + self.rate * seconds < 0
+    def owes(self) -> bool:
+        return self._tokens < 0
 
     @property
     def available(self) -> bool:
@@ -66,7 +66,7 @@ class Budget:
         """`now` is the wall clock, in seconds."""
         elapsed, self._time = max(0.0, min(now - self._time, 1.0)), now
         if self._adaptive:
-            self.paused = overloaded or delay > max(OVERLOADED_DELAY_S, STALL * self._aim)
+            self.paused = overloaded
             self._worst = max(self._worst, delay)
             self._wanted_more |= self._tokens < 0
             if self._tokens >= 0 and now - self._last_spent > FORGET_AFTER_S:

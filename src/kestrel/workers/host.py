@@ -12,6 +12,7 @@ if TYPE_CHECKING:
 
     from kestrel.log.timing import Now
     from kestrel.net.rpc import Network
+    from kestrel.overload import Overload
     from kestrel.partition.partition import Partition
     from kestrel.storage.store import FileStore
     from kestrel.storage.wal import Wal
@@ -30,6 +31,7 @@ class Host(Protocol):
     wal: Wal
     partitions: dict[int, Partition]
     pacer: Pacer
+    overload: Overload
 
     @property
     def files(self) -> LocalFiles: ...

@@ -22,7 +22,9 @@ from kestrel.workers.forking import Child, ForkServer
 from kestrel.workers.host import Host
 from kestrel.workers.liveness import signs_of_life
 from kestrel.workers.meter import Meter
-from kestrel.workers.worker import IDLE_LANES, STOP_SIGNAL, idle, stoppable
+from kestrel.workers.pacer import Pace
+from kestrel.workers.priority import can_return_from_idle, on_spare_cores
+from kestrel.workers.worker import STOP_SIGNAL, idle, stoppable
 
 T = TypeVar("T")
 Lane = Literal[
@@ -42,7 +44,9 @@ Lane = Literal[
     "spend",
 ]
 """Streams read in bursts, at each cutover. They have a lane of their own, so that queries don't wait behind them."""
+PACES = {"replay": Pace.BUDGETED, "breakdown": Pace.BUDGETED, "audit": Pace.PAUSES, "compact": Pace.SLOWS}
 
+SMALL_STEP_BYTES = 8 << 20
 QUEUED_JOBS = 1024
 READS_AT_ONCE = 32
 """Sent ahead to a reader's process. One at a time, a busy loop would finish only a job in every few turns."""
@@ -119,6 +123,8 @@ class _Worker:
         self.node = node
         self.lane = lane
         self._forks = forks
+        self.may_idle = lane == "step"
+        """Whether its jobs may begin `on_spare_cores`. Not if this node lacks the right to bring them back."""
         self.process: _Process | None = None
         self.prepared = float("-inf")
         self._queued = 0
@@ -180,18 +186,39 @@ class _Worker:
                 on_failure.enter_context(ours)
                 with open(memory_file("meter"), "rb", 0) as memory:
                     meter = Meter(memory.fileno())
-                    child = await self._forks.fork(self.lane, [theirs.fileno(), memory.fileno()])
+                    child = await self._fork([theirs.fileno(), memory.fileno()])
                 on_failure.callback(child.end)
                 line = await asyncio.open_connection(sock=ours, limit=1 << 22)
                 on_failure.pop_all()
             self.process = _Process(self.node, self.lane, child, line, meter)
             return self.process
 
+    async def _fork(self, descriptors: list[int]) -> Child:
+        child = await self._forks.fork(self.lane, descriptors)
+        if self.may_idle and not can_return_from_idle(child):
+            self.may_idle = False
+            child.end()
+            return await self._fork(descriptors)
+        return child
+
+    def _yielding(self, process: _Process) -> AbstractAsyncContextManager[None]:
+        if pace := PACES.get(self.lane):
+            return self.node.pacer.pacing(process.child.pid, pace, process.meter.collect)
+        if self.may_idle and self._steps_can_wait():
+            return on_spare_cores(process.child, self._steps_can_wait)
+        return contextlib.nullcontext()
+
+    def _steps_can_wait(self) -> bool:
+        """A small step holds up nothing, and so need not wait."""
+        states = [each.state for each in self.node.partitions.values() if each.leading]
+        return any(each.unarchived_bytes > SMALL_STEP_BYTES for each in states) and not any(
+            each.awaits_step for each in states
+        )
+
     async def _exchange(self, job: list[bytes]) -> tuple[bool, Any]:
         try:
-            process, paced = self.running or await self._start(), self.lane in (*IDLE_LANES, "compact")
-            pacing = self.node.pacer.pacing(process.child.pid, self.lane == "compact", process.meter.collect)
-            async with pacing if paced else contextlib.nullcontext():
+            process = self.running or await self._start()
+            async with self._yielding(process):
                 return cast(tuple[bool, Any], wire.unpack(await process.send(job)))
         except Unavailable as error:
             return False, error

@@ -1,15 +1,65 @@
 """Gives a process only the time that nothing else on its machine wants."""
 
+import asyncio
 import contextlib
 import os
 import random
 import time
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 import psutil
 
+from kestrel.times import until_tick
+from kestrel.workers.forking import Child
+
+SPARE_S = 2.0
+"""A step that spare cores have not finished by then competes for the others."""
 _AUTOGROUP = Path("/proc/self/autogroup")
 _TRIES = 100
+
+
+def can_return_from_idle(child: Child) -> bool:
+    """That takes CAP_SYS_NICE, or an RLIMIT_NICE of 20. If not, the child may be left idle for good."""
+    _set_policy(child, os.SCHED_IDLE)
+    return _set_policy(child, os.SCHED_OTHER)
+
+
+@contextlib.asynccontextmanager
+async def on_spare_cores(child: Child, can_wait: Callable[[], bool]) -> AsyncIterator[None]:
+    """For a while, Linux treats the child's core as free: live work is woken there, and takes it at once.
+
+    At any ordinary priority, live work would queue behind it. See `journal/cost-of-steps.md`.
+    """
+
+    async def watch() -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(SPARE_S):
+                while can_wait():
+                    await asyncio.sleep(until_tick())
+        _set_policy(child, os.SCHED_OTHER)
+
+    _set_policy(child, os.SCHED_IDLE)
+    watching = asyncio.create_task(watch())
+    try:
+        yield
+    finally:
+        watching.cancel()
+        _set_policy(child, os.SCHED_OTHER)
+
+
+def _set_policy(child: Child, policy: int) -> bool:
+    """Of all its threads, since an idle one could hold the interpreter's lock. Returns whether the first obeyed."""
+    if child.reaped:
+        return False
+    try:
+        os.sched_setscheduler(child.pid, policy, os.sched_param(0))
+    except OSError:
+        return False
+    with contextlib.suppress(OSError):
+        for thread in {*map(int, os.listdir(f"/proc/{child.pid}/task"))} - {child.pid}:
+            os.sched_setscheduler(thread, policy, os.sched_param(0))
+    return True
 
 
 def become_idle() -> None:
