@@ -55,6 +55,9 @@ class Packer:
         for name, coder in self._coders.items():
             _code(coder, columns.text(name), room[name])
         for field, packing in schema.PACKED.items():
+            if field == "ip" and (addresses := columns.ipv4()) is not None:
+                room[packing.binary].view(np.uint32)[:, 0], room[field][:] = addresses, True
+                continue
             packing.pack_column(columns.text(field), room[packing.binary], packed := room[field])
             if not packed.all():
                 self._keep(packing.text, start, columns.text(field).without(packed))

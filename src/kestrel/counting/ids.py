@@ -31,6 +31,8 @@ IDS_FOR_EACH_READ = 2000
 _LINE_BYTES, _ENTRY_BYTES, _SLOT_BYTES = 64, 20, 4
 _LEAST_IDS, _COPIED_IDS, _MOST_GROWTH = 256, 2**17, 2**22
 _FIRST_SHARE = 8
+_PREPARED_FROM_IDS, _PREPARED_AT = 2**15, 7 / 8
+"""Once a table of this size is that full, each batch clears a page of the next one."""
 _ENTRY = np.dtype([("key", np.uint64, 2), ("stamp", np.uint32)])
 _HUGE_PAGE = 2 << 20
 
@@ -38,7 +40,7 @@ Bytes = NDArray[np.uint8]
 Integers = NDArray[np.int64]
 
 
-def zeros(size: int, huge: bool = True) -> Bytes:
+def zeros(size: int) -> Bytes:
     """A large array takes memory only as it is used, and gives it back to the system at its end.
 
     Huge pages make random access quicker, but the first touch of one can take milliseconds.
@@ -48,20 +50,27 @@ def zeros(size: int, huge: bool = True) -> Bytes:
         return memory[-memory.ctypes.data % _LINE_BYTES :][:size]
     mapped = mmap.mmap(-1, -(-size // _HUGE_PAGE) * _HUGE_PAGE, mmap.MAP_PRIVATE)
     with contextlib.suppress(OSError):  # A kernel without huge pages.
-        mapped.madvise(mmap.MADV_HUGEPAGE, 0, size // _HUGE_PAGE * _HUGE_PAGE * huge)
+        mapped.madvise(mmap.MADV_HUGEPAGE, 0, size // _HUGE_PAGE * _HUGE_PAGE)
     return np.frombuffer(mapped, UINT8, size)
 
 
 class _Table:
     """It never grows: when it is full, a larger one takes the ids that follow."""
 
-    def __init__(self, generation: int, capacity: int, huge: bool) -> None:
-        self.generation, self.capacity, self.size = generation, capacity, (capacity // 12 + 1) * 16
-        self.slots, self.entries = zeros(self.size * _SLOT_BYTES, huge), zeros(capacity * _ENTRY_BYTES, huge)
-        self.count, self.start, self.end = 0, END_OF_TIME, 0
+    def __init__(self, generation: int, capacity: int) -> None:
+        self.capacity, self.size = capacity, (capacity // 12 + 1) * 16
+        self.slots, self.entries = zeros(self.size * _SLOT_BYTES), zeros(capacity * _ENTRY_BYTES)
+        self._cleared = 0
+        self.generation, self.count, self.start, self.end = generation, 0, END_OF_TIME, 0
 
-    def clear(self, generation: int) -> None:
-        self.slots.fill(0)
+    def clear_some(self) -> None:
+        """A first batch touches all the slots' pages, which would hold the loop for 100 ms if they were fresh."""
+        self.slots[self._cleared : self._cleared + _HUGE_PAGE] = 0
+        self._cleared += _HUGE_PAGE
+
+    def begin(self, generation: int) -> None:
+        self.slots[self._cleared :] = 0
+        self._cleared = 0
         self.generation, self.count, self.start, self.end = generation, 0, END_OF_TIME, 0
 
     def layout(self) -> tuple[Bytes, Bytes, int, int, int]:
@@ -213,17 +222,13 @@ class Ids:
 
     def _with_room(self, generation: int, records: int) -> _Table:
         last = self._tables[-1] if self._tables and self._tables[-1].generation == generation else None
-        if last and last.count + records <= last.capacity:
+        if last and (room := last.capacity - last.count) >= records:
+            if last.capacity >= _PREPARED_FROM_IDS and last.count > _PREPARED_AT * last.capacity:
+                self._next_table(generation, self._held(generation) + room, records).clear_some()
             return last
-        held = self._held(generation)
-        if not held and self._expected > _FIRST_SHARE * _COPIED_IDS:
-            # It lasts until a run has come, which frees the previous generation's large table.
-            wanted = self._expected // _FIRST_SHARE
-        elif held < self._expected // 2:
-            wanted = self._expected - held
-        else:
-            wanted = min(16 * held, held + _MOST_GROWTH)
-        table = self._new_table(generation, wanted + 2 * records, records, huge=held < self._expected // 2)
+        table = self._next_table(generation, self._held(generation), records)
+        self._spare.remove(table)
+        table.begin(generation)
         if last and last.count < min(_COPIED_IDS, table.capacity - records):
             # So small a table is quicker to copy than to go on asking.
             entries = self._tables.pop().entries.view(_ENTRY)[: last.count]
@@ -233,13 +238,21 @@ class Ids:
         self._tables.append(table)
         return table
 
-    def _new_table(self, generation: int, capacity: int, least: int, huge: bool) -> _Table:
+    def _next_table(self, generation: int, held: int, records: int) -> _Table:
+        """The spare table that is to follow so many ids of a generation. It is made if none fits."""
+        if not held and self._expected > _FIRST_SHARE * _COPIED_IDS:
+            # It lasts until a run has come, which frees the previous generation's large table.
+            wanted = self._expected // _FIRST_SHARE
+        elif held < self._expected // 2:
+            wanted = self._expected - held
+        else:
+            wanted = min(16 * held, held + _MOST_GROWTH)
+        capacity = wanted + 2 * records
         for table in self._spare:
-            if max(least, capacity * 0.85) <= table.capacity <= 2 * capacity:
-                self._spare.remove(table)
-                table.clear(generation)
+            if max(records, capacity * 0.85) <= table.capacity <= 4 * capacity:
                 return table
-        return _Table(generation, capacity, huge)
+        self._spare.append(table := _Table(generation, capacity))
+        return table
 
     def _held(self, generation: int) -> int:
         return sum(table.count for table in self._tables if table.generation == generation)
@@ -294,7 +307,7 @@ class Ids:
             _native.deal_ids(each, start, width, sizes)
         size, ends = int(sizes.sum()), sizes.cumsum()
         first, second = (zeros((size // width * bits // (8 * _LINE_BYTES) + 1) * _LINE_BYTES) for bits in FILTER_BITS)
-        places, pages = ends - sizes, zeros(size)
+        places, pages = ends - sizes, np.empty(size, UINT8)  # In the heap, whose pages the last step has just freed.
         for each in entries:
             _native.deal_ids(each, start, width, places, (first, second), pages, size)
         cuts = map(slice, (ends - sizes).tolist(), ends.tolist())

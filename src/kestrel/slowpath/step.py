@@ -221,9 +221,10 @@ def seal_ids(
     if state is None or state.through != positions[1]:
         return None
     state.fold.forget(closed_until)
-    release_freed_memory()
     counted_from = max(closed_until, state.outdated_until)
-    return write_run(store, partition, state.fold, positions, generations, counted_from, schedule)
+    if (run := write_run(store, partition, state.fold, positions, generations, counted_from, schedule)) is None:
+        release_freed_memory()  # A busy partition's next step would only fault the same pages in again.
+    return run
 
 
 def _has_counts(state: _Rolling, schedule: Schedule, start: int) -> bool:
