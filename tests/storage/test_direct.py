@@ -1,4 +1,4 @@
-"""Writing past the page cache."""
+"""Writing and reading past the page cache."""
 
 import errno
 import fcntl
@@ -7,7 +7,7 @@ import os
 import pytest
 
 from kestrel.limits import MIB
-from kestrel.storage.direct import write_direct
+from kestrel.storage.direct import read_direct, write_direct
 
 
 @pytest.mark.parametrize("supported", [True, False])
@@ -24,3 +24,6 @@ def test_every_byte_arrives_at_any_alignment_on_any_file_system(tmp_path, monkey
         for piece in pieces:
             write_direct(file.fileno(), memoryview(piece))
     assert (tmp_path / "file").read_bytes() == b"".join(pieces)
+    with (tmp_path / "file").open("rb", buffering=0) as file:
+        read = [bytes(read_direct(file.fileno(), offset)) for offset in range(0, sum(sizes) + 1, MIB)]
+    assert b"".join(read) == b"".join(pieces)

@@ -1,4 +1,4 @@
-"""Writes past the page cache. For a file that nobody reads soon, that takes a quarter of the CPU, or less."""
+"""Writes and reads past the page cache. For a file that nobody needs soon, that takes a quarter of the CPU, or less."""
 
 import errno
 import fcntl
@@ -9,7 +9,7 @@ import threading
 from kestrel.limits import MIB
 
 ALIGNMENT = 4096
-"""Of a direct write's offset, size and address."""
+"""Of a direct transfer's offset, size and address."""
 _BUFFER_BYTES = MIB
 """The log's next sync may have to wait for this much."""
 
@@ -20,6 +20,19 @@ class _Aligned(threading.local):
 
 
 _aligned = _Aligned()
+
+
+def read_direct(descriptor: int, offset: int) -> bytes | memoryview:
+    """Up to a MiB, from the disk itself where that is possible. The view is good until this thread's next call."""
+    buffer = _aligned.buffer
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        return buffer[: os.preadv(descriptor, [buffer], offset)]
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    return os.pread(descriptor, len(buffer), offset)
 
 
 def write_direct(descriptor: int, data: memoryview) -> None:
