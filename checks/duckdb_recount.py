@@ -2,7 +2,7 @@
 
 python checks/duckdb_recount.py DIR     # the folder of `kestrel up` or `kestrel bench --dir`
 
-The recount is the query in docs/archive.md, under the rules of the epoch that each window names. Every window of every
+The recount is examples/recount.sql, under the rules of the epoch that each window names. Every window of every
 advertiser is fetched from `/v1/counts`, empty ones too, from the retention floor to the end of the exact minutes.
 Send no late events and switch no epoch meanwhile. Exits with 1 if anything differs, or if there is nothing to compare.
 """
@@ -38,7 +38,9 @@ from kestrel.counting.decode import partition_of
 from kestrel.limits import WINDOWS_IN_ANSWER
 from kestrel.times import format_minute, parse_minute
 
-*_, SET_UP, QUERY = re.findall(r"```sql\n(.*?)```", (Path(__file__).parents[1] / "docs/archive.md").read_text(), re.S)
+ROOT = Path(__file__).parents[1]
+SET_UP = re.findall(r"```sql\n(.*?)```", (ROOT / "docs/archive.md").read_text(), re.S)[1]
+QUERY = (ROOT / "examples/recount.sql").read_text()
 LISTS = ("block_publishers", "block_servers", "block_ips", "block_user_agents", "block_users")
 DEFINITIONS = (1, 1_000_002)
 TASK_RECORDS = 4_000_000
