@@ -34,8 +34,11 @@ def pack_batch(
 
 def read_batches(
     bodies: list[bytes | bytearray | memoryview], records: int, /
-) -> tuple[bytes, bytes, bytes, tuple[int, int], bytes, bytes, bytes, bytes]:
-    """Times, minutes, clicks, their span and the text; then each field's bounds, codes and number of values."""
+) -> tuple[bytes, bytes, bytes, tuple[int, int], bytes, bytes, bytes, bytes, bytes | None]:
+    """Times, minutes, clicks, their span and the text; then each field's bounds, codes and number of values.
+
+    Last comes `ip` as numbers, if every record has an IPv4 address.
+    """
 
 def gather(text: Text, /) -> tuple[bytes, bytes, bytes, int]: ...
 def member(text: Text, name: bytes, /) -> tuple[bytes, bytes]: ...

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from kestrel.counting import _native
 from kestrel.counting.batches import TEXT_FIELDS, Loose, Rows, bodies
 from kestrel.counting.epoch import Exemption
-from kestrel.counting.text import BOOL, INT32, INT64, Mask, Text
+from kestrel.counting.text import BOOL, INT32, INT64, UINT32, Mask, Text
 from kestrel.errors import Damaged
 from kestrel.settings import MINUTE_MS
 
@@ -61,7 +61,7 @@ class Columns:
     def from_rows(cls, rows: Rows, first: int = 0) -> "Columns":
         """Raises `Damaged` unless `rows` is whole batches of a known version. Positions count up from `first`."""
         try:
-            time, minute, click, span, data, bounds, codes, values = _native.read_batches(*bodies(rows))
+            time, minute, click, span, data, bounds, codes, values, ips = _native.read_batches(*bodies(rows))
         except ValueError as error:
             raise Damaged(f"a batch of events is damaged: {error}") from None
         count, distinct = len(click), memoryview(values).cast("I")
@@ -76,6 +76,8 @@ class Columns:
 
         minutes, clicks = np.frombuffer(minute, INT64), np.frombuffer(click, BOOL)
         columns = cls(lambda: np.frombuffer(time, INT64), minutes, clicks, text, span)
+        if ips:
+            columns.ipv4 = lambda: np.frombuffer(ips, UINT32)
         columns.position = lambda: np.arange(first, first + len(minutes))
         return columns
 

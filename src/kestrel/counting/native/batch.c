@@ -133,7 +133,7 @@ PyObject *pack_batch(PyObject *module, PyObject *args) {
 
 /* Values stay where they lie, but for the binary ones, whose text goes to `spare`. Returns false if damaged. */
 static bool read_column(Slice *input, const uint8_t *data, uint8_t **spare, size_t count, uint32_t *restrict bounds,
-                        uint32_t *restrict codes, uint32_t *values) {
+                        uint32_t *restrict codes, uint32_t *values, uint32_t **addresses) {
     Slice rest = *input;
     uint32_t first = *values, next = first;
     for (size_t i = 0; i < count; i++) {
@@ -145,6 +145,7 @@ static bool read_column(Slice *input, const uint8_t *data, uint8_t **spare, size
         if ((token | 2) == IP_FOLLOWS) {
             const uint8_t *binary = take_bytes(&rest, token == IP_FOLLOWS ? IP_BYTES : UUID_BYTES);
             if (!binary) return false;
+            if (addresses && token == IP_FOLLOWS) memcpy((*addresses)++, binary, IP_BYTES);
             at = *spare, repeat = false;
             *spare += size = token == IP_FOLLOWS ? unpack_ip(binary, *spare) : unpack_uuid(binary, *spare);
         } else if (!take_bytes(&rest, size) || (repeat & ((token - FIRST_REPEAT) / 2 >= next - first))) {
@@ -179,11 +180,12 @@ PyObject *read_batches(PyObject *module, PyObject *args) {
     SCOPED_OBJECT *texts = new_bytes(4 * size + 1), *times = new_bytes(count * sizeof(int64_t));
     SCOPED_OBJECT *minutes = new_bytes(count * sizeof(int64_t)), *clicks = new_bytes(count);
     SCOPED_OBJECT *bounds = new_bytes(count * TEXT_FIELDS * 8), *codes = new_bytes(count * TEXT_FIELDS * 4);
-    if (!texts || !times || !minutes || !clicks || !bounds || !codes) return NULL;
+    SCOPED_OBJECT *addresses = new_bytes(count * IP_BYTES);
+    if (!texts || !times || !minutes || !clicks || !bounds || !codes || !addresses) return NULL;
     uint8_t *data = bytes_of(texts), *spare = data + size;
     if (!join(pieces, data, &(size_t){0})) return NULL;
     int64_t *time = bytes_of(times), *minute = bytes_of(minutes), start = count ? END_OF_TIME : 0, end = 0;
-    uint32_t values[TEXT_FIELDS] = {0};
+    uint32_t values[TEXT_FIELDS] = {0}, *first = bytes_of(addresses), *address = first;
     Slice rest = {data, size};
     bool sound = true;
     for (uint64_t own, stamp = 0; sound && rest.size; done += own) {
@@ -196,10 +198,11 @@ PyObject *read_batches(PyObject *module, PyObject *args) {
         for (int place = 0; sound && place < TEXT_FIELDS; place++) {
             size_t field = ORDER[place];
             sound = read_column(&rest, data, &spare, own, (uint32_t *)bytes_of(bounds) + 2 * field * count,
-                                (uint32_t *)bytes_of(codes) + field * count + done, &values[field]);
+                                (uint32_t *)bytes_of(codes) + field * count + done, &values[field],
+                                field == IP ? &address : NULL);
         }
     }
     if (!sound || done != count) return PyErr_Format(PyExc_ValueError, "it breaks off at record %zu", done);
-    return Py_BuildValue("OOO(LL)OOOy#", times, minutes, clicks, (long long)start, (long long)end, texts, bounds, codes,
-                         values, (Py_ssize_t)sizeof values);
+    return Py_BuildValue("OOO(LL)OOOy#O", times, minutes, clicks, (long long)start, (long long)end, texts, bounds, codes,
+                         values, (Py_ssize_t)sizeof values, address == first + count ? addresses : Py_None);
 }
