@@ -13,6 +13,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from kestrel.loading import delimited
+
 NOON = 1_799_064_000_000
 HEADER = "id,type,advertiser,campaign,time,user_agent"
 ROWS = [
@@ -252,3 +254,18 @@ def test_a_dry_run_rejects_what_the_cluster_would(read, flags):
     too_long = json.dumps(EVENTS[1] | {"id": "x" * 200})
     result = read("\n".join([ONE, '{"id":"a","type":"click"}', '{"id":"b",}', too_long]), *flags, name="e.ndjson")
     assert result.status == 1 and len(result.events) == 1 and result.rejects.keys() == {2, 3, 4}
+
+
+@pytest.mark.parametrize("delimiter", ",\t; ")
+def test_a_row_reads_the_same_by_either_parser(read, delimiter, monkeypatch):
+    rng = random.Random(delimiter)
+    whole_row = delimiter.join(["e", "click", "acme", "c", str(NOON), "x"])
+    cells = ["x"] * 20 + ["", '"a ""b"""', '"open', 'in"side', '"two\nlines"', f'"a\n{whole_row}\nb"', "x" + delimiter]
+    rows = [
+        whole_row.replace("e", f"e{n}", 1)[:-1] + rng.choice(cells) + rng.choice(["\n"] * 9 + ["\n\n"])
+        for n in range(500)
+    ]
+    text, flags = HEADER.replace(",", delimiter) + "\n" + "".join(rows), ("--delimiter", delimiter, "--make-ids")
+    mixed = read(text, *flags)
+    monkeypatch.setattr(delimited, "WIDEST_PATTERN", 0)
+    assert len(mixed.events) > 300 and mixed == read(text, *flags)

@@ -1,7 +1,7 @@
 """CSV, TSV and their relatives.
 
-Arrow parses a piece of the file whose every line is one row. A piece with anything else in it (a short row, a line
-break inside quotes) goes through the `csv` module instead, which is slower but can say what is wrong, and where.
+Arrow parses the lines that are one whole row each. Any other (a short row, a line break inside quotes) goes through the
+`csv` module instead, which is slower but can say what is wrong, and where.
 """
 
 import csv
@@ -19,12 +19,14 @@ from kestrel.errors import Invalid
 from kestrel.limits import KIB
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.quotes import Quotes
-from kestrel.loading.rows import Reject, Rows, column_key, distinct_keys, mask_of
+from kestrel.loading.rows import Events, Integers, Mask, Reject, Rows, column_key, distinct_keys, lines_of, mask_of
 from kestrel.loading.text import Text
 
 DELIMITERS = ("\t", ",", ";", "|")
 HEAD_LINES = 100
 LINES_IN_ROW = 200
+WIDEST_PATTERN = 1000
+"""The most repetitions that Arrow's regular expressions take."""
 
 
 def read_delimited(text: Text, mapping: Mapping, delimiter: str | None, has_header: bool) -> Iterator[Rows]:
@@ -51,7 +53,7 @@ def read_delimited(text: Text, mapping: Mapping, delimiter: str | None, has_head
         first, piece = text.line, text.read_lines()
         if not piece:
             return
-        rows = table.parse_regular(piece, first) or table.parse_any(piece, first)
+        rows = table.parse(piece, first)
         rows.rejects[:0], above = above, []
         yield rows
 
@@ -103,9 +105,28 @@ class _Table:
         self._names = distinct_keys(names)
         self._quotes = Quotes(delimiter)
 
-    def parse_regular(self, piece: str, first: int) -> Rows | None:
-        if not self._quotes.are_regular(data := piece.encode()):
-            return None
+    def parse(self, piece: str, first: int) -> Rows:
+        data, numbers = piece.encode(), np.arange(first, self._text.line)
+        if self._quotes.are_regular(data) and (rows := self._parse_regular(data, numbers)):
+            return rows
+        lines, is_regular = lines_of(data), np.zeros(len(numbers), np.bool_)
+        if len(self._names) <= WIDEST_PATTERN:
+            is_regular = mask_of(self._quotes.are_rows(lines, len(self._names))).copy()
+        is_regular &= ~mask_of(pc.starts_with(lines, "\ufeff"))  # Arrow would drop it from its first line.
+        odd = self._parse_odd(piece, first, is_regular)
+        if not is_regular.any():
+            return odd
+        regular = self._parse_regular(bytes(Events(numbers, lines.filter(is_regular)).ndjson), numbers[is_regular])
+        if regular is None:
+            raise Invalid(f"the rows from line {first:,} on can't be read as a table; is --format right?")
+        order = np.argsort(both := np.append(regular.lines, odd.lines))
+        none = pa.array([], pa.string())
+        columns = {
+            name: pa.concat_arrays([each, odd.columns.get(name, none)]) for name, each in regular.columns.items()
+        }
+        return replace(odd, lines=both[order], columns={name: each.take(order) for name, each in columns.items()})
+
+    def _parse_regular(self, data: bytes, numbers: Integers) -> Rows | None:
         try:
             table = pyarrow.csv.read_csv(
                 pa.BufferReader(data),
@@ -115,7 +136,7 @@ class _Table:
             )
         except pa.ArrowInvalid:
             return None
-        if table.num_rows != self._text.line - first:
+        if table.num_rows != len(numbers):
             return None
         blank = np.ones(table.num_rows, np.bool_)
         for column in table.columns:
@@ -124,13 +145,18 @@ class _Table:
                 break
         else:
             table = table.filter(~blank)
-        return Rows(first + np.flatnonzero(~blank), {name: table[name].combine_chunks() for name in self._names})
+        return Rows(numbers[~blank], {name: table[name].combine_chunks() for name in self._names})
 
-    def parse_any(self, piece: str, first: int) -> Rows:
-        waiting = deque(piece.split("\n")[:-1])
-        number, left = first, len(waiting)
+    def _parse_odd(self, piece: str, first: int, is_regular: Mask) -> Rows:
+        """The rows that begin on the other lines. It clears `is_regular` for the later lines of such a row."""
+        waiting, number = deque(piece.split("\n")[:-1]), first
         numbers, rows, rejects, warnings = [], [], [], []
-        while number < first + left:
+        for start in (first + np.flatnonzero(~is_regular)).tolist():
+            if start < number:
+                continue
+            for _ in range(start - number):
+                waiting.popleft()
+            number = start
             line = waiting[0]
             cells, used = self._quoted(waiting) if '"' in line else (line.split(self._delimiter), 1)
             if cells is None:
@@ -148,10 +174,13 @@ class _Table:
                     f"lines {number:,} to {number + used - 1:,} were read as one row, because a quoted cell holds what "
                     "look like whole rows; if that quote is a stray one, remove it and run this again"
                 )
+            is_regular[number - first : number - first + used] = False
             number += used
             for _ in range(used):
                 waiting.popleft()
-        self._text.give_back("".join(line + "\n" for line in waiting))
+        self._text.give_back(
+            "".join(line + "\n" for line in islice(waiting, max(0, first + len(is_regular) - number), None))
+        )
         return replace(Rows.of_cells(numbers, self._names, rows, rejects), warnings=warnings)
 
     def _fits(self, cells: list[str]) -> bool:

@@ -15,12 +15,18 @@ class Quotes:
     def __init__(self, delimiter: str) -> None:
         self._delimiter = delimiter
         end, spaces = rf"\x{ord(delimiter):02x}\n", "" if delimiter == " " else " *"
-        self._regular = rf'^(?:(?:"(?:[^"\n]|"")*"{spaces}|{spaces}(?:[^" {end}][^{end}]*)?)[{end}])*$'
+        self._cell = rf'(?:"(?:[^"\n]|"")*"{spaces}|{spaces}(?:[^" {end}][^{end}]*)?)'
+        self._regular = rf"^(?:{self._cell}[{end}])*$"
         self._padding = re.compile(rf'" +(?=[{end}])')
 
     def are_regular(self, piece: bytes) -> bool:
         """Whether each quote that opens a cell also closes it, on the same line. Arrow misreads any other."""
         return b'"' not in piece or pc.match_substring_regex(pa.scalar(piece, pa.binary()), self._regular).as_py()
+
+    def are_rows(self, lines: pa.Array, width: int) -> pa.Array:
+        """For each line, whether it is regular and has this many cells."""
+        row = rf"^(?:{self._cell}\x{ord(self._delimiter):02x}){{{width - 1}}}{self._cell}\n$"
+        return pc.match_substring_regex(lines, row)
 
     def readings(self, lines: Callable[[], Iterable[str]]) -> Iterator[tuple[list[str], int]]:
         """The cells of the first row and its number of lines, in each dialect that can read it. RFC 4180 is first."""
