@@ -11,6 +11,7 @@ import argparse
 import asyncio
 import contextlib
 import dataclasses
+import gc
 import importlib.util
 import math
 import signal
@@ -53,6 +54,7 @@ def run(args: argparse.Namespace) -> int:
         raise Invalid(
             "this needs the package confluent-kafka: install Kestrel with its extra, as in `pip install '.[kafka]'`"
         )
+    gc.set_threshold(50_000)  # A batch makes tens of thousands of objects without cycles; visiting them costs a tenth.
     settings = {**_read_settings(args.kafka_config), "bootstrap.servers": args.brokers, "group.id": args.group}
     with contextlib.closing(Rejects(Path(args.rejects or f"{args.topic}.rejects.ndjson"), append=True)) as rejects:
         asyncio.run(_consume(args, settings, rejects))

@@ -9,22 +9,6 @@ FIRST_REST_S = 1.0
 LONGEST_REST_S = 30.0
 LONGEST_ADVISED_REST_S = 600.0
 """A slow machine goes on advising its senders to leave, and each probe of it is a slow request."""
-FREE_MOVES = 20
-BETWEEN_MOVES_S = 60.0
-
-
-class Moves:
-    """Whether a stream that is referred to other gateways tries the next. All that it knows may refer it."""
-
-    def __init__(self, gateways: int) -> None:
-        self._gateways, self._moves, self._moved_at = gateways, 0, 0.0
-
-    def allow(self, now: float) -> bool:
-        if self._gateways < 2 or (self._moves >= FREE_MOVES and now < self._moved_at + BETWEEN_MOVES_S):
-            return False
-        self._moves = self._moves + 1 if now < self._moved_at + 10 * BETWEEN_MOVES_S else 1
-        self._moved_at = now
-        return True
 
 
 @dataclass
