@@ -1,0 +1,31 @@
+# What `consume` lost in silence, and how clients pile up
+
+Each fault was seen against a stand-in broker that has groups, transactions and trimming.
+
+| Fault | Cause | Now |
+|---|---|---|
+| 324 of 384 events after an outage | librdkafka remembers a pause of a partition that another member had meanwhile | The assignment is paused or resumed again after every rebalance: 384 |
+| "lag 0" with 80 messages deleted | The reset to the earliest offset is silent | Gaps in offsets are compared with the oldest offset before each commit |
+| Lag 22 for ever | Commits stopped at the last message, before the transaction markers | The end-of-partition event is committed too |
+| Waits of 21.5 s on 48 quiet partitions | Two questions for each partition, each behind a held fetch, on the reading thread | A second client asks for all at once: 0.3 s |
+| A new partition took 299 s | The default metadata refresh | 2 s |
+| Made ids collided | They held only the topic's name, partition and offset | Also the cluster's id, the timestamp and the value |
+
+`auto.offset.reset=error` would name a deletion directly, but it stops the partition, and also fires for a new group. A
+topic's id would tell a recreated topic apart, but old brokers have none.
+
+Stopping at the first message in Avro would let one stray message halt a topic at every start. So such messages are held,
+uncommitted, until a readable one follows; 10,000 in a row end the command.
+
+## Piling up
+
+Each poll used to be a request, with eight in flight, so a retry could overtake earlier offsets. Now a partition is in one
+request at a time, and what arrives meanwhile forms the next. The price is that one Kafka partition moves at most 2 MiB for
+each round trip. Piles are kept through a rebalance: dropping them could commit an offset past messages that were never sent.
+
+The Python sender took the oldest batch first, so after an outage live events waited for the whole backlog. It now takes the
+newest, and the oldest for every fourth request. Those are up to four batches large, so a quarter of the requests drain as
+much as all did before. This was checked by counting requests; its effect on latency was not timed.
+
+Ten answers in flight doubled a gateway's rest ten times. An outcome now counts only if its request was sent after the last
+failure.
