@@ -9,7 +9,8 @@ from kestrel.errors import Invalid
 
 TICK_S = 0.05
 """Timers fire at multiples of this on the wall clock. Waking up costs more than most of what a process wakes for."""
-_AFTER_TURN_S = 0.001
+AFTER_TURN_S = 0.03
+"""Gateways send events on at each tick. Other work waits this long, until those have been saved and answered."""
 _TIMER_ERROR_S = 0.005
 _MINUTE_MS = 60_000
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
@@ -32,7 +33,7 @@ def until_next(every_s: float, offset_s: float = 0.0, wall_s: float | None = Non
 def until_tick(about_s: float = TICK_S, wall_s: float | None = None) -> float:
     """The pause of a loop that should run about this often, and share its wake-ups with the others."""
     ticks = max(1, round(about_s / TICK_S))
-    return (ticks - 1) * TICK_S + until_next(TICK_S, _AFTER_TURN_S, wall_s)
+    return (ticks - 1) * TICK_S + until_next(TICK_S, AFTER_TURN_S, wall_s)
 
 
 def parse_time(value: str | int, name: str = "time") -> int:

@@ -41,10 +41,10 @@ class Admission:
         return max(0.0, now - (self._overdue[0][1] if self._overdue else self._fresh.oldest_arrival()))
 
     def turn(self, arrivals: Iterator[Arrival], level: Level, in_fair_order: bool, now: float) -> list[Arrival]:
-        """Returns the requests to refuse. While none wait, those that fit are decoded as they come."""
+        """Returns the requests to refuse. While none wait, a burst of two turns is decoded as it comes."""
         decode, work = self._decode, 0
         if not (in_fair_order or self.has_waiting):
-            while work < TURN_WORK and (arrival := next(arrivals, None)):
+            while work < 2 * TURN_WORK and (arrival := next(arrivals, None)):
                 work += REQUEST_WORK + decode(*arrival)
         for arrival in arrivals:
             origin, connection = arrival[0].head.sender

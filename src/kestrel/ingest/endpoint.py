@@ -35,6 +35,7 @@ _SMALL_ZIPPED_BYTES = 256 * limits.KIB
 _HARMLESS_BYTES = 16 * limits.KIB
 """However many invalid events such a body has, listing them takes a few milliseconds at most."""
 _REVIEW_S = TICK_S / 2
+_AWAITED_TURNS = 4.5
 _LINES = Form.LINES
 
 
@@ -66,6 +67,7 @@ class Ingest:
         self._decoded: tuple[list[Exchange], list[int], dict[int, Invalid]] = [], [], {}
         self._groups: dict[RequestGroup, float] = {}
         """Those that have unanswered requests, each with when it began."""
+        self._awaited_by: dict[Session, float] = {}
         self._next_turn: asyncio.Handle | None = None
         self._next_review: asyncio.Handle | None = None
         self._due_at = self._reviewed_at = 0.0
@@ -140,23 +142,32 @@ class Ingest:
             zip(exchanges, arrived, strict=True), self._overload.level, bool(allowances), now
         ):
             exchange.respond(bodies.refusal(exchange, body))
+        more |= self._admission.has_waiting
         if self._decoded[0]:
             decoded, self._decoded = self._decoded, ([], [], {})
             if metrics.is_sampled():
                 metrics.WAITS.kernel.observe(max(0.0, now - self._due_at) + self._admission.wait_s(now))
-            self._offer(
-                self._start_group(
-                    RequestGroup(self._context, *decoded, self._router.drain(first_bytes=allowances)), now
-                )
-            )
-        if more or self._admission.has_waiting:
+            group = RequestGroup(self._context, *decoded, self._router.drain(first_bytes=allowances))
+            self.dispatcher.offer(self._start_group(group, now), self._clock())
+        self._send_turn(more, now)
+        self._answer()
+        if more:
             self._watch(False)
             self._plan_turn(at_once=True)
-        elif arrived and self._linger.period_s:
+        elif self._linger.period_s and (arrived or self._linger.period_s >= _REVIEW_S):
             self._plan_turn()
         else:
             self._watch(True)
             self._plan_review()
+
+    def _send_turn(self, more: bool, now: float) -> None:
+        """Leaders wait for the gateways of their last write. So while it lingers, they hear of empty turns too."""
+        linger_s, by_session = self._linger.period_s, self.dispatcher.take_parts(now)
+        if linger_s:
+            self._awaited_by |= dict.fromkeys(by_session, now + _AWAITED_TURNS * linger_s)
+            self._awaited_by = {session: until for session, until in self._awaited_by.items() if now < until}
+        for session in self._awaited_by if linger_s and not more else by_session:
+            session.send(Submit(by_session.get(session, []), linger_s, more))
 
     def _decode(self, exchange: Exchange, sent: bytes) -> int:
         body, document = sent, False
@@ -199,7 +210,7 @@ class Ingest:
     def _send(self) -> None:
         if self.dispatcher.sendable:
             for session, parts in self.dispatcher.take_parts(self._clock()).items():
-                session.send(Submit(parts, self._linger.period_s))
+                session.send(Submit(parts))
 
     def _receive(self, session: Session, message: Submitted) -> None:
         round_trip_s = self.dispatcher.receive(message, self._clock())

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from kestrel import metrics
+from kestrel import limits, metrics
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun, Lookup
 from kestrel.errors import Damaged, NotLeader, Unavailable, Unconfirmed, Unreadable
@@ -137,6 +137,8 @@ class Partition:
             self.intake.answer(submission, Result("not_leader"))
         elif self.node.closed:
             self.intake.answer(submission, Result("refused", reason=self.node.closed))
+        elif self.intake.queued and self.intake.bytes < limits.UNCOMMITTED_BYTES:
+            self.intake.add(submission)  # The first part of this write has passed the check below.
         elif (load := self.pressure()).level >= 1:
             self.intake.answer(submission, Result("refused", reason=load.reason))
         else:

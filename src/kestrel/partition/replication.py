@@ -20,7 +20,7 @@ from kestrel.partition.intake import Submission
 from kestrel.partition.partition import Partition
 from kestrel.partition.submit import Archived, Result, Submit, Submitted
 from kestrel.partition.witness import keep_witnessed
-from kestrel.times import TICK_S, until_next
+from kestrel.times import AFTER_TURN_S, TICK_S, until_next
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +31,6 @@ SYNC_GATHER_S = 0.003
 STEADY_POLL_S = 2 * TICK_S
 POLL_S = 0.025
 """While a takeover may be near."""
-_AFTER_TURN_S = 0.001
 BUNDLE_BYTES = 4 << 20
 RETIRE_AFTER_S = 30.0
 
@@ -70,7 +69,7 @@ class Replication:
             while True:
                 self.poll_all()
                 steady = all(partition.replica.is_steady(now) for partition in self.partitions.values())
-                pause_s = until_next(STEADY_POLL_S, _AFTER_TURN_S, now.wall_ms / 1000) if steady else POLL_S
+                pause_s = until_next(STEADY_POLL_S, AFTER_TURN_S, now.wall_ms / 1000) if steady else POLL_S
                 await asyncio.sleep(pause_s)
                 due, now = now.monotonic + pause_s, self.node.now()
                 metrics.LOOP_LAG_SECONDS.observe(lag_s := max(0.0, now.monotonic - due))
@@ -173,10 +172,10 @@ class Replication:
                 partition.submit(Submission(part, session, now))
             else:
                 self.reply(Submission(part, session, now), Result("not_leader"), 0)
-        if message.linger_s:
+        if message.linger_s and not message.more:
             self._gateways.arrive(session.peer)
             self._lingering_until = now + 2 * message.linger_s
-        if self._gateways.is_complete:
+        if self._gateways.is_complete and not message.more:
             self._write_now()
         elif self._write_timer is None:
             self._write_timer = self._loop.call_later(GATHER_SHARE * (message.linger_s or TICK_S), self._write_now)
@@ -216,20 +215,22 @@ class Replication:
         """Acts on all that one iteration of the loop has brought, and sends one message of each kind to each peer."""
         if self._write_due:
             self._write()
-        woken, self._woken = self._woken, {}
+        woken, self._woken, now = self._woken, {}, self.node.now()
         outgoing: dict[str, list[Message]] = defaultdict(list)
         for partition, wholly in woken.items():
             if self.partitions.get(partition.number) is not partition:
                 continue
-            replica = partition.replica
+            replica, position = partition.replica, partition.state.position
             try:
-                if partition.poll(self.node.now(), wholly):
+                if partition.poll(now, wholly):
                     self.wake(partition)
             except Damaged as error:
                 self.rejoin(partition, error)
             except Exception as error:
                 self.node.fail(error)
                 return
+            if partition.state.position != position:  # Applying takes time.
+                now = self.node.now()
             for peer, message in replica.outbox:
                 outgoing[peer].append(message)
             replica.outbox.clear()
@@ -242,9 +243,9 @@ class Replication:
         for peer, messages in outgoing.items():
             self._send(peer, messages)
         if self._replies:
-            replies, self._replies, now = self._replies, {}, self.node.now().monotonic
+            replies, self._replies = self._replies, {}
             for session, (arrived, results) in replies.items():
-                session.send(Submitted(results, now - arrived))
+                session.send(Submitted(results, now.monotonic - arrived))
         if self._syncers.is_complete:
             self._sync()
         elif self._sync_timer is None:

@@ -57,6 +57,8 @@ class Submit(Struct, array_like=True, gc=False):
     parts: list[Part]
     linger_s: float = 0.0
     """The gateway's. Others that linger as long are sending at this moment too."""
+    more: bool = False
+    """The turn was too small for all that the gateway has, and another follows at once."""
 
 
 class Submitted(Struct, array_like=True, gc=False):

@@ -51,9 +51,9 @@ static bool pack_column(Buffer *body, const Text text, bool repeats, size_t *wei
     uint8_t *out = body->at + body->size, *end = body->at + body->capacity;
     const uint8_t *readable = text.data.at + text.data.size;
     for (uint32_t i = 0, values = 0; i < text.records; i++) {
-        if (i + 2 * AHEAD < text.records) {
+        if (text.codes && i + 2 * AHEAD < text.records) {
             /* One partition's values lie far apart. Waiting for each took two thirds of the time. */
-            if (text.codes) prefetch_at(text.bounds, text.codes[i + 2 * AHEAD] * text.stride * sizeof *text.bounds);
+            prefetch_at(text.bounds, text.codes[i + 2 * AHEAD] * text.stride * sizeof *text.bounds);
             Slice later = text_at(&text, i + AHEAD);
             prefetch_at(later.at, 0), prefetch_at(later.at, later.size + 15);
         }

@@ -78,7 +78,7 @@ static PyObject *pack_rows(const Buffer *rows, const Located *located, size_t co
     uint8_t *click = (uint8_t *)(bounds + count * (TEXT_FIELDS + 1));
     PyThreadState *thread = unlocked ? PyEval_SaveThread() : NULL;
     for (size_t i = 0; i < count; i++) {
-        if (i + 8 < count) prefetch_at(rows->at, located[i + 8].offset);
+        for (int line = 0; line < 4 && i + 8 < count; line++) prefetch_at(rows->at, located[i + 8].offset + 64 * line);
         const uint8_t *row = rows->at + located[i].offset;
         time[i] = row_time(row), click[i] = row[0] & ROW_CLICK, ordinal[i] = located[i].ordinal;
         bound = row_bounds(row, located[i].offset, bound);
