@@ -94,7 +94,7 @@ class Stage:
         self.server = Server(self.api)
         receipts = Receipts(SECRET, self.leaders, "ours", lambda: "backed up")
         context = Context(self.settings, receipts.issue, Rejections(Path("/nonexistent")))
-        self.ingest = Ingest(self, context, SocketBatch(self.server), lambda: 1000, SteadyClock())
+        self.ingest = Ingest(self, context, SocketBatch(self.server), lambda: 1000, SteadyClock(), float)
         self.dispatcher = self.ingest.dispatcher
         self.api.query_names = {"POST /v1/events": ("lenient",)}
         self.api.route_direct("POST", "/v1/events", self.ingest, Access.INGEST)

@@ -8,7 +8,6 @@ import itertools
 import json
 import os
 import random
-import time
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
@@ -94,7 +93,9 @@ class Leader:
             world.written.setdefault(int(number), len(world.written))
         if not (self.frozen or self.closed):
             self.credits.saved("gateway", part.size, part.waited_s + now - arrived, now)
-            world.receive(self, Submitted([(part.ticket, Result("done"), self.credits.of("gateway"))]))
+            world.receive(
+                self, Submitted([(part.ticket, Result("done"), self.credits.of("gateway"))], 0.0, int(now * 1000))
+            )
 
 
 class World:
@@ -103,11 +104,12 @@ class World:
     def __init__(self, seed, descriptor):
         self.random, self.loop = random.Random(seed), asyncio.get_running_loop()
         self.leaders = self.network = self
+        self.worked_s = 0.0
         self.overload, self.fileno = Overload(), lambda: descriptor
         self.routes = [Leader(self, f"leader {number}") for number in range(PARTITIONS)]
         self.exchanges, self.written, self.connections = [], {}, itertools.count()
         context = Context(Settings(partitions=PARTITIONS), str, Rejections(Path("/nonexistent")))
-        self.ingest = Ingest(self, context, self, lambda: 3000, self.loop.time)
+        self.ingest = Ingest(self, context, self, lambda: 3000, self.loop.time, lambda: self.worked_s)
 
     def leader_of(self, partition):
         return self.routes[partition].peer
@@ -129,6 +131,7 @@ class World:
 
     def work(self, seconds):
         self.loop._clock.now += seconds
+        self.worked_s += seconds
 
     def post(self, sender, is_light, due, partition=None):
         partition = self.random.randrange(PARTITIONS) if partition is None else partition
@@ -207,10 +210,10 @@ async def _run(seed, kind, descriptor):
         world.work(REFUSAL_CPU_S)
         return refusal(exchange, body)
 
-    wall = SimpleNamespace(time=asyncio.get_running_loop().time, time_ns=time.time_ns)
+    wall = SimpleNamespace(time=asyncio.get_running_loop().time)
     with patch.object(Router, "add", slow_add), patch.object(bodies, "refusal", slow_refusal):
         world = World(seed, descriptor)
-        with patch("kestrel.times.time", wall):
+        with patch("kestrel.ingest.endpoint.time", wall):
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(world.ingest.run()), group.create_task(world.observe())]
                 senders = [group.create_task(world.send_lightly("fleet")) for _ in range(30)]

@@ -1,7 +1,6 @@
 """Which requests a turn decodes, which wait, and which are refused. Pure: the caller supplies the time.
 
-A turn takes a fixed quantum of work, and the loop does all other work before the next. So admission gets exactly the
-CPU that saving events leaves, and there is no rate to estimate. See `journal/front-overload.md`.
+See `journal/front-overload.md`.
 """
 
 from collections import Counter, deque
@@ -12,13 +11,11 @@ from kestrel.fair import FairQueue
 from kestrel.http.api import Exchange
 from kestrel.overload import REFUSE_AFTER_S, Level
 
-TURN_WORK = 2 * limits.MIB
-"""Work is counted in bytes of JSON. This much takes the cluster about 20 ms of CPU."""
 REQUEST_WORK = 2 * limits.KIB
-"""What a request costs besides its body."""
+"""Work is counted in bytes of JSON. A request costs this much besides its body."""
 OVERDUE_S = 0.1
-"""Once events are being shed, a request that has waited this long is served only when no newer one waits. Otherwise
-senders that wait for each answer would all be slowed, and none would be told."""
+"""Once events are being shed, a request that is passed over after this long is served only when no newer one waits.
+Otherwise senders that wait for each answer would all be slowed, and none would be told."""
 
 Arrival = tuple[Exchange, bytes]
 
@@ -40,27 +37,29 @@ class Admission:
         """Of the oldest request that has been neither admitted nor refused."""
         return max(0.0, now - (self._overdue[0][1] if self._overdue else self._fresh.oldest_arrival()))
 
-    def turn(self, arrivals: Iterator[Arrival], level: Level, in_fair_order: bool, now: float) -> list[Arrival]:
-        """Returns the requests to refuse. While none wait, a burst of two turns is decoded as it comes."""
+    def turn(
+        self, arrivals: Iterator[Arrival], room: float, level: Level, in_fair_order: bool, now: float
+    ) -> tuple[int, list[Arrival]]:
+        """Decodes requests until their work reaches `room`. Returns that work, and the requests to refuse."""
         decode, work = self._decode, 0
         if not (in_fair_order or self.has_waiting):
-            while work < 2 * TURN_WORK and (arrival := next(arrivals, None)):
+            while work < room and (arrival := next(arrivals, None)):
                 work += REQUEST_WORK + decode(*arrival)
         for arrival in arrivals:
             origin, connection = arrival[0].head.sender
             self._fresh.add(arrival, REQUEST_WORK + len(arrival[1]), now, connection, origin)
             self._waiting_bytes += len(arrival[1])
-        while work < TURN_WORK and (arrival := self._take_fresh() or self._take_overdue()):
+        while work < room and (arrival := self._take_fresh() or self._take_overdue()):
             self._waiting_bytes -= len(arrival[1])
             work += REQUEST_WORK + decode(*arrival)
-        patience_s = -1 if self._is_full else OVERDUE_S if level is Level.EVENTS else REFUSE_AFTER_S
+        patience_s = -1 if self._is_full else OVERDUE_S if work and level is Level.EVENTS else REFUSE_AFTER_S
         for arrival, arrived in self._fresh.older_than(now - patience_s):
             self._put_off(arrival, arrived)
         refused = []
         while (self._is_full or self.wait_s(now) > REFUSE_AFTER_S) and (arrival := self._take_overdue()):
             self._waiting_bytes -= len(arrival[1])
             refused.append(arrival)
-        return refused
+        return work, refused
 
     @property
     def _is_full(self) -> bool:

@@ -127,6 +127,10 @@ class RequestGroup:
     def _codes(self) -> NDArray[np.uint8]:
         return np.zeros(self._ends[-1], np.uint8)
 
+    @property
+    def is_mostly_settled(self) -> bool:
+        return 2 * len(self.unsettled) <= len(self._chunks)
+
     def settle(self, batch: PartitionBatch, result: Result, cause: str) -> None:
         del self.unsettled[batch]
         if result.status != "done" or result.outcomes:

@@ -1,6 +1,6 @@
 """`POST /v1/events`, in turns: read the requests, decode those admitted, send their events on, and answer.
 
-This is the shell that gives `Linger`, `Admission` and `Dispatcher` their sockets and clock.
+This is the shell that gives `Linger`, `Window`, `Admission` and `Dispatcher` their sockets and clock.
 """
 
 import asyncio
@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from typing import Protocol
 
-from kestrel import limits, metrics
+from kestrel import limits, metrics, resources
 from kestrel.counting.decode import Router
 from kestrel.errors import KestrelError
 from kestrel.http.api import Exchange
@@ -16,18 +16,19 @@ from kestrel.http.batching import SocketBatch
 from kestrel.http.messages import Caller, Request, problem
 from kestrel.http.unzip import unzip_small
 from kestrel.ingest import bodies
-from kestrel.ingest.admission import REQUEST_WORK, TURN_WORK, Admission
+from kestrel.ingest.admission import REQUEST_WORK, Admission
 from kestrel.ingest.answers import Context, Invalid, RequestGroup
 from kestrel.ingest.bodies import Form
 from kestrel.ingest.dispatch import Dispatcher, PartitionBatch, Routes
 from kestrel.ingest.large import LargeBodies
-from kestrel.ingest.linger import Linger
+from kestrel.ingest.linger import MANY_LEADERS, Linger
 from kestrel.ingest.rejections import causes_of
+from kestrel.ingest.window import MOST_IN_A_TURN, Window
 from kestrel.net.rpc import Network
 from kestrel.net.session import Session
 from kestrel.overload import Overload
 from kestrel.partition.submit import Submit, Submitted
-from kestrel.times import TICK_S, until_next
+from kestrel.times import TICK_S
 
 _SMALL_BODY_BYTES = limits.MIB
 """Up to here, a body is decoded on the event loop."""
@@ -55,18 +56,22 @@ class Ingest:
         batch: SocketBatch,
         connections: Callable[[], int],
         clock: Callable[[], float] = time.monotonic,
+        runnable_s: Callable[[], float] = resources.runnable_s,
     ) -> None:
         """`connections` counts those that may be sending events."""
         self.batch = batch
         self.dispatcher = Dispatcher(node.leaders, node.network.session_with, context.settings.partitions)
         self._overload, self._context, self._connections, self._clock = node.overload, context, connections, clock
-        self._linger, self._admission = Linger(), Admission(self._decode)
+        self._runnable_s = runnable_s
+        self._linger, self._window, self._admission = Linger(), Window(), Admission(self._decode)
         self._large = LargeBodies(context, node.overload, self._start_group, self._offer)
         self._router = Router(context.settings.partitions)
         self._arrived: tuple[list[Exchange], list[bytes]] = [], []
         self._decoded: tuple[list[Exchange], list[int], dict[int, Invalid]] = [], [], {}
         self._groups: dict[RequestGroup, float] = {}
         """Those that have unanswered requests, each with when it began."""
+        self._inflight: dict[RequestGroup, int] = {}
+        """Those that the window counts, with their work. A few slow partitions don't keep it shut."""
         self._awaited_by: dict[Session, float] = {}
         self._next_turn: asyncio.Handle | None = None
         self._next_review: asyncio.Handle | None = None
@@ -120,8 +125,10 @@ class Ingest:
                 asyncio.get_running_loop().remove_reader(self.batch.fileno())
 
     def _plan_turn(self, at_once: bool = False) -> None:
-        if self._next_turn is None and not self._stopped:
-            wait_s = 0.0 if at_once or not self._linger.period_s else until_next(self._linger.period_s)
+        if at_once and self._next_turn is not None:
+            self._next_turn.cancel()
+        if (at_once or self._next_turn is None) and not self._stopped:
+            wait_s = 0.0 if at_once else self._linger.wait_s(time.time())
             self._due_at, self._next_turn = (
                 self._clock() + wait_s,
                 asyncio.get_running_loop().call_later(wait_s, self._turn),
@@ -131,43 +138,41 @@ class Ingest:
 
     def _turn(self) -> None:
         exchanges, arrived = self._arrived
-        more = self.batch.read(exchanges, arrived, 8 * TURN_WORK)
+        more = self.batch.read(exchanges, arrived, MOST_IN_A_TURN)
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
-        work = sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
-        self._linger.update(len(arrived), work, self._connections(), now)
-        if self._groups:
-            self._review(now)
-        allowances = self.dispatcher.allowances(now)
-        for exchange, body in self._admission.turn(
-            zip(exchanges, arrived, strict=True), self._overload.level, bool(allowances), now
-        ):
-            exchange.respond(bodies.refusal(exchange, body))
-        more |= self._admission.has_waiting
+        is_dear = len(self._awaited_by) >= MANY_LEADERS or self._window.round_trip_s > TICK_S
+        offered = sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
+        self._linger.update(len(arrived), offered, self._connections(), is_dear, now)
+        self._review(now)
+        allowances, arrivals = self.dispatcher.allowances(now), zip(exchanges, arrived, strict=True)
+        work, refused = self._admission.turn(arrivals, self._window.room, self._overload.level, bool(allowances), now)
         if self._decoded[0]:
             decoded, self._decoded = self._decoded, ([], [], {})
             if metrics.is_sampled():
                 metrics.WAITS.kernel.observe(max(0.0, now - self._due_at) + self._admission.wait_s(now))
             group = RequestGroup(self._context, *decoded, self._router.drain(first_bytes=allowances))
-            self.dispatcher.offer(self._start_group(group, now), self._clock())
-        self._send_turn(more, now)
+            self._inflight[group] = work
+            self._window.inflight += work
+            self.dispatcher.offer(self._start_group(group, now), now)
+        self._send_turn(now)
+        for exchange, body in refused:
+            exchange.respond(bodies.refusal(exchange, body))
         self._answer()
-        if more:
-            self._watch(False)
-            self._plan_turn(at_once=True)
-        elif self._linger.period_s and (arrived or self._linger.period_s >= _REVIEW_S):
-            self._plan_turn()
+        is_lingering = self._linger.period_s >= _REVIEW_S or (self._linger.period_s and arrived)
+        if (more := more or (self._admission.has_waiting and self._window.room > 0)) or is_lingering:
+            self._plan_turn(at_once=more)
         else:
             self._watch(True)
             self._plan_review()
 
-    def _send_turn(self, more: bool, now: float) -> None:
-        """Leaders wait for the gateways of their last write. So while it lingers, they hear of empty turns too."""
+    def _send_turn(self, now: float) -> None:
+        """Leaders wait for the gateways that linger, so those tell them of an empty turn too."""
         linger_s, by_session = self._linger.period_s, self.dispatcher.take_parts(now)
         if linger_s:
             self._awaited_by |= dict.fromkeys(by_session, now + _AWAITED_TURNS * linger_s)
             self._awaited_by = {session: until for session, until in self._awaited_by.items() if now < until}
-        for session in self._awaited_by if linger_s and not more else by_session:
-            session.send(Submit(by_session.get(session, []), linger_s, more))
+        for session in self._awaited_by if linger_s else by_session:
+            session.send(Submit(by_session.get(session, []), linger_s))
 
     def _decode(self, exchange: Exchange, sent: bytes) -> int:
         body, document = sent, False
@@ -213,7 +218,8 @@ class Ingest:
                 session.send(Submit(parts))
 
     def _receive(self, session: Session, message: Submitted) -> None:
-        round_trip_s = self.dispatcher.receive(message, self._clock())
+        round_trip_s = self.dispatcher.receive(message, now := self._clock())
+        self._linger.hear(session.peer, message.wall_ms / 1000 - time.time(), now)
         if metrics.is_sampled():
             metrics.WAITS.network.observe(max(0.0, round_trip_s - message.held_s))
         self._send()
@@ -221,6 +227,10 @@ class Ingest:
 
     def _answer(self, partly_before: float = float("-inf")) -> None:
         """Answers the groups that have all their results, and what can be answered of those that began before then."""
+        for group in [group for group in self._inflight if group.is_mostly_settled]:
+            self._window.finish(self._inflight.pop(group), self._clock() - self._groups[group])
+            if self._admission.has_waiting:  # Under overload the answers clock the turns.
+                self._plan_turn(at_once=True)
         for group in [group for group, began in self._groups.items() if not group.unsettled or began < partly_before]:
             if group not in self._groups:  # An answer can let a pipelined request in, which may have come here first.
                 continue
@@ -235,17 +245,21 @@ class Ingest:
 
     def _plan_review(self) -> None:
         """While turns keep coming they do the review, and no timer need wake the process for it."""
-        if self._watching and self._next_review is None and self._groups:
+        if self._watching and self._next_review is None and (self._groups or self._admission.has_waiting):
             self._next_review = asyncio.get_running_loop().call_later(_REVIEW_S, self._review_again)
 
     def _review_again(self) -> None:
         self._next_review = None
+        if self._admission.has_waiting:
+            self._plan_turn()
         self._review(self._clock())
+        self._send()
         self._plan_review()
 
     def _review(self, now: float) -> None:
         if now >= self._reviewed_at + _REVIEW_S / 2:
             self._reviewed_at = now
-            self.dispatcher.review(now)
-            self._send()
-            self._answer(now - _REVIEW_S / 2)
+            self._window.update(self._runnable_s(), now)
+            if self._groups:
+                self.dispatcher.review(now)
+                self._answer(now - _REVIEW_S / 2)

@@ -6,30 +6,47 @@ request on at once, and a busy one once in each tick. See `journal/front-turns.m
 
 import math
 
+from kestrel.ingest.window import MEMORY_S
 from kestrel.limits import MIB
-from kestrel.times import TICK_S
+from kestrel.times import TICK_S, until_next
 
 BUSY_WORK_PER_S = 3 * MIB
 """The linger grows with the square of the load, and reaches a whole tick here."""
-SHARE_OF_SENDERS = 1 / 3
-"""At most this share of the connections wait for one turn, so senders that wait for each answer are hardly slowed."""
-_MEMORY_S = 0.5
-_HALVINGS = 3
+SHARE_OF_SENDERS = 0.45
+"""At most this share of the connections wait for one turn, so senders that wait for each answer are not held back."""
+MANY_LEADERS = 12
+"""With so many, or while a turn takes more than a tick to be saved, a busy gateway lingers for two ticks."""
+_SHORTEST_S = TICK_S / 8
 
 
 class Linger:
     def __init__(self) -> None:
         self.period_s = 0.0
-        """A tick divided by a power of two, so that the turns of all gateways coincide. 0 for no linger."""
+        """A tick times a power of two, so that the turns of all gateways coincide. 0 for no linger."""
         self._requests = self._work = 0.0
         self._updated_at = -math.inf
+        self._reference = "", -math.inf, 0.0
+        """A leader's name, when it was last heard, and by how much its clock is ahead."""
 
-    def update(self, requests: int, work: int, connections: int, now: float) -> None:
+    def update(self, requests: int, work: int, connections: int, is_dear: bool, now: float) -> None:
         """After each turn, with what arrived for it."""
-        kept, self._updated_at = math.exp((self._updated_at - now) / _MEMORY_S), now
-        self._requests = self._requests * kept + requests / _MEMORY_S
-        self._work = self._work * kept + work / _MEMORY_S
-        worthwhile_s = TICK_S * (self._work / BUSY_WORK_PER_S) ** 2
-        wanted_s = min(TICK_S, worthwhile_s, SHARE_OF_SENDERS * connections / max(1.0, self._requests))
-        is_long_enough = wanted_s >= TICK_S / 2**_HALVINGS
-        self.period_s = TICK_S / 2 ** math.ceil(math.log2(TICK_S / wanted_s)) if is_long_enough else 0.0
+        kept, self._updated_at = math.exp((self._updated_at - now) / MEMORY_S), now
+        self._requests = self._requests * kept + requests / MEMORY_S
+        self._work = self._work * kept + work / MEMORY_S
+        worthwhile_s = min(TICK_S * (1 + is_dear), TICK_S * (self._work / BUSY_WORK_PER_S) ** 2)
+        wanted_s = min(worthwhile_s, SHARE_OF_SENDERS * connections / max(1.0, self._requests))
+        self.period_s = TICK_S * 2.0 ** math.floor(math.log2(wanted_s / TICK_S)) if wanted_s >= _SHORTEST_S else 0.0
+
+    def hear(self, leader: str, ahead_s: float, now: float) -> None:
+        """Clocks may differ by a good part of a tick, so all gateways go by that of the leader with the first name.
+
+        A message that was delayed makes that clock look slow. So the estimate rises at once, and falls only gradually.
+        """
+        name, heard_at, known_s = self._reference
+        if leader == name:
+            self._reference = name, now, max(ahead_s, known_s + (ahead_s - known_s) / 64)
+        elif leader < name or now > heard_at + 2 * MEMORY_S:
+            self._reference = leader, now, ahead_s
+
+    def wait_s(self, wall_s: float) -> float:
+        return until_next(self.period_s, -self._reference[2], wall_s) if self.period_s else 0.0

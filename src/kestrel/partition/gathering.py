@@ -1,23 +1,29 @@
-"""Group commit across sources that act at about the same moment. Pure."""
+"""Group commit across sources that act at the same moments. Pure: the caller supplies the time."""
 
 from collections.abc import Hashable
 
+from kestrel.times import TICK_S
+
 
 class Gathering:
-    """Expects the sources that took part last time. The owner acts once it `is_complete`, or after a short limit."""
+    """Knows who is still to come. The owner acts once it `is_complete` or has waited enough, and then calls `end`."""
 
     def __init__(self) -> None:
-        self._awaited: set[Hashable] = set()
-        self._present: set[Hashable] = set()
+        self._due: dict[Hashable, float] = {}
+        self._awaited: set[Hashable] | None = None
 
-    def arrive(self, source: Hashable) -> None:
+    def arrive(self, source: Hashable, period_s: float, now: float) -> None:
+        """The source will come again after `period_s`."""
+        if self._awaited is None:
+            margin_s = min(period_s, TICK_S) / 2
+            self._due = {each: due for each, due in self._due.items() if due > now - margin_s}
+            self._awaited = {each for each, due in self._due.items() if due < now + margin_s}
         self._awaited.discard(source)
-        self._present.add(source)
+        self._due[source] = now + period_s
 
     @property
     def is_complete(self) -> bool:
-        return not (self._present and self._awaited)
+        return not self._awaited
 
     def end(self) -> None:
-        if self._present:
-            self._awaited, self._present = self._present, set()
+        self._awaited = None

@@ -52,7 +52,7 @@ class Replication:
         self._gateways, self._syncers = Gathering(), Gathering()
         self._write_timer: asyncio.Handle | None = None
         self._sync_timer: asyncio.Handle | None = None
-        self._lingering_until = 0.0
+        self._linger_s = self._lingering_until = 0.0
         self._unwanted_since: dict[int, float] = {}
         self._asking: set[int] = set()
         node.network.listen(Bundle, self._receive)
@@ -162,7 +162,7 @@ class Replication:
                 self.node.fail(error)
                 return
             if now.monotonic < self._lingering_until and isinstance(message, Append) and message.entries:
-                self._syncers.arrive(partition.number)
+                self._syncers.arrive(partition.number, self._linger_s, now.monotonic)
             self.wake(partition, wholly=False)
 
     def _submit(self, session: Session, message: Submit) -> None:
@@ -172,10 +172,10 @@ class Replication:
                 partition.submit(Submission(part, session, now))
             else:
                 self.reply(Submission(part, session, now), Result("not_leader"), 0)
-        if message.linger_s and not message.more:
-            self._gateways.arrive(session.peer)
-            self._lingering_until = now + 2 * message.linger_s
-        if self._gateways.is_complete and not message.more:
+        if message.linger_s:
+            self._gateways.arrive(session.peer, message.linger_s, now)
+            self._linger_s, self._lingering_until = message.linger_s, now + message.linger_s
+        if self._gateways.is_complete:
             self._write_now()
         elif self._write_timer is None:
             self._write_timer = self._loop.call_later(GATHER_SHARE * (message.linger_s or TICK_S), self._write_now)
@@ -204,7 +204,7 @@ class Replication:
                 partition.write_queued(now)
                 self.wake(partition, wholly=False)
                 if now.monotonic < self._lingering_until:
-                    self._syncers.arrive(partition.number)
+                    self._syncers.arrive(partition.number, self._linger_s, now.monotonic)
 
     def _plan_pump(self) -> None:
         if not self._pump_planned:
@@ -245,7 +245,7 @@ class Replication:
         if self._replies:
             replies, self._replies = self._replies, {}
             for session, (arrived, results) in replies.items():
-                session.send(Submitted(results, now.monotonic - arrived))
+                session.send(Submitted(results, now.monotonic - arrived, now.wall_ms))
         if self._syncers.is_complete:
             self._sync()
         elif self._sync_timer is None:

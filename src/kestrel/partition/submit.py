@@ -57,8 +57,6 @@ class Submit(Struct, array_like=True, gc=False):
     parts: list[Part]
     linger_s: float = 0.0
     """The gateway's. Others that linger as long are sending at this moment too."""
-    more: bool = False
-    """The turn was too small for all that the gateway has, and another follows at once."""
 
 
 class Submitted(Struct, array_like=True, gc=False):
@@ -68,6 +66,7 @@ class Submitted(Struct, array_like=True, gc=False):
     """Each with its part's ticket, and the gateway's credit in that partition."""
     held_s: float = 0.0
     """The longest that any of these parts was at the node."""
+    wall_ms: int = 0
 
 
 class Archived(Struct):

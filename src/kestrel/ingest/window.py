@@ -1,0 +1,44 @@
+"""How much work a gateway keeps in flight. Pure: the caller supplies the time and the CPU's figures.
+
+While the node is short of CPU, more in flight only makes every answer slower. So the window is what the cluster saves
+in `TARGET_S` (Little's law), and the rest waits undecoded, where light senders go first. With CPU to spare, long waits
+come from disks or the network, and the window opens. See `journal/front-overload.md`.
+"""
+
+import math
+
+from kestrel.limits import KIB, MIB
+
+TARGET_S = 0.1
+LEAST_WORK, MOST_IN_A_TURN = 256 * KIB, 8 * MIB
+_OPENING = 4
+"""The window is divided by this power of the share of its time in which the node has work."""
+MEMORY_S = 0.5
+
+
+class Window:
+    def __init__(self) -> None:
+        self.inflight = 0
+        self.round_trip_s = 0.0
+        """Lately, until most of a turn's batches were answered."""
+        self._rate = self._busy = self._runnable_s = 0.0
+        self._finished = 0
+        self._updated_at = -math.inf
+
+    def finish(self, work: int, round_trip_s: float) -> None:
+        self.inflight -= work
+        self._finished += work
+        self.round_trip_s += (round_trip_s - self.round_trip_s) / 8
+
+    def update(self, runnable_s: float, now: float) -> None:
+        """`runnable_s` is how long the node has run or waited for a core since it started."""
+        elapsed_s = now - self._updated_at
+        weight = -math.expm1(-elapsed_s / MEMORY_S)
+        self._rate += weight * (self._finished / elapsed_s - self._rate)
+        self._busy += weight * (min(1.0, (runnable_s - self._runnable_s) / elapsed_s) - self._busy)
+        self._finished, self._runnable_s, self._updated_at = 0, runnable_s, now
+
+    @property
+    def room(self) -> float:
+        size = max(LEAST_WORK, self._rate * TARGET_S) / max(0.1, self._busy) ** _OPENING
+        return min(MOST_IN_A_TURN, size - self.inflight)
