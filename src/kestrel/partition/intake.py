@@ -1,6 +1,5 @@
 """A leader's queue of events, from a gateway's part to its result."""
 
-import asyncio
 from collections import deque
 from collections.abc import Callable
 from itertools import accumulate
@@ -50,18 +49,10 @@ class Intake:
         self.queued: list[Submission] = []
         self._reply, self._credits = reply, Credits()
         self._written: deque[_Written] = deque()
-        self._awaited: list[tuple[Submission, asyncio.Future[None]]] = []
 
     def waited(self, now: Now) -> float:
         """For how long the oldest entry has been on its way."""
         return now.monotonic - self._written[0].at if self._written else 0.0
-
-    async def settled(self, timeout: float) -> None:
-        """Waits, for at most `timeout`, until the events now on their way have been folded or turned away."""
-        if self.queued or self._written:
-            newest = self.queued[-1] if self.queued else self._written[-1].parts[-1][1]
-            self._awaited.append((newest, waiter := asyncio.get_running_loop().create_future()))
-            await asyncio.wait([waiter], timeout=timeout)
 
     def first_parts(self) -> list[Part]:
         """As many of the queued parts as are screened together."""
@@ -74,11 +65,6 @@ class Intake:
 
     def answer(self, submission: Submission, result: Result) -> None:
         self._reply(submission, result, self._credits.of(submission.session.peer))
-        if self._awaited:
-            for awaited, waiter in self._awaited:
-                if awaited is submission:
-                    waiter.set_result(None)
-            self._awaited = [each for each in self._awaited if not each[1].done()]
 
     def write(
         self,
