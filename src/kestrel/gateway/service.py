@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import os
 import shutil
 from collections.abc import Iterator
@@ -94,9 +95,10 @@ class Front:
         yield from with_totals(serving.samples)
         yield from from_report(node.report())
         yield from starmap(reading, readings(node))
-        disk = shutil.disk_usage(node.config.dir)
-        yield reading("node_disk_free_bytes", "Free space on the disk of the node's folder.", disk.free)
-        yield reading("node_disk_size_bytes", "The size of that disk.", disk.total)
+        with contextlib.suppress(OSError):
+            disk = shutil.disk_usage(node.config.dir)
+            yield reading("node_disk_free_bytes", "Free space on the disk of the node's folder.", disk.free)
+            yield reading("node_disk_size_bytes", "The size of that disk.", disk.total)
         yield reading("partitions", "The partitions that the cluster has.", node.view.settings.partitions)
         yield reading("metadata_usable", "1 while the metadata store works and is current.", not node.view.meta.problem)
         silent = len(node.view.meta.quorum.failures)

@@ -77,7 +77,7 @@ class Connection(asyncio.Protocol):
         """Headers that a later one of the same name has pushed out of `_fields`."""
         self._pieces: list[bytes] = []
         """The body in the current read. Most bodies are one piece, which is passed on without a copy."""
-        self._body = bytearray()
+        self._body: list[bytes] = []
         """The body in earlier reads."""
         self.on_url = self._target.extend
         self.on_body = self._pieces.append
@@ -181,7 +181,8 @@ class Connection(asyncio.Protocol):
 
     def _take(self, data: bytes) -> None:
         self._server.enforce_expiry()
-        if self.idle and time.monotonic() < self._server.informed_until and self._take_poll(data):
+        is_read = len(data) <= limits.HEADER_BYTES and data.startswith(b"GET ")
+        if is_read and self.idle and time.monotonic() < self._server.informed_until and self._take_poll(data):
             return
         self._opening = data if self._started_at is None else b""
         self.on_message_begin()
@@ -261,7 +262,7 @@ class Connection(asyncio.Protocol):
     def on_message_complete(self) -> None:
         head = self._head
         if head is not None:
-            body = b"".join([self._body, *self._pieces] if self._body else self._pieces)
+            body = b"".join(self._body + self._pieces)
             keep_alive = self._welcome and self._parser.should_keep_alive()
             if head.endpoint.access is Access.INGEST:
                 self._reads_to_stay = READS_BEFORE_MOVING
@@ -348,12 +349,13 @@ class Connection(asyncio.Protocol):
             self._repeatable = self._head
 
     def _check_unfinished(self) -> None:
-        self._body += b"".join(self._pieces)
+        piece = b"".join(self._pieces)
         self._pieces.clear()
-        received = len(self._body)
-        if self._head is None:
-            self._body.clear()
-            received += self._received_bytes
+        received = self._received_bytes + len(piece)
+        if self._head is not None:
+            # Tiny pieces are joined, so that a body takes little more memory than its size.
+            is_tiny = self._body and len(self._body[-1]) < 4 * limits.KIB
+            self._body.append(self._body.pop() + piece if is_tiny else piece)
         if received > self._received_bytes:
             self._received_bytes, self._grew_at = received, self._server.now
             self._framing_bytes = 0
