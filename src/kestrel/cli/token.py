@@ -2,6 +2,7 @@
 
 An ingest token sends events and reads receipts. An advertiser token reads one advertiser's counts and invoices.
 An analyst reads all counts and raw events, and changes rules. Finance reads all counts, sets rates and issues invoices.
+A pacing token reads only today's spend.
 
 examples:
   kestrel token ingest --dir data
@@ -26,6 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     kinds.add_parser("advertiser", help="for one advertiser").add_argument("advertiser")
     kinds.add_parser("analyst", help="for those who fight fraud")
     kinds.add_parser("finance", help="for those who bill")
+    kinds.add_parser("pacing", help="for ad servers that stop campaigns at their budgets")
     kinds.add_parser("admin", help="for everything")
     for kind in kinds.choices.values():
         kind.add_argument("--name", default="", help="who or what has it, for the list")
@@ -52,11 +54,16 @@ def run(args: argparse.Namespace) -> int:
             )
             if "listed" in answer:
                 note("The metadata store is down, so `kestrel token list` will lack this token. Note its id.")
+            if "cut_short" in answer:
+                note(f"It expires at {answer['expires']}, sooner than asked for: no token outlives its issuer.")
             text = answer["token"]
     if args.json:
         print_json(answer)
     else:
         say(text)
+        if descendants := answer.get("issued"):
+            say("These tokens came from it, and stay valid. If it was leaked, revoke those that you don't trust:")
+            _print(descendants)
     return 0
 
 
@@ -64,6 +71,13 @@ def _list(answer: Any, as_json: bool) -> int:
     if as_json:
         print_json(answer)
     else:
-        columns = "id", "kind", "advertiser", "name", "issued", "expires", "secret", "state"
-        print_table(columns, ([token[name] or "" for name in columns] for token in answer["tokens"]))
+        _print(answer["tokens"])
     return 0
+
+
+def _print(tokens: list[dict[str, Any]]) -> None:
+    columns = "id", "kind", "advertiser", "name", "issued", "issued_by", "expires", "secret", "state"
+    for token in tokens:
+        if token["cut_short"]:
+            token["expires"] += " (with its issuer)"
+    print_table(columns, ([token[name] or "" for name in columns] for token in tokens))

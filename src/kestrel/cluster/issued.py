@@ -1,6 +1,7 @@
 """The metadata store's list of issued tokens, and the authors of changes, whose names come from it."""
 
 import asyncio
+from collections.abc import AsyncIterator
 from typing import Literal
 
 from msgspec import Struct
@@ -12,20 +13,28 @@ from kestrel.http.messages import Request
 from kestrel.http.tokens import Author, Kind, Token
 from kestrel.meta import codec
 
+TOKENS_IN_TURN = 500
 STORE_PATIENCE_S = 2.0
 """Tokens work without the store, so nothing waits longer than this for their list."""
 
 
-class Issued(Struct, frozen=True):
+class Issued(Struct, frozen=True, gc=False):
     token: Token
     name: str
     at: int
     by: str
     format: Literal[1] = 1
+    cut_short: bool = False
+    """It expires with its issuer, sooner than was asked for."""
 
 
-async def issued(view: ClusterView) -> list[Issued]:
-    return [codec.decode(item.value, Issued, item.key) for item in await view.meta.list(TOKENS)]
+async def issued(view: ClusterView) -> AsyncIterator[Issued]:
+    """There may be one for each advertiser, so they are read by the first digit of their ids, with pauses."""
+    for digit in "0123456789abcdef":
+        for number, item in enumerate(await view.meta.list(TOKENS + digit), 1):
+            yield codec.decode(item.value, Issued, item.key)
+            if number % TOKENS_IN_TURN == 0:
+                await asyncio.sleep(0)
 
 
 async def author_of(view: ClusterView, request: Request) -> Author | None:

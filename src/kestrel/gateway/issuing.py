@@ -2,17 +2,21 @@
 
 import asyncio
 import re
+from collections import defaultdict
+from collections.abc import AsyncIterator
+from operator import attrgetter
 from typing import Annotated, Any
 
+import msgspec
 from msgspec import Meta, Struct
 
-from kestrel import times
-from kestrel.cluster.issued import STORE_PATIENCE_S, Issued, issued
+from kestrel import limits, times
+from kestrel.cluster.issued import STORE_PATIENCE_S, TOKENS_IN_TURN, Issued, issued
 from kestrel.cluster.records import TOKENS
 from kestrel.cluster.view import ClusterView
 from kestrel.errors import Conflict, Invalid, NotFound, Unavailable
 from kestrel.http.api import Access, Api
-from kestrel.http.messages import Request, Response, json_response
+from kestrel.http.messages import JSON, Download, Request, Response, json_response
 from kestrel.http.tokens import Kind, Token, Tokens
 from kestrel.meta import codec
 
@@ -29,13 +33,41 @@ def _claims(token: Token) -> dict[str, Any]:
     return {"id": token.id, "kind": token.kind, "advertiser": token.advertiser, "expires": expires}
 
 
-def _expiry(order: TokenRequest, issuer: Token, now_ms: int) -> int | None:
-    """No token outlives the one that issued it."""
+def _asked_expiry(order: TokenRequest, now_ms: int) -> int | None:
     if order.expires_in is None:
-        return issuer.expires
+        return None
     if not 0 < (life_ms := times.parse_duration(order.expires_in, "expires_in")) <= 36_500 * 86_400_000:
         raise Invalid("expires_in must be more than 0, and at most 36500d")
-    return min(now_ms + life_ms, issuer.expires or now_ms + life_ms)
+    return now_ms + life_ms
+
+
+def _descendants(token_id: str, tokens: list[Issued]) -> list[Issued]:
+    """Those that the token issued, those that they issued, and so on."""
+    by_issuer = defaultdict(list)
+    for each in tokens:
+        by_issuer[each.by].append(each)
+    found, issuers = [], [token_id]
+    while issuers:
+        own = by_issuer.pop(issuers.pop(), [])
+        found += own
+        issuers += (each.token.id for each in own)
+    return found
+
+
+async def _with_list(answer: dict[str, Any], key: str, tokens: list[Issued], view: ClusterView) -> AsyncIterator[bytes]:
+    """The answer with the tokens under one more key, oldest first. A long list is written in several turns."""
+
+    def describe(each: Issued) -> dict[str, Any]:
+        issue = {"name": each.name, "issued": times.format_time(each.at), "issued_by": each.by}
+        state = {"secret": each.token.secret, "state": _state(each.token, view, now_ms), "cut_short": each.cut_short}
+        return _claims(each.token) | issue | state
+
+    now_ms, tokens = times.now_ms(), sorted(tokens, key=attrgetter("at"))
+    yield msgspec.json.encode(answer | {key: []}).removesuffix(b"]}")
+    for at in range(0, len(tokens), TOKENS_IN_TURN):
+        yield b"," * bool(at) + msgspec.json.encode([*map(describe, tokens[at : at + TOKENS_IN_TURN])])[1:-1]
+        await asyncio.sleep(0)
+    yield b"]}"
 
 
 def _state(token: Token, view: ClusterView, now_ms: int) -> str:
@@ -50,10 +82,13 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
     async def issue(request: Request) -> Response:
         order, issuer, now_ms = request.json(TokenRequest), request.token or Token("", Kind.ADMIN), times.now_ms()
         origin = issuer.origin_of_offspring(view.cluster.id)
+        asked = _asked_expiry(order, now_ms)
+        expires = min(filter(None, (asked, issuer.expires)), default=None)  # No token outlives its issuer.
         # Under the issuer's own secret, so that whoever has a leaked one gains nothing that outlasts it.
-        text = tokens.mint(order.kind, order.advertiser, origin, _expiry(order, issuer, now_ms), issuer.secret)
+        text = tokens.mint(order.kind, order.advertiser, origin, expires, issuer.secret)
         token = tokens.read(text)
-        answer, record = {"token": text, **_claims(token)}, codec.encode(Issued(token, order.name, now_ms, issuer.id))
+        answer = {"token": text, **_claims(token)} | ({"cut_short": True} if expires != asked else {})
+        record = codec.encode(Issued(token, order.name, now_ms, issuer.id, cut_short=expires != asked))
         try:
             async with asyncio.timeout(STORE_PATIENCE_S):
                 await view.meta.commit({}, {TOKENS + token.id: record})
@@ -61,28 +96,24 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
             answer["listed"] = False  # An outage is when a token is needed most.
         return json_response(answer, 201)
 
-    async def list_all(request: Request) -> Response:
-        now_ms, listed = times.now_ms(), []
-        for each in await issued(view):
-            record = {"name": each.name, "issued": times.format_time(each.at), "issued_by": each.by}
-            listed.append(
-                _claims(each.token) | record | {"secret": each.token.secret, "state": _state(each.token, view, now_ms)}
-            )
-        return json_response({"tokens": sorted(listed, key=lambda each: each["issued"])})
+    async def list_all(request: Request) -> Download:
+        return Download(_with_list({}, "tokens", [each async for each in issued(view)], view), JSON)
 
     async def describe(request: Request) -> Response:
         return json_response(request.token and _claims(request.token))
 
-    async def withdraw(request: Request) -> Response:
+    async def withdraw(request: Request) -> Download:
         token_id = request.params["id"]
         if not re.fullmatch("[0-9a-f]{16}", token_id):
             raise NotFound("that is no token's id; the id is the third part of a token, between dots")
         if request.token and request.token.id == token_id:
             raise Conflict("a token can't revoke itself, as that could lock you out; issue another admin token first")
         await view.revoke(token_id)
-        return json_response({"id": token_id, "revoked": True})
+        now_ms, listed = times.now_ms(), [each async for each in issued(view)]
+        valid = [each for each in _descendants(token_id, listed) if _state(each.token, view, now_ms) == "valid"]
+        return Download(_with_list({"id": token_id, "revoked": True}, "issued", valid, view), JSON)
 
-    api.route("POST", "/v1/tokens", issue)
+    api.route("POST", "/v1/tokens", issue, body_bytes=16 * limits.KIB)
     api.route("GET", "/v1/tokens", list_all)
     api.route("DELETE", "/v1/tokens/{id}", withdraw)
     api.route("GET", "/v1/token", describe, Access.ANY_TOKEN)

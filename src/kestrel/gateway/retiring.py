@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec import Struct
 
-from kestrel import times
+from kestrel import limits, times
 from kestrel.cluster import identity, rotation
 from kestrel.cluster.issued import issued
 from kestrel.cluster.records import CLUSTER
@@ -38,7 +38,7 @@ def install(api: Api, keyring: Keyring, view: ClusterView, status_of_all: Callab
         now_ms = times.now_ms()
         ending = [
             each.token.id
-            for each in await issued(view)
+            async for each in issued(view)
             if each.token.secret == fingerprint(old)
             and not (each.token.has_expired(now_ms) or each.token.is_among(view.revoked))
         ]
@@ -46,7 +46,7 @@ def install(api: Api, keyring: Keyring, view: ClusterView, status_of_all: Callab
             await rotation.retire(view, old, new)
         return json_response({"secret": kept, "retired": fingerprint(old), "tokens": ending})
 
-    api.route("POST", "/v1/secret/retire", retire)
+    api.route("POST", "/v1/secret/retire", retire, body_bytes=16 * limits.KIB)
 
 
 def _require_everywhere(secret: str, status: Status) -> None:
