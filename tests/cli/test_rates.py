@@ -4,7 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from kestrel.cli.ratesfile import read_edits
+from kestrel.cli.ratesfile import Edit, read_edits
+from kestrel.cli.ratesplan import make_plan
 from kestrel.client import Access, Client
 from kestrel.errors import Conflict, Expired, Invalid
 from kestrel.times import format_minute
@@ -125,6 +126,97 @@ many2;;EUR;;;3;by phone
     assert as_json(cluster, "invoice", "rates", "many1") == replaced
 
 
+def load(cluster, table, *more):
+    Path("prices.csv").write_text(table)
+    return cluster.cli("invoice", "rates", "--file", "prices.csv", *more)
+
+
+def test_first_rates_apply_only_from_their_date(cluster):
+    click_daily(cluster, "new")
+    shown = cluster.cli("invoice", "rates", "new", "--currency", "USD", "--cpc", "1", "--from", DATES[1])
+    assert "has no price" in shown.stderr
+    first = issue(cluster, "new", 0, 2)
+    assert [(line["clicks"], line.get("cpc"), line["amount"]) for line in first["lines"]] == [
+        (10, None, "0.00"),
+        (10, "1", "10.00"),
+    ]
+    succeed(cluster, "invoice", "evidence", first["id"], "-o", "records.csv")
+    assert Path("records.csv").stat().st_mode & 0o777 == 0o600
+    assert "ends at" in cluster.cli("invoice", "rates", "new", "--cpc", "2", "--from", DATES[0]).stderr
+    second = issue(cluster, "new", 2, 3)
+    assert [(each["amount"], each["causes"]) for each in second["adjustments"]] == [("20.00", ["rates"])]
+    for invoice in first, second:
+        assert succeed(cluster, "invoice", "verify", invoice["id"]).startswith("OK")
+
+
+def test_first_rates_may_lie_in_the_future(cluster):
+    click_daily(cluster, "soon")
+    succeed(cluster, "invoice", "rates", "soon", "--currency", "EUR", "--cpc", "1", "--from", "2100-01-01")
+    assert cluster.get("/v1/advertisers/soon/rates").status == 404
+    assert issue(cluster, "soon", 0, 2)["total"] == "0.00"
+
+
+def test_a_correction_outlasts_a_later_change_of_another_price(cluster):
+    click_daily(cluster, "fixed")
+    first = f"advertiser,from,currency,campaign,cpc\nfixed,{DATES[0]},USD,,0.40\nfixed,{DATES[2]},,launch,0.55\n"
+    assert load(cluster, first + f"fixed,{DATES[4]},,,0.70\n").returncode == 0
+    notes = load(cluster, f"advertiser,from,cpc\nfixed,{DATES[0]},0.30\n").stderr
+    assert f"also holds after {DATES[2]}" in notes and f"ends at {DATES[4]}" in notes
+    assert [(line["clicks"], line["cpc"]) for line in issue(cluster, "fixed", 0, 5)["lines"]] == [
+        (40, "0.30"),
+        (10, "0.70"),
+    ]
+    dated = {"currency": "USD", "cpc": "9", "from": DAYS[1]}
+    assert cluster.request("PUT", "/v1/advertisers/fixed/rates", dated).json()["until"].startswith(DATES[2])
+
+
+def test_a_campaign_that_looks_like_a_priced_or_an_active_one_is_refused(cluster):
+    click_daily(cluster, "twins", "spring")
+    assert load(cluster, "advertiser,currency,campaign,cpc\ntwins,USD,,1\ntwins,,launch,2\n").returncode == 0
+    assert "looks like 'launch'" in load(cluster, "advertiser,campaign,cpc\ntwins,Launch,3\n").stderr
+    assert "looks like 'spring'" in fail(cluster.cli("invoice", "rates", "twins", "--campaign", "Spring", "--cpc", "3"))
+    assert "looks like 'twins'" in fail(cluster.cli("invoice", "rates", "Twins", "--currency", "USD", "--cpc", "3"))
+    assert list(as_json(cluster, "invoice", "rates", "twins")["campaigns"]) == ["launch"]
+    assert load(cluster, "advertiser,campaign,cpc\ntwins,Launch,3\n", "--verbatim").returncode == 0
+    assert load(cluster, "advertiser,campaign,cpc\ntwins,launch,4\n").returncode == 0
+
+
+DOLLARS = {"currency": "USD", "tz": "UTC", "cpm": "0", "cpc": "0.40", "campaigns": {"launch": {"cpc": "0.55"}}}
+
+
+def planned(changes, values, replaces=False, **flags):
+    """An edit from minute 10."""
+    return make_plan(changes, 99, [Edit("a", format_minute(10), values, replaces, "the file", flags)])
+
+
+@pytest.mark.parametrize(
+    ("values", "replaces", "flags", "cause"),
+    [
+        ({"currency": "JPY", "cpc": "60"}, False, {}, "the cpc of campaign 'launch' would have no price in JPY"),
+        ({"currency": "JPY", "cpc": "60"}, True, {}, "campaign 'launch'"),
+        ({"currency": "JPY", "campaigns": {"launch": {"cpc": "80"}}}, False, {}, "but the cpc would"),
+        ({}, False, {"currency": "JPY"}, "the cpc, the cpc of"),
+        (DOLLARS, True, {"currency": "JPY"}, "its prices are in USD"),
+    ],
+)
+def test_a_new_currency_needs_every_price_again(values, replaces, flags, cause):
+    with pytest.raises(Invalid, match=cause):
+        planned({0: DOLLARS}, values, replaces, **flags)
+    for own, whole in ({"cpc": "80"}, False), ({}, True):
+        yen = {"currency": "JPY", "cpc": "60", "campaigns": {"launch": own}}
+        assert planned({0: DOLLARS}, yen, whole).steps[10].items() >= yen.items()
+
+
+def test_a_correction_ends_where_its_price_was_confirmed_or_replaced_and_says_so():
+    dearer, euros = DOLLARS | {"cpm": "1"}, DOLLARS | {"currency": "EUR", "cpm": "1"}
+    for later, replaces in (DOLLARS, False), (euros, False), (dearer, True):
+        plan = planned({0: DOLLARS, 20: later}, DOLLARS | {"cpc": "0.30"}, replaces)
+        assert list(plan.steps) == [10] and f"ends at {format_minute(20)}" in plan.notes[0]
+    plan = planned({0: DOLLARS, 20: dearer}, {"campaigns": {"new": {"cpc": "2"}}})
+    assert plan.steps[20] == dearer | {"campaigns": {"launch": {"cpc": "0.55"}, "new": {"cpc": "2"}}}
+    assert planned({0: DOLLARS, 20: dearer}, {"cpc": "0.4"}).notes == []
+
+
 def read(name, text, advertiser=None, verbatim=False):
     Path(name).write_text(text, "utf-8")
     return [edit.applied_to({}, "UTC") for edit in read_edits(name, advertiser, verbatim)]
@@ -150,6 +242,9 @@ def test_numbers_are_read_exactly_and_names_are_cleaned():
         ("a.csv", "advertiser,currency,cpc\n1.00002E+19,USD,1\n", "spreadsheet"),
         ("a.csv", "advertiser,currency,cpc\nacme,USD,1\nACME,USD,2\n", "looks like"),
         ("a.csv", "advertiser,currency,campaign,cpc\na,USD,x,1\na,USD,x.,2\n", "looks like"),
+        ("a.csv", "advertiser,currency,cpm,cpc\na,USD,,1\n", "line 2: cpm is empty"),
+        ("a.csv", "advertiser,currency,cpc,cpm\na,USD,1\n", "line 2: cpm is empty"),
+        ("a.json", '{"a": {"currency": "USD", "cpm": " "}}', "write a price"),
         ("a.csv", "advertiser,cpc\na,1\n", "needs a currency"),
         ("a.json", '{"currency": "USD"}', "name the advertiser"),
         ("a.json", '{"a": {"currency": "USD", "campaigns": {"x": {}, "x ": {}}}}', "two spellings"),

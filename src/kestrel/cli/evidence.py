@@ -1,6 +1,7 @@
 """`kestrel invoice evidence`: writes the records behind an invoice, and checks that they add up to it."""
 
 import argparse
+import os
 import sys
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
@@ -38,7 +39,7 @@ async def run(client: AsyncClient, args: argparse.Namespace) -> int:
         raise Invalid("Parquet is not text; name a file with -o")
     invoice, verdicts = await client.call("GET", f"/v1/invoices/{segment(args.id)}"), Counter[str]()
     left_out = []
-    with whole_file(args.output) as file, WRITERS[kind](file) as write, Progress("writing") as progress:
+    with _private(), whole_file(args.output) as file, WRITERS[kind](file) as write, Progress("writing") as progress:
         for period in periods_of(invoice):
             sums, start, end = Sums(), parse_minute(period["from"], "from"), parse_minute(period["to"], "to")
             begun = False
@@ -64,6 +65,16 @@ async def run(client: AsyncClient, args: argparse.Namespace) -> int:
     apart = f", apart from its adjustments to {', '.join(left_out)}, whose records are gone" if left_out else ""
     note(f"They add up to invoice {invoice['id']}{apart}.")
     return 0
+
+
+@contextmanager
+def _private() -> Iterator[None]:
+    """The records hold users and their addresses, so only the owner may read a file from the moment it is created."""
+    before = os.umask(0o077)
+    try:
+        yield
+    finally:
+        os.umask(before)
 
 
 def periods_of(invoice: Json) -> list[Json]:

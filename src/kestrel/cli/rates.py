@@ -9,13 +9,17 @@ from kestrel.cli import options
 from kestrel.cli.batches import for_each, note_failures
 from kestrel.cli.output import note, plural, print_json, print_table, say
 from kestrel.cli.ratesfile import EXAMPLE, Edit, Json, read_edits, refuse_lookalikes
+from kestrel.cli.ratesplan import Changes, Plan, make_plan, rates_at
 from kestrel.client import AsyncClient, Rates
+from kestrel.client.transport import segment
 from kestrel.errors import Invalid, NotFound
 from kestrel.names import clean_name
-from kestrel.times import format_minute, parse_minute
+from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
+from kestrel.times import format_minute, now_ms, parse_minute
 
-Plan = list[tuple[int | None, Json]]
-"""The rates to set, in order, each with its first minute."""
+_AUTHORS = 5
+TRAFFIC_DAYS = 31
+"""A new campaign's name is compared with those that had events in this time."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,7 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--cpc", metavar="PRICE", help="for a click")
     add("--campaign", help="--cpm and --cpc are for this campaign only")
     add("--from", dest="start", metavar="TIME", help=f"{options.TIME_HELP} (default: the next minute)")
-    add("--verbatim", action="store_true", help="take the file's names exactly as written")
+    add("--verbatim", action="store_true", help="take names exactly as written, also if they look like others")
     add("--history", action="store_true", help="with --json, print all rates and not only the current ones")
 
 
@@ -37,17 +41,25 @@ async def run(client: AsyncClient, args: argparse.Namespace) -> int:
     if args.advertiser is None:
         return await _load(client, edits, args)
     if edits:
-        await _carry_out(client, args.advertiser, await _plan(client, args.advertiser, edits))
+        plan = await _plan(client, edits, args.verbatim)
+        if plan.is_first and not args.verbatim:
+            refuse_lookalikes("the command", [args.advertiser], await _rated(client))
+        await _carry_out(client, args.advertiser, plan)
     try:
         answer = await client.rate_history(args.advertiser)
     except NotFound:
         raise NotFound(f"{args.advertiser} has no rates yet; set them with --currency, --cpm and --cpc") from None
     changes = _changes(answer)
     if args.json:
-        print_json(answer if args.history else _rates_at(changes, parse_minute(answer["next_minute"])))
+        print_json(answer if args.history else rates_at(changes, parse_minute(answer["next_minute"])))
         return 0
-    say(f"{args.advertiser} is billed by the months of {changes[0]['tz']}.")
+    say(f"{args.advertiser} is billed by the months of {rates_at(changes, 0)['tz']}.")
     print_table(("from", "to", "campaign", ">cpm", ">cpc", ""), _table(answer["history"]))
+    for each in answer["history"][-_AUTHORS:]:
+        if "by" in each:
+            note(f"The rates from {each['from'] or 'the beginning'} were set at {each['set_at']} by {author(each)}.")
+    if since := answer["history"][0]["from"]:
+        note(f"Traffic before {since} has no price, and invoices list it at 0.")
     if len(changes) > 1 and any(edit.start is None for edit in edits):
         note("Earlier traffic keeps its prices. To change those too, pass --from.")
     return 0
@@ -74,34 +86,43 @@ def _edits(args: argparse.Namespace) -> list[Edit]:
     return edits
 
 
-async def _plan(client: AsyncClient, advertiser: str, edits: list[Edit]) -> Plan:
-    """Each edit changes the rates that apply at its minute. A date without an offset is in the advertiser's zone."""
+async def _plan(client: AsyncClient, edits: list[Edit], verbatim: bool) -> Plan:
+    advertiser = edits[0].advertiser
     try:
         answer = await client.rate_history(advertiser)
         changes, next_minute = _changes(answer), parse_minute(answer["next_minute"])
     except NotFound:
         changes, next_minute = {}, 0
-    zones = {zone for edit in edits if isinstance(zone := (edit.values | edit.flags).get("tz"), str)}
-    if len(zones) > 1:
-        raise Invalid(f"{advertiser} is given the zones {' and '.join(sorted(zones))}, but a zone has no date")
-    zone = next(iter(zones), _rates_at(changes, 0).get("tz", "UTC"))
-    dated: dict[int | None, Edit] = {}
-    for edit in edits:
-        start = None if edit.start is None else options.minute_of(edit.start, f"{edit.source}: from", zone)
-        if start in dated or (dated and None in (start, *dated)):
-            raise Invalid(f"{edit.source}: {advertiser} has several changes, so each needs a date of its own")
-        dated[start] = edit
-    plan: Plan = []
-    for start in sorted(dated, key=lambda start: start or 0):
-        minute = next_minute if start is None else start
-        changes[minute] = dated[start].applied_to(_rates_at(changes, minute), zone)
-        plan.append((start, changes[minute]))
+    plan = make_plan(changes, next_minute, edits)
+    known = {name for rates in changes.values() for name in rates["campaigns"]}
+    if not verbatim and (new := {name for rates in plan.steps.values() for name in rates["campaigns"]} - known):
+        active = await _active_campaigns(client, advertiser)
+        refuse_lookalikes(edits[0].source, new, known)
+        refuse_lookalikes(edits[0].source, new - active, active)
     return plan
 
 
+async def _active_campaigns(client: AsyncClient, advertiser: str) -> set[str]:
+    async def counts(start: int, end: int) -> Any:
+        query = {"advertiser": advertiser, "from": format_minute(start), "to": format_minute(end), "step": "total"}
+        return await client.call("GET", "/v1/counts", query=query)
+
+    now = now_ms() // MINUTE_MS
+    # An hour above the floor, which may rise meanwhile.
+    start = max(now - TRAFFIC_DAYS * DAY_MINUTES, parse_minute((await counts(now, now + 1))["floor"]) + 60)
+    return set((await counts(min(start, now), now + 1))["windows"][0]["campaigns"])
+
+
+async def _rated(client: AsyncClient) -> set[str]:
+    listing = await client.call("GET", "/v1/advertisers", query={"rates": "true"})
+    return {each["advertiser"] for each in listing["advertisers"]}
+
+
 async def _carry_out(client: AsyncClient, advertiser: str, plan: Plan) -> None:
-    for start, rates in plan:
+    for start, rates in plan.steps.items():
         await client.set_rates(advertiser, cast(Rates, rates), None if start is None else format_minute(start))
+    for text in plan.notes:
+        note(text)
 
 
 async def _load(client: AsyncClient, edits: list[Edit], args: argparse.Namespace) -> int:
@@ -109,11 +130,10 @@ async def _load(client: AsyncClient, edits: list[Edit], args: argparse.Namespace
     own: dict[str, list[Edit]] = defaultdict(list)
     for edit in edits:
         own[edit.advertiser].append(edit)
-    listing = await client.call("GET", "/v1/advertisers", query={"rates": "true"})
-    rated = {each["advertiser"] for each in listing["advertisers"]}
+    rated = await _rated(client)
     if not args.verbatim:
         refuse_lookalikes(args.file, own.keys() - rated, rated)
-    plans, failed = await for_each("checking", own, lambda name: _plan(client, name, own[name]))
+    plans, failed = await for_each("checking", own, lambda name: _plan(client, own[name], args.verbatim))
     done: dict[str, None] = {}
     if not failed:
         done, failed = await for_each("setting", plans, lambda name: _carry_out(client, name, plans[name]))
@@ -128,12 +148,20 @@ async def _load(client: AsyncClient, edits: list[Edit], args: argparse.Namespace
     return 1 if failed else 0
 
 
-def _changes(answer: Json) -> dict[int, Json]:
+def _changes(answer: Json) -> Changes:
     return {parse_minute(each["from"] or 0): each["rates"] for each in answer["history"]}
 
 
-def _rates_at(changes: dict[int, Json], minute: int) -> Json:
-    return changes.get(max((start for start in changes if start <= minute), default=0), {})
+def author(change: Json) -> str:
+    name, token = change["by"]["name"], f"token {change['by']['id']}"
+    return f"{name} ({token})" if name else token
+
+
+async def zone_of(client: AsyncClient, advertiser: str) -> str:
+    """From the last rates, since the next minute has none if the first are dated into the future."""
+    path = f"/v1/advertisers/{segment(advertiser)}/rates/history"
+    answer = await client.call("GET", path, query={"from": format_minute(END_OF_TIME)})
+    return str(answer["history"][-1]["rates"]["tz"])
 
 
 def _table(history: list[Json]) -> Iterator[tuple[Any, ...]]:

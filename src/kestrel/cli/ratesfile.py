@@ -8,25 +8,28 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from datetime import date
 from decimal import Decimal
+from itertools import zip_longest
 from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec import Struct
 
-from kestrel import limits
 from kestrel.billing.money import Rates
 from kestrel.cli.documents import read_document
 from kestrel.errors import Invalid
+from kestrel.http.tokens import check_name
 from kestrel.loading.rows import column_key
 from kestrel.names import clean_name
 
 EXAMPLE = '{"currency": "USD", "cpm": "2.50", "campaigns": {"c1": {"cpc": "0.55"}}}'
 MANY_EXAMPLE = '{"acme": {"currency": "USD", "cpm": "2.50"}, "globex": {"currency": "EUR", "cpc": "0.40"}}'
-COLUMNS = ("advertiser", "campaign", "from", "currency", "tz", "cpm", "cpc")
+PRICES = ("cpm", "cpc")
+COLUMNS = ("advertiser", "campaign", "from", "currency", "tz", *PRICES)
 _REMARKS = ("note", "notes", "comment", "comments", "remark", "remarks")
 """Columns that are ignored. Any other might be a price or a date under a wrong name."""
 _TITLE_LINES = 20
+_NAMED = 5
 _MANGLED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d+|\d+[.,]0+")
 
 Json = dict[str, Any]
@@ -46,24 +49,54 @@ class Edit(Struct):
     flags: Json = {}
     """What the command line names. It wins over the values."""
 
+    blank: dict[str, str] = {}
+    """Where a table has an empty cell for `cpm` or `cpc`."""
+
+    @property
+    def named(self) -> Json:
+        return merge(self.values, self.flags)
+
     def applied_to(self, before: Json, zone: str) -> Json:
         """Raises `Invalid` unless the result is a valid set of rates."""
-        rates = (self.values if self.replaces else _merge(before, self.values)) | {"tz": zone}
         try:
-            if "currency" not in rates | self.flags:
+            if "currency" not in ({} if self.replaces else before) | self.values | self.flags:
                 raise Invalid(f"{self.advertiser} needs a currency, such as --currency USD")
             msgspec.convert({"currency": ""} | self.values, Rates)
-            rates = _merge(rates, self.flags)
+            rates = merge({} if self.replaces else before, self.named) | {"tz": zone}
             msgspec.convert(rates, Rates).check()
-            for name in self.advertiser, *rates["campaigns"]:
-                if not 1 <= len(name.encode(errors="surrogatepass")) <= limits.NAME_BYTES:
-                    raise Invalid(f"the name {name[:64]!r} must be text of 1 to {limits.NAME_BYTES} bytes")
-        except (Invalid, msgspec.ValidationError) as error:
+            check_name(self.advertiser, "the advertiser")
+            self._check_currency(before, rates["currency"])
+        except (Invalid, msgspec.ValidationError, UnicodeEncodeError) as error:
             raise Invalid(f"{self.source}: {error}") from None
+        for name in sorted(self.blank.keys() - rates.keys()):
+            raise Invalid(
+                f"{self.blank[name]}: {name} is empty, and {self.advertiser} has none yet; write 0 if that is free"
+            )
         return rates
 
+    def _check_currency(self, before: Json, currency: str) -> None:
+        """A price of 0.55 dollars must not become one of 0.55 yen. Only a default price of zero is the same in both."""
+        if (written := self.values.get("currency", currency)) != currency:
+            raise Invalid(f"its prices are in {written}, so --currency {currency} can't apply to them")
+        if before.get("currency", currency) == currency:
+            return
+        named, own = self.named, self.named["campaigns"]
+        lacking = [f"the {name}" for name in PRICES if Decimal(before.get(name, 0)) and name not in named]
+        lacking += [
+            f"the {name} of campaign {campaign!r}"
+            for campaign, prices in before["campaigns"].items()
+            for name in prices
+            if name not in own.get(campaign, ()) and not (self.replaces and campaign in own)
+        ]
+        if lacking:
+            more = f" and {len(lacking) - _NAMED:,} more" if len(lacking) > _NAMED else ""
+            raise Invalid(
+                f"{self.advertiser} changes from {before['currency']} to {currency}, but {', '.join(lacking[:_NAMED])}"
+                f"{more} would have no price in {currency}; give every price again, in one command or one --file"
+            )
 
-def _merge(rates: Json, changes: Json) -> Json:
+
+def merge(rates: Json, changes: Json) -> Json:
     own = rates.get("campaigns", {})
     changed = {name: own.get(name, {}) | prices for name, prices in changes.get("campaigns", {}).items()}
     return rates | changes | {"campaigns": own | changed}
@@ -154,11 +187,12 @@ def _read_table(name: str, only: str | None, verbatim: bool) -> list[Edit]:
         campaign = row.pop("campaign", None)
         if advertiser is None or only not in (None, advertiser):
             raise Invalid(f"{source} names no advertiser" if only is None else f"{source} is not for {only}")
-        if not (row.keys() & {"cpm", "cpc"} if campaign else row):
+        if not (row.keys() & {*PRICES} if campaign else row):
             raise Invalid(f"{source} has no price")
-        values = edits.setdefault((advertiser, start), Edit(advertiser, start or None, {}, False, source)).values
+        edit = edits.setdefault((advertiser, start), Edit(advertiser, start or None, {}, False, source))
+        values, edit.blank = edit.values, dict.fromkeys(cells.keys() & {*PRICES} - row.keys(), source) | edit.blank
         for column, text in row.items():
-            is_own = campaign and column in ("cpm", "cpc")
+            is_own = campaign and column in PRICES
             target = values.setdefault("campaigns", {}).setdefault(campaign, {}) if is_own else values
             if target.setdefault(column, text) != text:
                 raise Invalid(f"{source} has {column} {text!r}, but an earlier row has {target[column]!r} for the same")
@@ -178,7 +212,7 @@ def _rows(name: str) -> Iterator[tuple[str, dict[str, str]]]:
             source = f"{name}, line {skipped + reader.line_num}"
             if any(cell.strip() for at, cell in enumerate(cells) if at >= len(columns) or not columns[at]):
                 raise Invalid(f"{source} has a cell without a column; write prices with a point, like 2.50")
-            row = {column: cell for column, cell in zip(columns, cells, strict=False) if column in COLUMNS}
+            row = {column: cell for column, cell in zip_longest(columns, cells, fillvalue="") if column in COLUMNS}
             if any(map(str.strip, row.values())):
                 yield source, row
     except (UnicodeDecodeError, csv.Error) as error:
