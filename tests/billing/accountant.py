@@ -1,22 +1,20 @@
 """Bills one partition without a cluster, through the real jobs, records and files."""
 
+import json
 from collections import Counter
 from decimal import Decimal
+from typing import Any
 
-from kestrel.billing import charges, ledger
-from kestrel.billing.books import SHARED, Invoice, Period, View, books_of, epoch_key
-from kestrel.billing.filing import file_books, plan_filing
-from kestrel.billing.jobs import (
-    Draft,
-    Drafting,
-    read_invoices,
-    read_tariff,
-    recount_billable,
-    write_invoices,
-    write_revision,
-)
+import msgspec
+
+from kestrel.billing import charges, documents, ledger
+from kestrel.billing.books import SHARED, Invoice, Period, View, books_of, epoch_key, invoice_id
+from kestrel.billing.drafting import Drafting, Pricing, book_invoice, book_rates, draft_invoices
+from kestrel.billing.filing import file_books, plan_filing, release_blocks
 from kestrel.billing.money import Rates
 from kestrel.billing.stored import decode, encode
+from kestrel.billing.tariff import read_tariff
+from kestrel.billing.verifying import recount_billable
 from kestrel.counting.epoch import Epoch
 from kestrel.timeline.records import Book, Filed
 from tests.serving.world import World
@@ -25,42 +23,47 @@ USD = Rates("USD", cpm="2500", cpc="0.405")
 
 
 class Accountant:
-    def __init__(self, world: World, advertiser: str = "a1", rates: Rates = USD) -> None:
+    def __init__(self, world: World, advertiser: str = "a1", rates: Rates = USD, start: int | None = None) -> None:
         self.world = world
         self.advertiser = advertiser
-        self.set_rates(rates)
+        self.set_rates(rates, start)
 
     @property
     def issued(self) -> list[Invoice]:
-        invoices = read_invoices(self.world.store, View.of(self.world.timeline, self.advertiser), Invoice)
+        invoices = View.of(self.world.timeline, self.advertiser).invoices(self.world.store, Invoice)
         return sorted(invoices.values(), key=lambda invoice: invoice.number)
 
     def revision(self, rates: Rates, start: int | None = None) -> Book | None:
         timeline = self.world.timeline
-        books = View.of(timeline, self.advertiser)
-        revision = write_revision(self.world.store, books, rates, start, timeline.time, timeline.floor)
-        return revision and Book(self.advertiser, books.version, revision.key, encode(revision), start)
+        pricing = Pricing(0, View.of(timeline, self.advertiser), None, timeline.time, True, timeline.floor)
+        body = msgspec.to_builtins(rates) | ({} if start is None else {"from": start * 60_000})
+        return book_rates(self.world.store, pricing, msgspec.json.encode(body)).record
 
     def set_rates(self, rates: Rates, start: int | None = None) -> None:
         if record := self.revision(rates, start):
             assert self.world.propose(record)
 
-    def draft(self, period: Period | str) -> tuple[Draft, Book]:
+    def draft(self, period: Period | str) -> tuple[Invoice, Book | None]:
         """Of the next invoice to issue, which may not yet be the period's own."""
         timeline = self.world.timeline
         job = Drafting.of(timeline, 0, self.advertiser, period)
-        draft = write_invoices(self.world.store, job)[0]
+        booking = book_invoice(self.world.store, job, dry_run=False, shows_author=False)
         for _, epoch in timeline.schedule:
-            if epoch.number in draft.unpinned:
+            if epoch.number in booking.unpinned:
                 self._write(SHARED, epoch_key(epoch.number), encode(epoch))
-        return draft, Book(self.advertiser, job.books.version, draft.key, draft.value, draft.start)
+        return next(iter(draft_invoices(self.world.store, job)[0].values())), booking.record
 
     def issue(self, start: int, end: int) -> Invoice:
         while True:
-            draft, record = self.draft((start, end))
-            assert draft.start is None or self.world.propose(record)
-            if not (invoice := decode(draft.value, Invoice)).only_adjusts:
+            invoice, record = self.draft((start, end))
+            assert record is None or self.world.propose(record)
+            if not invoice.only_adjusts:
                 return invoice
+
+    def shown(self, invoice: Invoice) -> dict[str, Any]:
+        """As the API gives it."""
+        books, name = View.of(self.world.timeline, self.advertiser), invoice_id(0, self.advertiser, *invoice.period)
+        return dict(json.loads(b"".join(documents.invoice(self.world.store, books, name, invoice, shows_author=False))))
 
     def prepare_filing(self) -> Filed | None:
         job = plan_filing(self.world.timeline, 0)
@@ -69,6 +72,8 @@ class Accountant:
     def file(self) -> None:
         if record := self.prepare_filing():
             assert self.world.propose(record)
+        if release := release_blocks(self.world.timeline):
+            assert self.world.propose(release)
 
     def billed(self, start: int) -> Counter[tuple[str, str]]:
         billed: Counter[tuple[str, str]] = Counter()

@@ -12,9 +12,8 @@ from msgspec.structs import replace
 from kestrel.billing.books import Charge, Heading, Invoice, View, books_of, invoice_id
 from kestrel.billing.charges import price
 from kestrel.billing.filing import plan_filing
-from kestrel.billing.jobs import read_invoices
 from kestrel.billing.stored import encode
-from kestrel.billing.tariff import Revision, Tariff
+from kestrel.billing.tariff import read_tariff
 from kestrel.timeline.prefix import Books
 from kestrel.timeline.records import Book
 from kestrel.timeline.timeline import Timeline
@@ -42,7 +41,7 @@ def describe(label: str, timeline: Timeline) -> None:
 def main(folder: Path) -> None:
     world, draw = World(folder, 0), random.Random(0)
     timeline, clerks = world.timeline, [Accountant(world, f"advertiser-{n}") for n in range(ADVERTISERS)]
-    tariff = Tariff([Revision(1, 0, 0, USD, 2)])
+    tariff = read_tariff(world.store, View.of(timeline, clerks[0].advertiser))
     unfiled = {name: Books(1, dict(books.entries)) for name, books in timeline.books.items()}
     slowest = 0.0
     for month in range(MONTHS):
@@ -63,7 +62,7 @@ def main(folder: Path) -> None:
     volumes, view = timeline.select("books"), View.of(timeline, "advertiser-7")
     print(f"{len(volumes)} files of {sum(file.size for file in volumes):,} bytes; slowest filing {slowest:.1f} s")
     print("looking for entries to file:", milliseconds(lambda: plan_filing(timeline, 0)))
-    print("listing one advertiser's invoices:", milliseconds(lambda: read_invoices(world.store, view, Heading)))
+    print("listing one advertiser's invoices:", milliseconds(lambda: view.invoices(world.store, Heading)))
 
 
 if __name__ == "__main__":

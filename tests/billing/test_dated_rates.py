@@ -2,19 +2,23 @@
 
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.billing import money
-from kestrel.billing.books import Invoice, View
+from kestrel.billing import filing, money
+from kestrel.billing.books import SHARED, Invoice, View
 from kestrel.billing.estimates import Change, price_preview
+from kestrel.billing.indexes import read_owner
 from kestrel.billing.money import CampaignRates, Rates
+from kestrel.billing.stored import DATED
 from kestrel.counting.epoch import Epoch, Rules
-from kestrel.errors import Expired, Invalid
+from kestrel.errors import Conflict, Expired, Invalid
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.slowpath.replay import count_range
-from kestrel.timeline.records import Activate, BeginEpoch, Staged
+from kestrel.timeline.prefix import Books
+from kestrel.timeline.records import Activate, BeginEpoch, Staged, encode_record
 from tests.billing.accountant import Accountant
 from tests.billing.test_ledger import age, busy_world
 from tests.serving.world import START, World
@@ -26,8 +30,8 @@ FIRST = START - 30
 class Shop(Accountant):
     """An advertiser whose every event is sent by hand."""
 
-    def __init__(self, folder: Path, rates: Rates = CHEAP) -> None:
-        super().__init__(World(folder, 0), rates=rates)
+    def __init__(self, folder: Path, rates: Rates = CHEAP, start: int | None = None, retention: int = 100_000) -> None:
+        super().__init__(World(folder, 0, retention), rates=rates, start=start)
         self._sent, self._billed_until = 0, START - 20
 
     def send(self, count: int, minute: int, kind: str = "click", campaign: str = "c1", publisher: str = "p") -> None:
@@ -75,6 +79,71 @@ def test_a_price_lasts_until_the_next_later_change_and_a_campaign_has_a_line_for
     shop.set_rates(replace(DEAR, campaigns={"c2": CampaignRates(cpc="1")}), FIRST + 1)
     expected = [("c1", 3, "0.40", "1.20"), ("c1", 3, "4.00", "12.00"), ("c2", 6, "1", "6.00")]
     assert lines(shop.issue(FIRST, FIRST + 6)) == expected
+
+
+def test_first_rates_with_a_date_leave_earlier_traffic_unpriced_until_rates_are_dated_into_it(tmp_path: Path) -> None:
+    shop = Shop(tmp_path, start=FIRST + 2)
+    for minute in range(FIRST, FIRST + 3):
+        shop.send(10, minute)
+    invoice = shop.issue(FIRST, FIRST + 3)
+    assert lines(invoice) == [("c1", 20, None, "0.00"), ("c1", 10, "0.40", "4.00")]
+    unpriced = {"campaign": "c1", "impressions": 0, "clicks": 20, "amount": "0.00", "unpriced": True}
+    assert shop.shown(invoice)["lines"][0] == unpriced
+    shop.send(1, FIRST)
+    assert shop.adjustments() == [("c1", 0, 1, "0.00", "amendment")]
+    shop.set_rates(DEAR, FIRST + 1)
+    assert shop.adjustments() == [("c1", 0, 0, "40.00", "rates")]
+    with pytest.raises(Conflict, match="in USD, and that can't change"):
+        shop.set_rates(Rates("EUR", cpc="1"), FIRST)
+
+
+def test_an_unpriced_period_keeps_its_currency_when_earlier_rates_come_in_another(tmp_path: Path) -> None:
+    shop = Shop(tmp_path, start=START)
+    shop.send(1, FIRST)
+    shop.issue(FIRST, FIRST + 1)
+    shop.set_rates(Rates("JPY", cpc="50"), FIRST + 1)
+    shop.send(1, FIRST)
+    shop.send(1, FIRST + 1)
+    shop.issue(FIRST + 1, FIRST + 2)
+    totals = [(each.currency, each.total, len(each.adjustments)) for each in shop.issued]
+    assert totals == [("USD", "0.00", 0), ("USD", "0.00", 1), ("JPY", "50", 0)]
+
+
+def test_first_rates_of_release_0_2_still_apply_to_all_traffic(tmp_path: Path) -> None:
+    shop = Shop(tmp_path)
+    stored = DATED + msgspec.msgpack.encode((1, FIRST + 1, 0, {"currency": "USD", "cpc": "2"}, 2))
+    shop.world.timeline.books["a1"] = Books(1, {"rates": stored})
+    shop.send(1, FIRST)
+    shop.send(1, FIRST + 1)
+    shop.set_rates(DEAR, FIRST + 1)
+    assert lines(shop.issue(FIRST, FIRST + 2)) == [("c1", 1, "2", "2.00"), ("c1", 1, "4.00", "4.00")]
+
+
+def test_large_rates_and_invoices_stay_out_of_the_log_and_equal_prices_are_stored_once(tmp_path: Path) -> None:
+    campaigns = {f"campaign-{n}": CampaignRates(cpc=f"{n}.5") for n in range(10_000)}
+    shop = Shop(tmp_path, replace(CHEAP, campaigns=campaigns))
+    timeline, click = shop.world.timeline, {"type": "click", "advertiser": "a1", "time": FIRST * MINUTE_MS}
+    shop.world.accept([click | {"id": name, "campaign": name} for name in campaigns])
+    shop.world.settle()
+    again = shop.revision(replace(DEAR, campaigns=dict(reversed(campaigns.items()))), FIRST + 1)
+    assert again and not again.files and shop.world.propose(again)
+    invoice, record = shop.draft((FIRST, FIRST + 2))
+    assert record and len(encode_record(record)) < 1000 and shop.world.propose(record)
+    assert len(timeline.snapshot().state) < 5000
+    assert (invoice.total, shop.issued) == ("50000000.00", [invoice])
+    assert shop.shown(invoice)["rates"]["campaigns"]["campaign-7"] == {"cpc": "7.5"}
+    assert read_owner(shop.world.store, View.of(timeline, SHARED), record.key) == "a1"
+
+
+def test_the_files_of_many_large_entries_are_merged(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("kestrel.billing.drafting.LOGGED_BYTES", 100)
+    shop = Shop(tmp_path)
+    shop.send(1, FIRST)
+    for minute in range(FIRST, FIRST + 25):
+        shop.issue(minute, minute + 1)
+        shop.file()
+    assert len(shop.world.timeline.select("books")) < filing.LOOSE_VOLUMES
+    assert (len(shop.issued), shop.prepare_filing()) == (25, None)
 
 
 def test_rounding_never_adds_up(tmp_path: Path) -> None:

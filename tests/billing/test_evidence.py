@@ -12,10 +12,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from kestrel.billing import endpoints, evidence, leader
-from kestrel.billing.books import Invoice, invoice_id
+from kestrel.billing import evidence
 from kestrel.billing.money import CampaignRates, Rates
-from kestrel.billing.stored import encode
 from kestrel.cli.evidence import Sums, periods_of
 from kestrel.errors import KestrelError
 from kestrel.settings import DAY_MINUTES
@@ -27,11 +25,6 @@ from tests.serving.world import HISTORY, START, World
 from tests.storage.test_lost_files import delete_everywhere, names
 
 HOUR = 60 * MINUTE
-
-
-def described(invoice: Invoice) -> dict:
-    name = invoice_id(0, "a1", *invoice.period)
-    return json.loads(endpoints._describe(0, leader.Stored("a1", name, encode(invoice))).body)
 
 
 def records_of(world: World, invoice: dict, period: dict) -> pa.Table:
@@ -64,7 +57,10 @@ def test_evidence_adds_up_and_never_changes(tmp_path: Path, seed: int, monkeypat
         rates = Rates("USD", cpm=str(1000 * number), cpc="0.4", campaigns={"c1": CampaignRates(cpc=str(number))})
         for minute in START - HISTORY, world.random.randrange(START + 5, max(START + 9, start)):
             accountant.set_rates(rates, minute)
-        invoice, start = described(accountant.issue(start, world.timeline.exact_until)), world.timeline.exact_until
+        invoice, start = (
+            accountant.shown(accountant.issue(start, world.timeline.exact_until)),
+            world.timeline.exact_until,
+        )
         causes.update(cause for each in invoice["adjustments"] for cause in each["causes"])
         for period in periods_of(invoice):
             at_issue.append((invoice, period, records_of(world, invoice, period)))

@@ -8,10 +8,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from kestrel.billing import filing, jobs, ledger
+from kestrel.billing import filing, ledger
 from kestrel.billing.books import Heading, Invoice, Line
 from kestrel.billing.money import CampaignRates, Rates
-from kestrel.billing.stored import decode
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.errors import Conflict, Expired
 from kestrel.settings import MINUTE_MS
@@ -81,11 +80,11 @@ def check_books(clerk: Accountant, truth: Truth, prices: Prices | None = None) -
     assert Decimal(issued[-1].total) == sum(Decimal(line.amount) for charge in charges for line in charge.lines)
 
 
-def change_prices(clerk: Accountant, prices: Prices) -> None:
+def change_prices(clerk: Accountant, prices: Prices, tz: str = "UTC") -> None:
     """From the next minute, from the minute of another change, or from any other, past or future."""
     draw, floor, now = clerk.world.random, clerk.world.timeline.floor, clerk.world.now // MINUTE_MS
     cpm, cpc, own = draw.choice(("2.50", "2.5", "7", "1234.5")), *(f"0.{draw.randint(1, 999):03}" for _ in range(2))
-    rates = Rates("USD", cpm=cpm, cpc=draw.choice(("0.405", cpc)), campaigns={"c2": CampaignRates(cpc=own)})
+    rates = Rates("USD", tz, cpm=cpm, cpc=draw.choice(("0.405", cpc)), campaigns={"c2": CampaignRates(cpc=own)})
     anywhere, again = draw.randint(max(floor, START - HISTORY), now + 5), max(floor, draw.choice([*prices.changes]))
     start = draw.choice((None, anywhere, anywhere, again))
     clerk.set_rates(rates, start)
@@ -99,7 +98,7 @@ def test_all_that_was_billed_for_a_period_equals_its_exact_counts_at_its_dated_p
 ) -> None:
     """One advertiser is billed in every round, one now and then, and one only at the start and the end."""
     monkeypatch.setattr(filing, "UNFILED_BYTES", 600)
-    monkeypatch.setattr(jobs, "_PARTS_IN_READ", 5)
+    monkeypatch.setattr("kestrel.billing.periods._PARTS_IN_READ", 5)
     world = World(tmp_path, seed, retention)
     truth, timeline, draw = Truth(world), world.timeline, world.random
     clerks = [Accountant(world, advertiser) for advertiser in ADVERTISERS]
@@ -212,7 +211,7 @@ def test_counts_that_change_while_an_invoice_is_drafted_go_on_the_next(tmp_path:
     world.compact()
     assert world.propose(record)
     assert not world.propose(record)
-    assert clerk.differences(decode(draft.value, Invoice)) == []
+    assert clerk.differences(draft) == []
     assert clerk.issue(START, START + 1).adjustments
     check_books(clerk, truth)
 
@@ -272,7 +271,7 @@ def test_late_events_in_an_old_currency_do_not_hold_up_the_invoice_that_was_aske
         amend(clerk.world)
         draft, record = clerk.draft((START, START + 1))
         assert clerk.world.propose(record)
-        assert decode(draft.value, Invoice).only_adjusts == only_adjusts
+        assert draft.only_adjusts == only_adjusts
     assert len(clerk.issued[-1].other_currencies) == 1
 
 
@@ -300,8 +299,8 @@ def test_a_month_billed_by_its_dates_is_still_met_after_a_change_of_zone(tmp_pat
     clerk = Accountant(busy_world(tmp_path, retention_minutes=200_000), rates=Rates("USD", "Asia/Tokyo"))
     november = clerk.issue(*ledger.period_of_month("2026-11", "Asia/Tokyo", []))
     clerk.set_rates(USD)
-    assert decode(clerk.draft("2026-11")[0].value, Invoice) == november
-    assert decode(clerk.draft("2026-12")[0].value, Invoice).start == november.end
+    assert clerk.draft("2026-11")[0] == november
+    assert clerk.draft("2026-12")[0].start == november.end
 
 
 def test_a_month_begins_after_the_short_invoices_that_settled_a_currency() -> None:

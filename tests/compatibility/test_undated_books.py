@@ -104,6 +104,6 @@ def test_an_old_invoice_keeps_the_minor_unit_of_its_total(monkeypatch, amount, i
     rates, charge = {"currency": "HUF", "cpc": "10.25"}, (10, 20, [(10, 20, 1)], [("c1", 0, 1, amount)])
     stored = {"rates": rates, "inv-0-0": (1, 10, 20, None, 0, "HUF", amount, 7, rates, charge, [])}
     entries = {key: UNDATED + msgspec.msgpack.encode(value) for key, value in stored.items()}
-    (invoice,), tariff = invoices_in(entries, Invoice).values(), tariff_in(entries)
+    (invoice,), tariff = invoices_in(entries, Invoice).values(), tariff_in(entries, entries.__getitem__)
     assert ledger.differences(invoice, invoice.charge, tariff, [invoice], {10: {"c1": (0, 1)}}) == []
     assert tariff.at(30).digits == 2 - installed

@@ -2,17 +2,25 @@
 
 import asyncio
 import contextlib
+import json
+import re
 from collections import Counter, defaultdict
 
-from kestrel.billing.books import Invoice, invoice_id
 from kestrel.billing.leader import Issue, SetRates, Verify
-from kestrel.billing.money import Rates
-from kestrel.billing.stored import decode
 from kestrel.counting.decode import partition_of
-from kestrel.errors import Expired, KestrelError
+from kestrel.errors import Conflict, Expired, KestrelError
+from kestrel.times import parse_minute
 from tests.simulator.clients import ADVERTISERS, HISTORY_MINUTES, believed_leader
 from tests.simulator.oracle import require
 from tests.simulator.process import call
+
+
+def set_rates(partition, advertiser, **prices):
+    return SetRates(partition, advertiser, json.dumps({"currency": "USD", **prices}).encode())
+
+
+def period_of(part):
+    return parse_minute(part["from"]), parse_minute(part["to"])
 
 
 class Biller:
@@ -26,42 +34,62 @@ class Biller:
     async def run(self):
         world = self.world
         minute = world.start_ms // 60_000 - HISTORY_MINUTES + 1
+        period = minute, minute + 1
         while True:
             await asyncio.sleep(world.random.uniform(0, 20))
             with contextlib.suppress(KestrelError):
-                rates = Rates("USD", cpm=str(world.random.randint(1, 9)), cpc="0.40")
-                await self._ask(SetRates(self.number, self.advertiser, rates))
+                cpm = str(world.random.randint(1, 9))
+                await self.ask(set_rates(self.number, self.advertiser, cpm=cpm, cpc="0.40"))
                 # A request whose answer was lost is repeated, so that every invoice is seen, and in order.
-                with contextlib.suppress(Expired):
-                    self._check(minute, await self._issue(minute))
-                minute += 1
+                try:
+                    with contextlib.suppress(Expired):
+                        self._check(await self._issue(period))
+                    period = period[1], period[1] + 1
+                except Conflict as error:
+                    if day := re.search(r"splits (\S+) to (\S+),", str(error)):
+                        period = min(period[0], parse_minute(day[1])), max(period[1], parse_minute(day[2]))
 
     async def verify(self):
         """On the healed cluster: each invoice is unchanged, and the newest agrees with the raw log."""
         leader = self.world.routes[self.number].leader
-        for minute, invoice in self.invoices.items():
-            require(await self._issue(minute, leader) == invoice, "P6: an invoice has changed", invoice)
-        for minute in list(self.invoices)[-1:]:
+        for period, invoice in self.invoices.items():
+            require(await self._issue(period, leader) == invoice, "P6: an invoice has changed", invoice)
+        for invoice in list(self.invoices.values())[-1:]:
             with contextlib.suppress(Expired):
-                name = invoice_id(self.number, self.advertiser, minute, minute + 1)
-                verdict = await self._ask(Verify(self.number, name), leader, 60)
-                require(verdict.total_is_right and not verdict.differences, "P3: an invoice fails its check", verdict)
+                verdict = await self.ask(Verify(self.number, invoice["id"]), leader, 60)
+                require(verdict["ok"], "P3: an invoice fails its check", verdict)
 
-    async def _ask(self, request, node=None, timeout=2.5):
-        return await call(self.world, "client", node or believed_leader(self.world, self.number), request, timeout)
+    async def ask(self, request, node=None, timeout=2.5):
+        node = node or believed_leader(self.world, self.number)
+        return json.loads((await call(self.world, "client", node, request, timeout)).first)
 
-    async def _issue(self, minute, node=None):
-        return decode((await self._ask(Issue(self.number, self.advertiser, (minute, minute + 1)), node)).value, Invoice)
+    async def _issue(self, period, node=None):
+        return await self.ask(Issue(self.number, self.advertiser, period), node)
 
-    def _check(self, minute, invoice):
+    def _check(self, invoice):
         """All that was billed for a period equals a recount at the newest invoice that mentions it."""
-        oracle = self.world.oracle
-        self.invoices[minute] = invoice
-        for charge in invoice.charge, *invoice.adjustments:
-            billed, [(_, _, epoch)] = self.billed[charge.start], charge.epochs
-            for line in charge.lines:
-                billed.update({(line.campaign, 0): line.impressions, (line.campaign, 1): line.clicks})
-            counts = oracle.recount(self.number, self.advertiser, charge.start, epoch, invoice.position)
-            due = Counter({(campaign, kind): tally[kind] for campaign, tally in counts.items() for kind in (0, 1)})
+        self.invoices[period_of(invoice)] = invoice
+        lines = {period_of(invoice): invoice["lines"]}
+        for line in invoice["adjustments"]:
+            lines.setdefault(period_of(line), []).append(line)
+        for period, own in lines.items():
+            billed = self.billed[period]
+            for line in own:
+                billed.update({(line["campaign"], 0): line["impressions"], (line["campaign"], 1): line["clicks"]})
+            first = max(period[0], self.world.start_ms // 60_000 - 2 * HISTORY_MINUTES)
+            due = sum((self._due(invoice, minute) for minute in range(first, period[1])), Counter())
             require(billed == due, "P3: what was billed differs from a recount", invoice, billed, due)
-        oracle.seen.update(invoices=1, adjustments=len(invoice.adjustments))
+        self.world.oracle.seen.update(invoices=1, adjustments=len(lines) - 1)
+
+    def _due(self, invoice, minute):
+        """Expired minutes without valid events are in no basis, so some epoch must leave such a minute with none."""
+        oracle = self.world.oracle
+
+        def valid(epoch, position):
+            counts = oracle.recount(self.number, self.advertiser, minute, epoch, position)
+            return +Counter({(campaign, kind): tally[kind] for campaign, tally in counts.items() for kind in (0, 1)})
+
+        for part in invoice["basis"]:
+            if minute in range(*period_of(part)):
+                return valid(part["epoch"], part["position"])
+        return min((valid(epoch, float("inf")) for epoch in oracle.rules), key=Counter.total)

@@ -5,12 +5,11 @@ from unittest.mock import patch
 
 import pytest
 
-from kestrel.billing.leader import Issue, SetRates, Verify
-from kestrel.billing.money import Rates
+from kestrel.billing.leader import Issue, Verify
 from kestrel.counting.epoch import Rules
 from kestrel.settings import MINUTE_MS
 from tests.simulator.analyst import Analyst
-from tests.simulator.billing import Biller
+from tests.simulator.billing import Biller, set_rates
 from tests.simulator.clients import Sender
 from tests.simulator.run import simulate
 from tests.simulator.test_hard_times import leading, soon
@@ -21,7 +20,7 @@ def test_its_epochs_are_pinned_together_unless_they_are_too_large(most_bytes, re
     async def story(world):
         analyst, biller, start = Analyst(world), Biller(world), world.start_ms // MINUTE_MS
         await asyncio.sleep(5)
-        await biller._ask(SetRates(biller.number, biller.advertiser, Rates("USD", cpm="2")))
+        await biller.ask(set_rates(biller.number, biller.advertiser, cpm="2"))
         for number in range(4):
             analyst.create(rules=Rules((f"p{number}",)))
             await Sender(world).run(world.loop.time() + 2)
@@ -30,9 +29,9 @@ def test_its_epochs_are_pinned_together_unless_they_are_too_large(most_bytes, re
         await soon(lambda: timeline.exact_until > timeline.schedule[-1][0], 120)
         period, before = (max(start, timeline.schedule[1][0]), timeline.exact_until), world.oracle.seen["Book"]
         with patch("kestrel.billing.leader._PINNED_BYTES", most_bytes):
-            stored = await biller._ask(Issue(biller.number, biller.advertiser, period))
+            invoice = await biller.ask(Issue(biller.number, biller.advertiser, period))
         assert world.oracle.seen["Book"] - before == records + 1
-        verdict = await biller._ask(Verify(biller.number, stored.name), timeout=60)
-        assert verdict.total_is_right and not verdict.differences and not verdict.expired
+        verdict = await biller.ask(Verify(biller.number, invoice["id"]), timeout=60)
+        assert verdict["ok"] and not verdict["expired"]
 
     simulate(0, story)

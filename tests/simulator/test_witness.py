@@ -1,15 +1,13 @@
 """Disks that go back together, clean stops, and a metadata store that takes no writes."""
 
 import asyncio
+import json
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
-from kestrel.billing.books import Invoice
-from kestrel.billing.leader import Issue, ListInvoices, SetRates
-from kestrel.billing.money import Rates
-from kestrel.billing.stored import decode
+from kestrel.billing.leader import Issue, ListInvoices
 from kestrel.cluster.rebuild import rebuild, versions_of
 from kestrel.cluster.records import ROUTES
 from kestrel.errors import Conflict, Unavailable
@@ -18,6 +16,7 @@ from kestrel.log.route import Route, Voter
 from kestrel.meta import codec
 from kestrel.meta.store import Item
 from kestrel.partition.submit import Archived
+from tests.simulator.billing import set_rates
 from tests.simulator.disasters import images_of, kill_all, restart_on
 from tests.simulator.disk import Image
 from tests.simulator.process import call
@@ -100,9 +99,7 @@ def test_an_invoice_is_answered_only_once_it_is_witnessed():
         scene = await settled(world)
         await scene.watch_until_exact()
         issue = Issue(scene.number, "acme", (scene.minute, scene.minute + 1))
-        await call(
-            world, "client", scene.leader.name, SetRates(scene.number, "acme", Rates("USD", cpm="1", cpc="1")), 5
-        )
+        await call(world, "client", scene.leader.name, set_rates(scene.number, "acme", cpm="1", cpc="1"), 5)
         world.meta_full = True
         for _ in range(2):
             with pytest.raises(Unavailable, match="witness"):
@@ -112,9 +109,9 @@ def test_an_invoice_is_answered_only_once_it_is_witnessed():
         await scene.send("b")
         with patch("kestrel.partition.witness.Witnessing.catch_up"):
             world.meta_full = False
-            invoice = decode((await call(world, "client", scene.leader.name, issue, 5)).value, Invoice)
+            invoice = json.loads((await call(world, "client", scene.leader.name, issue, 5)).first)
         books = leading(world, scene.number).timeline.books["acme"]
-        assert invoice.position < books.version <= world.witnesses[scene.number].position
+        assert invoice["basis"][0]["position"] < books.version <= world.witnesses[scene.number].position
 
     simulate(SEED, story)
 

@@ -15,7 +15,7 @@ import pytest
 from kestrel.archive.plain import Sample, recount_plainly
 from kestrel.audit import sampling, spotcheck
 from kestrel.audit.comparison import Evidence, compare
-from kestrel.billing.jobs import recount_billable
+from kestrel.billing.verifying import recount_billable
 from kestrel.counting import _native
 from kestrel.counting.epoch import Rules
 from kestrel.slowpath.raw import recount

@@ -3,20 +3,27 @@
 from __future__ import annotations
 
 from functools import partial
+from typing import TYPE_CHECKING
 
 import numpy as np
 from msgspec import Struct
 
 from kestrel.archive.block import read_range
 from kestrel.archive.series import split_key
+from kestrel.billing.books import books_of
 from kestrel.billing.money import RATES_KEY
+from kestrel.errors import NotFound
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.serving.windows import visible_blocks
+from kestrel.settings import END_OF_TIME
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
+
+if TYPE_CHECKING:
+    from kestrel.partition.partition import Partition
 
 
 class ListAdvertisers(Struct, frozen=True):
@@ -47,14 +54,26 @@ async def _list(node: Host, request: ListAdvertisers) -> Advertisers:
     partition = await source.confirmed(node, request.partition)
 
     async def counted() -> set[str]:
-        timeline = partition.timeline
-        names = set(source.fold_of(partition).table()["advertiser"].unique().to_pylist())
+        names, timeline = with_live_counts(partition, END_OF_TIME), partition.timeline
         blocks = visible_blocks(timeline, timeline.floor, timeline.exact_until)
         return names.union(await read_files(node, partition, "audit", blocks, named_in, blocks) if blocks else ())
 
     names = set() if request.only_rated else await with_new_snapshots(counted)
     rated = {name: True for name, books in partition.timeline.books.items() if RATES_KEY in books.entries}
     return Advertisers(dict.fromkeys(names, False) | rated)
+
+
+async def with_rates(node: Host, number: int, advertiser: str) -> Partition:
+    """The confirmed partition, if the advertiser has rates."""
+    partition = await source.confirmed(node, number)
+    if RATES_KEY not in books_of(partition.timeline, advertiser).entries:
+        raise NotFound(f"advertiser {advertiser} has no rates; an admin sets them with PUT")
+    return partition
+
+
+def with_live_counts(partition: Partition, end: int) -> set[str]:
+    """The advertisers with provisional counts before a minute."""
+    return {name for _, _, names in source.fold_of(partition).changed(until=end) for name in names}
 
 
 def named_in(store: FileStore, blocks: list[FileRef]) -> set[str]:

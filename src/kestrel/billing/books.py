@@ -9,6 +9,8 @@ from msgspec import Struct
 from kestrel.billing.money import Rates
 from kestrel.billing.stored import UNDATED, decode
 from kestrel.billing.volumes import LAST, read_volumes
+from kestrel.errors import Damaged, NotFound
+from kestrel.http.tokens import Author
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.prefix import Books
@@ -17,7 +19,7 @@ from kestrel.timeline.timeline import Timeline
 T = TypeVar("T")
 
 SHARED = ""
-"""No advertiser has this name. Its books hold each pinned epoch once, and the indexes of filed invoices."""
+"""No advertiser has this name. Its books hold each pinned epoch once, and the indexes of filed entries."""
 
 Period = tuple[int, int]
 Billable = Mapping[str, tuple[int, int]]
@@ -27,12 +29,15 @@ Epochs = tuple[tuple[int, int, int], ...]
 """(start, end, epoch) for each part of a period."""
 Cause = Literal["amendment", "epoch", "rates"]
 
-_INVOICE = "inv-"
-_FINAL = "final-"
+INVOICE = "inv-"
+FINAL = "final-"
 
 
 class Line(Struct, frozen=True, array_like=True, gc=False):
-    """A campaign's traffic at one price; or an adjustment, which has causes instead. Undated invoices have neither."""
+    """A campaign's traffic at one price; or an adjustment, which has causes instead.
+
+    Traffic from before the first rates has neither, and nor has any line of an undated invoice.
+    """
 
     campaign: str
     impressions: int
@@ -88,7 +93,7 @@ class Invoice(Heading, frozen=True, array_like=True):
     position: int
     """Every charge counts the log up to here."""
     rates: Rates
-    """Those of the period's last minute."""
+    """Those of the period's last minute, without their campaigns if it has a `table`."""
     charge: Charge
     adjustments: tuple[Charge, ...]
     """Each has the period of the invoice that it corrects."""
@@ -97,6 +102,13 @@ class Invoice(Heading, frozen=True, array_like=True):
     minor_unit: int | None = None
     other_currencies: tuple[tuple[str, str, str], ...] = ()
     """(id, currency, total) of the invoices that were issued with it, for adjustments in other currencies."""
+    table: str = ""
+    """As in `Revision`."""
+    by: Author | None = None
+    carried_until: int = 0
+    """The period's minutes before this are counted from the uninvoiced days in the books, and not from blocks."""
+    recountable: bool = True
+    """False if raw records of its period had expired when it was issued."""
 
     @property
     def digits(self) -> int:
@@ -105,7 +117,10 @@ class Invoice(Heading, frozen=True, array_like=True):
 
 
 class Count(Struct, frozen=True, array_like=True):
-    """A period's exact count. It is final, and kept in the books, once the whole period has expired."""
+    """A period's exact count. It is final, and kept in the books, once the whole period has expired.
+
+    The period is an invoice's, or the expired part of a local day that has none.
+    """
 
     start: int
     end: int
@@ -133,34 +148,45 @@ class View(Struct, frozen=True):
         volumes = timeline.select("books")
         return {name: cls(name, books.version, dict(books.entries), volumes) for name, books in timeline.books.items()}
 
-    def entries(self, store: FileStore, prefix: str = "") -> dict[str, bytes]:
-        filed = read_volumes(store, self.volumes, (self.advertiser, prefix), (self.advertiser, prefix + LAST))
-        return {key: value for (_, key), value in filed} | self.unfiled
+    def entries(self, store: FileStore, prefix: str) -> dict[str, bytes]:
+        return self.between(store, prefix, prefix + LAST)
+
+    def between(self, store: FileStore, low: str, high: str) -> dict[str, bytes]:
+        """The entries with keys in [low, high]."""
+        filed = read_volumes(store, self.volumes, (self.advertiser, low), (self.advertiser, high))
+        unfiled = {key: value for key, value in self.unfiled.items() if low <= key <= high}
+        return {key: value for (_, key), value in filed} | unfiled
 
     def get(self, store: FileStore, key: str) -> bytes | None:
         if key in self.unfiled:
             return self.unfiled[key]
-        place = self.advertiser, key
-        return dict(read_volumes(store, self.volumes, place, place)).get(place)
+        return self.between(store, key, key).get(key)
+
+    def need(self, store: FileStore, key: str) -> bytes:
+        if (value := self.get(store, key)) is None:
+            raise Damaged(f"the books lack the entry {key}")
+        return value
+
+    def invoices(self, store: FileStore, shape: type[T]) -> dict[str, T]:
+        return invoices_in(self.entries(store, INVOICE), shape)
 
     def holding(self, store: FileStore, keys: Set[str]) -> set[str]:
         """Those of the keys that it has, in one reading."""
-        low, high = (self.advertiser, min(keys, default="")), (self.advertiser, max(keys, default=""))
-        return ({key for (_, key), _ in read_volumes(store, self.volumes, low, high)} | self.unfiled.keys()) & keys
+        return self.between(store, min(keys, default=""), max(keys, default="")).keys() & keys
 
 
 def books_of(timeline: Timeline, advertiser: str) -> Books:
     """A copy, which later records leave alone."""
     books = timeline.books.get(advertiser, Books())
-    return Books(books.version, dict(books.entries))
+    return Books(books.version, dict(books.entries), books.size)
 
 
 def invoices_in(entries: Mapping[str, bytes], shape: type[T]) -> dict[str, T]:
-    return {key: decode(value, shape) for key, value in entries.items() if key.startswith(_INVOICE)}
+    return {key: decode(value, shape) for key, value in entries.items() if key.startswith(INVOICE)}
 
 
 def final_counts_in(entries: Mapping[str, bytes]) -> dict[Period, Count]:
-    counts = (_final_count(value) for key, value in entries.items() if key.startswith(_FINAL))
+    counts = (_final_count(value) for key, value in entries.items() if key.startswith(FINAL))
     return {(count.start, count.end): count for count in counts}
 
 
@@ -174,7 +200,7 @@ def _final_count(value: bytes) -> Count:
 def invoice_id(partition: int, advertiser: str, start: int, end: int) -> str:
     """It is also the invoice's key in the books. It names the partition, so that it can be found without a search."""
     digest = hashlib.blake2b(f"{start} {end} {advertiser}".encode(), digest_size=10).hexdigest()
-    return f"{_INVOICE}{partition}-{digest}"
+    return f"{INVOICE}{partition}-{digest}"
 
 
 def adjusting_id(partition: int, advertiser: str, number: int) -> str:
@@ -183,9 +209,13 @@ def adjusting_id(partition: int, advertiser: str, number: int) -> str:
 
 
 def partition_in(invoice: str) -> int | None:
-    number = invoice.removeprefix(_INVOICE).partition("-")[0]
-    is_id = invoice.startswith(_INVOICE) and number.isascii() and number.isdigit() and len(number) < 8
+    number = invoice.removeprefix(INVOICE).partition("-")[0]
+    is_id = invoice.startswith(INVOICE) and number.isascii() and number.isdigit() and len(number) < 8
     return int(number) if is_id else None
+
+
+def no_such_invoice(invoice: str) -> NotFound:
+    return NotFound(f"there is no invoice {invoice[:64]}")
 
 
 def epoch_key(number: int) -> str:
@@ -193,8 +223,4 @@ def epoch_key(number: int) -> str:
 
 
 def final_key(start: int) -> str:
-    return f"{_FINAL}{start}"
-
-
-def owner_key(invoice: str) -> str:
-    return f"owner-{invoice}"
+    return f"{FINAL}{start}"

@@ -104,13 +104,15 @@ def _why_recounted(campaign: str, more_valid: int, count: Count, last: Charge) -
 
 
 def _lines(campaign: str, traffic: Traffic, tariff: Tariff, digits: int) -> list[Line]:
-    """One for each price, in the order in which they first applied."""
-    counts: dict[Price, tuple[int, int]] = {}
+    """One for each price, in the order in which they first applied. Traffic without a price costs nothing."""
+    counts: dict[Price | None, tuple[int, int]] = {}
     for start, impressions, clicks in traffic:
-        before = counts.get(each := tariff.at(start).rates.price(campaign), (0, 0))
+        before = counts.get(each := tariff.price(start, campaign), (0, 0))
         counts[each] = before[0] + impressions, before[1] + clicks
     return [
         Line(campaign, *count, f"{each.amount(*count, digits):f}", f"{each.cpm:f}", f"{each.cpc:f}")
+        if each
+        else Line(campaign, *count, f"{add_up((), digits):f}")
         for each, count in counts.items()
     ]
 

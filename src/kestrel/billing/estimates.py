@@ -7,8 +7,9 @@ from msgspec import Struct
 
 from kestrel.billing import charges, ledger
 from kestrel.billing.books import Billable, View
-from kestrel.billing.jobs import read_parts, read_tariff
 from kestrel.billing.money import RATES_KEY
+from kestrel.billing.periods import read_parts
+from kestrel.billing.tariff import read_tariff
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.schedule import replay_end
 from kestrel.slowpath.replay import preview

@@ -14,9 +14,21 @@ from numpy.typing import NDArray
 
 from kestrel.archive.minutes import Minutes
 from kestrel.billing import charges
-from kestrel.billing.books import SHARED, Charge, Heading, Invoice, Period, View, epoch_key, invoices_in
+from kestrel.billing.books import (
+    INVOICE,
+    SHARED,
+    Charge,
+    Heading,
+    Invoice,
+    Period,
+    View,
+    epoch_key,
+    invoices_in,
+    no_such_invoice,
+)
+from kestrel.billing.documents import Pieces, in_pieces
 from kestrel.billing.stored import decode
-from kestrel.billing.tariff import Tariff, tariff_in
+from kestrel.billing.tariff import Tariff, read_tariff
 from kestrel.counting.columns import SCHEMA as EVENT
 from kestrel.counting.epoch import Epoch, Exemption, Schedule
 from kestrel.errors import Damaged, NotFound
@@ -80,9 +92,15 @@ class Job(Struct, frozen=True):
         return self.cursor.start, min(self.cursor.day_end, self.period[1])
 
 
+def read_heading(store: FileStore, books: View, name: str) -> Heading:
+    if not name.startswith(INVOICE) or (value := books.get(store, name)) is None:
+        raise no_such_invoice(name)
+    return decode(value, Heading)
+
+
 def read_evidence(store: FileStore, job: Job) -> tuple[pa.Table, Cursor | None]:
     """The next records, and where those after them begin."""
-    entries = job.books.entries(store)
+    entries = job.books.entries(store, INVOICE)
     invoice = decode(entries[job.invoice], Invoice)
     if (charge := _charge_for(invoice, job.period)) is None:
         raise NotFound(f"invoice {job.invoice} neither bills nor adjusts the period of {job.period_invoice}")
@@ -108,7 +126,7 @@ def read_evidence(store: FileStore, job: Job) -> tuple[pa.Table, Cursor | None]:
         "earlier_verdict": earlier,
         "billed": _is_valid(verdict) - _is_valid(earlier),
     }
-    tariff = tariff_in(entries).as_of(invoice.revision) if invoice.revision else None
+    tariff = read_tariff(store, job.books).as_of(invoice.revision) if invoice.revision else None
     columns["cpm"], columns["cpc"] = _prices(tariff, job.minutes, minute, records["campaign"].combine_chunks())
     table = pa.table(columns).select(SCHEMA.names).cast(SCHEMA)
     if charge is not invoice.charge:
@@ -136,12 +154,12 @@ def _pinned(store: FileStore, job: Job, charge: Charge) -> Schedule:
     (start, end), schedule = job.minutes, list[tuple[int, Epoch]]()
     for first, until, number in charge.epochs:
         if first < end and start < until:
-            if (stored := job.shared.get(store, epoch_key(number))) is None:
-                raise Damaged(f"the books lack the rules of epoch {number}")
-            schedule.append(
-                (first if schedule else 0, replace(decode(stored, Epoch), exempt=job.exempt.get(number, ())))
-            )
+            schedule.append((first if schedule else 0, read_pinned(store, job.shared, number, job.exempt)))
     return schedule
+
+
+def read_pinned(store: FileStore, shared: View, number: int, exempt: Mapping[int, tuple[Exemption, ...]]) -> Epoch:
+    return replace(decode(shared.need(store, epoch_key(number)), Epoch), exempt=exempt.get(number, ()))
 
 
 def _is_valid(verdicts: pa.Array) -> NDArray[np.int8]:
@@ -151,22 +169,22 @@ def _is_valid(verdicts: pa.Array) -> NDArray[np.int8]:
 def _prices(
     tariff: Tariff | None, minutes: tuple[int, int], minute: NDArray[np.int64], campaigns: pa.Array
 ) -> tuple[pa.Array, pa.Array]:
-    """Each record's `cpm` and `cpc`. An undated invoice names no prices."""
+    """Each record's `cpm` and `cpc`. They are null for an undated invoice, and before the first rates."""
     if tariff is None or not len(minute):
         return pa.nulls(len(minute), pa.string()), pa.nulls(len(minute), pa.string())
     starts, coded = tariff.starts(*minutes), campaigns.dictionary_encode()
     names, part = coded.dictionary.to_pylist(), np.searchsorted(starts, minute, "right") - 1
     pairs, places = np.unique(part * len(names) + coded.indices.to_numpy(), return_inverse=True)
-    prices = [tariff.at(starts[pair // len(names)]).rates.price(names[pair % len(names)]) for pair in pairs.tolist()]
-    cpm, cpc = (pa.array([f"{each:f}" for each in column]).take(places) for column in zip(*prices, strict=True))
+    prices = [tariff.price(starts[pair // len(names)], names[pair % len(names)]) for pair in pairs.tolist()]
+    cpm, cpc = (pa.array([each and f"{each[side]:f}" for each in prices], pa.string()).take(places) for side in (0, 1))
     return cpm, cpc
 
 
-def write_page(store: FileStore, job: Job) -> bytes:
+def write_page(store: FileStore, job: Job) -> Pieces:
     """An Arrow stream. The schema's metadata has the `next` page's cursor, unless this is the period's last."""
     table, following = read_evidence(store, job)
     table = table.replace_schema_metadata(following and {"next": f"{following.start}-{following.after}"})
     sink, options = pa.BufferOutputStream(), pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
     with pa.ipc.new_stream(sink, table.schema, options=options) as writer:
         writer.write_table(table)
-    return bytes(sink.getvalue())
+    return in_pieces(bytes(sink.getvalue()))

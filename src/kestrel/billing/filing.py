@@ -1,12 +1,12 @@
-"""A leader's duty to its books: move invoices out of the checkpoint, and record the final counts of expired periods.
+"""A leader's duty to its books: move entries out of the checkpoint, and record the counts of expired minutes.
 
-Until a billed period has its final count, the timeline keeps the blocks that it is counted from.
+A billed period gets its final count once it has wholly expired, and the timeline keeps its blocks until then.
+Uninvoiced minutes move into the books as soon as they expire.
 """
 
 from __future__ import annotations
 
 import asyncio
-from collections import defaultdict
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
@@ -14,18 +14,22 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.billing.books import SHARED, Heading, Period, View, final_key, invoices_in, owner_key
-from kestrel.billing.jobs import count_periods, read_tariff
+from kestrel.billing import days, overdue
+from kestrel.billing.books import View, final_key
+from kestrel.billing.indexes import Listed, indexed, read_billed
 from kestrel.billing.money import RATES_KEY
-from kestrel.billing.stored import decode, encode
+from kestrel.billing.periods import Traffic
+from kestrel.billing.stored import encode
+from kestrel.billing.tariff import read_tariff
 from kestrel.billing.volumes import LAST, Entry, read_volumes, write_volume
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.serving.windows import outline, visible_blocks
-from kestrel.settings import END_OF_TIME
+from kestrel.settings import DAY_MINUTES
 from kestrel.storage.store import FileStore
+from kestrel.timeline.absences import outside
 from kestrel.timeline.files import FileRef
-from kestrel.timeline.records import Filed
+from kestrel.timeline.records import Filed, Rewrite
 from kestrel.timeline.timeline import Timeline
 
 if TYPE_CHECKING:
@@ -36,25 +40,31 @@ UNFILED_BYTES = 128 * limits.KIB
 """Less than this waits in the checkpoint until the floor moves."""
 VOLUME_BYTES = 64 * limits.MIB
 """A file of this size is never merged again."""
+LOOSE_VOLUMES = 16
+"""A large entry is booked in a file of its own. This many are merged without waiting for the floor."""
+MOST_MINUTES = 7 * DAY_MINUTES
+"""A cut of retention is filed in steps of this length, which bounds their memory."""
 _DUTY = "filing invoices"
 
 
 class Filing(Struct, frozen=True):
     partition: int
     timeline: Timeline
+    until: int
     blocks: list[FileRef]
     volumes: list[FileRef]
-    unfiled: dict[str, dict[str, bytes]]
-    first_rates: dict[str, bytes]
+    books: dict[str, View]
 
 
 async def run(node: Host) -> None:
+    watch = overdue.Watch(node)
     while True:
         await asyncio.sleep(EVERY_S)
         for partition in list(node.partitions.values()):
             with partition.trouble.attempt(_DUTY):
                 await _file(node, partition)
             await asyncio.sleep(0)
+        await watch.review()
 
 
 async def _file(node: Host, partition: Partition) -> None:
@@ -62,69 +72,79 @@ async def _file(node: Host, partition: Partition) -> None:
         if partition.leading and (job := plan_filing(partition.timeline, partition.number)):
             filed = await read_files(node, partition, "compact", job.blocks + job.volumes, file_books, job)
             added = await node.files.spread_or_delete(filed.added, partition.replica.route.nodes)
-            await partition.propose(replace(filed, added=added))
+            if await partition.propose(replace(filed, added=added)) and (release := release_blocks(partition.timeline)):
+                await partition.propose(release)
 
     await with_new_snapshots(attempt)
 
 
+def release_blocks(timeline: Timeline) -> Rewrite | None:
+    """Drops the blocks whose counts the books now hold. They would otherwise stay until the floor moves again."""
+    names = tuple(block.name for block in timeline.select("block", 0, timeline.kept) if block.end <= timeline.kept)
+    return Rewrite(names, ()) if names else None
+
+
 def plan_filing(timeline: Timeline, partition: int) -> Filing | None:
-    """An advertiser's first rates stay in the timeline, which so knows who has any."""
-    unfiled = {
-        advertiser: {key: value for key, value in books.entries.items() if key != RATES_KEY}
-        for advertiser, books in timeline.books.items()
-        if len(books.entries) > (RATES_KEY in books.entries)
-    }
-    size = sum(len(value) for entries in unfiled.values() for value in entries.values())
-    if not timeline.books or (size < UNFILED_BYTES and timeline.settled == timeline.floor):
+    if not timeline.books:
         return None
-    blocks = visible_blocks(timeline, timeline.kept, timeline.floor)
-    rates = {name: books.entries[RATES_KEY] for name, books in timeline.books.items() if RATES_KEY in books.entries}
-    return Filing(partition, outline(timeline, 0, 0), blocks, timeline.select("books"), unfiled, rates)
+    size = sum(
+        len(value) for books in timeline.books.values() for key, value in books.entries.items() if key != RATES_KEY
+    )
+    volumes, filed = timeline.select("books"), days.filed_until(timeline)
+    if size < UNFILED_BYTES and timeline.settled == timeline.floor and len(_to_merge(volumes, 0)) < LOOSE_VOLUMES:
+        return None
+    first = min((block.start for block in visible_blocks(timeline, filed, timeline.floor)), default=timeline.floor)
+    until = min(timeline.floor, max(filed, first) + MOST_MINUTES)
+    blocks = visible_blocks(timeline, timeline.kept, until)
+    return Filing(partition, outline(timeline, 0, 0), until, blocks, volumes, View.of_all(timeline))
 
 
 def file_books(store: FileStore, job: Filing) -> Filed:
-    """Runs in a worker."""
-    timeline, new = job.timeline, list(_indexed(job.unfiled))
-    unsettled = (SHARED, _end_key(timeline.settled + 1)), (SHARED, _end_key(END_OF_TIME, LAST))
-    expired: dict[str, list[Period]] = defaultdict(list)
-    kept = timeline.floor
-    for _, value in read_volumes(store, job.volumes, *unsettled, new):
-        advertiser, start, end = decode(value, tuple[str, int, int])
-        if end <= timeline.floor:
-            expired[advertiser].append((start, end))
-        else:
-            kept = min(kept, start)
-    for advertiser, periods in expired.items():
-        entries = {RATES_KEY: job.first_rates[advertiser], **job.unfiled.get(advertiser, {})}
-        tariff = read_tariff(store, View(advertiser, 0, entries, job.volumes))
-        counts = count_periods(store, timeline, job.blocks, advertiser, periods, tariff).values()
-        new += (((advertiser, final_key(count.start)), encode(count)) for count in counts)
+    """Runs in a worker. The entry that opens an advertiser's books stays in the timeline."""
+    timeline, kept = job.timeline, job.until
+    unfiled = {
+        advertiser: {key: value for key, value in books.unfiled.items() if key != RATES_KEY}
+        for advertiser, books in job.books.items()
+    }
+    new = [entry for each in unfiled.items() for entry in indexed(*each)]
+    billed = read_billed(store, job.volumes, new, timeline.settled - days.REACH)
+    traffic = Traffic(store, job.blocks, timeline.schedule)
+    for advertiser, books in sorted(job.books.items()):
+        if RATES_KEY in books.unfiled:
+            own = billed.get(advertiser, [])
+            new += _expired_counts(store, job, books, own, traffic)
+            kept = min([kept, *(max(each.start, each.carried_until) for each in own if each.end > job.until)])
 
     merged = _to_merge(job.volumes, len(new))
-    added = (write_volume(store, job.partition, read_volumes(store, merged, ("", ""), (LAST, ""), new)),) if new else ()
-    keys = {advertiser: list(entries) for advertiser, entries in job.unfiled.items()}
-    return Filed(tuple(volume.name for volume in merged), added, keys, timeline.floor, kept)
+    if not new and len(merged) < LOOSE_VOLUMES:
+        merged = []
+    entries = read_volumes(store, merged, ("", ""), (LAST, ""), new)
+    added = (write_volume(store, job.partition, entries),) if new or merged else ()
+    keys = {advertiser: list(entries) for advertiser, entries in unfiled.items() if entries}
+    return Filed(tuple(volume.name for volume in merged), added, keys, job.until, kept, timeline.position)
 
 
-def _indexed(unfiled: dict[str, dict[str, bytes]]) -> Iterator[Entry]:
-    """The entries, and two more for each invoice, to find it by its id and by the end of its period."""
-    for advertiser, entries in unfiled.items():
-        yield from (((advertiser, key), value) for key, value in entries.items())
-        for name, heading in invoices_in(entries, Heading).items():
-            yield (SHARED, owner_key(name)), encode(advertiser)
-            if not heading.only_adjusts:
-                yield (SHARED, _end_key(heading.end, name)), encode((advertiser, heading.start, heading.end))
-
-
-def _end_key(end: int, invoice: str = "") -> str:
-    return f"end-{end:012}-{invoice}"
+def _expired_counts(
+    store: FileStore, job: Filing, books: View, billed: list[Listed], traffic: Traffic
+) -> Iterator[Entry]:
+    timeline, periods = job.timeline, [each.period for each in billed]
+    expired = {each.period: each.carried_until for each in billed if timeline.settled < each.end <= job.until}
+    gaps = outside(periods, days.filed_until(timeline), job.until)
+    has_uninvoiced = any(traffic.exists(books.advertiser, gap) for gap in gaps)
+    if not expired and not has_uninvoiced:
+        return
+    tariff = read_tariff(store, books)
+    for count in days.count_billed(store, timeline, job.blocks, books, tariff, expired).values():
+        yield (books.advertiser, final_key(count.start)), encode(count)
+    if has_uninvoiced:
+        yield from days.carry(store, timeline, job.blocks, books, tariff, periods, job.until)
 
 
 def _to_merge(volumes: list[FileRef], rows: int) -> list[FileRef]:
     """Each file that stays has over twice the entries of the new one, so files are few, and seldom rewritten."""
     merged = []
     for volume in sorted(volumes, key=lambda volume: volume.rows):
-        if volume.size < VOLUME_BYTES and volume.rows <= 2 * rows:
+        if volume.size < VOLUME_BYTES and volume.rows <= 2 * max(2, rows):
             merged.append(volume)
             rows += volume.rows
     return merged

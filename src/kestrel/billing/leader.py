@@ -1,34 +1,33 @@
-"""The leader's side of billing: reads the books, and changes them by compare-and-swap through the log."""
+"""The leader's side of billing: reads the books, and changes them by compare-and-swap through the log.
+
+Rates and invoices can be many megabytes. Only workers decode them, and only their small entries pass through the log.
+"""
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping
+import asyncio
+from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import accumulate
+from pickle import PickleBuffer
 from typing import TYPE_CHECKING, TypeVar
+from weakref import WeakValueDictionary
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.billing import charges, evidence, jobs, ledger
-from kestrel.billing.books import (
-    SHARED,
-    Billable,
-    Charge,
-    Heading,
-    Invoice,
-    Period,
-    View,
-    books_of,
-    epoch_key,
-    owner_key,
-)
-from kestrel.billing.ledger import Difference
-from kestrel.billing.money import RATES_KEY, Rates
-from kestrel.billing.stored import decode, encode
-from kestrel.billing.tariff import Revision, Tariff, next_minute
+from kestrel.billing import documents, drafting, evidence, verifying
+from kestrel.billing.advertisers import with_rates
+from kestrel.billing.books import SHARED, Period, View, books_of, epoch_key, no_such_invoice
+from kestrel.billing.drafting import Booking
+from kestrel.billing.indexes import read_owner
+from kestrel.billing.relay import Document, Outbox
+from kestrel.billing.spend import leader as spend
+from kestrel.billing.stored import encode
 from kestrel.counting.epoch import Epoch
-from kestrel.errors import Damaged, Expired, Invalid, NotFound, Unavailable
+from kestrel.errors import Expired, Invalid, Unavailable
+from kestrel.http.tokens import Author
 from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
@@ -40,9 +39,12 @@ from kestrel.times import format_minute
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
+    from kestrel.workers.pool import Lane
 
 T = TypeVar("T")
 
+SMALL_BOOKS_BYTES = 256 * limits.KIB
+"""Books up to this size are read by the worker that dashboards wait for. Larger ones would hold them up."""
 _ATTEMPTS = 100
 _PINNED_BYTES = 256 * limits.KIB
 
@@ -52,11 +54,19 @@ class GetRates(Struct, frozen=True):
     advertiser: str
 
 
+class GetHistory(Struct, frozen=True):
+    partition: int
+    advertiser: str
+    since: int
+    shows_author: bool
+
+
 class SetRates(Struct, frozen=True):
     partition: int
     advertiser: str
-    rates: Rates
-    start: int | None = None
+    body: bytes
+    """As the client sent it."""
+    by: Author | None = None
 
 
 class Issue(Struct, frozen=True):
@@ -65,6 +75,8 @@ class Issue(Struct, frozen=True):
     period: Period | str
     """Minutes, or a month in the zone of the advertiser's rates."""
     dry_run: bool = False
+    by: Author | None = None
+    shows_author: bool = False
 
 
 class ListInvoices(Struct, frozen=True):
@@ -77,6 +89,7 @@ class Show(Struct, frozen=True):
     invoice: str
     owner: str | None
     """Look only in this advertiser's books."""
+    shows_author: bool
 
 
 class Verify(Struct, frozen=True):
@@ -91,67 +104,183 @@ class ReadEvidence(Struct, frozen=True):
     cursor: evidence.Cursor | None
 
 
-class RateHistory(Struct, frozen=True):
-    revisions: list[Revision]
-    next_minute: int
-
-
-class Listing(Struct, frozen=True):
-    headings: dict[str, Heading]
-
-
-class Stored(Struct, frozen=True):
-    advertiser: str
-    name: str
-    value: bytes
-    issued: bool = True
-
-
-class Verdict(Struct, frozen=True):
-    advertiser: str
-    total_is_right: bool
-    differences: list[Difference]
-    expired: list[Period]
-
-
 def install(node: Host) -> None:
-    node.network.handle(GetRates, partial(_get_rates, node))
-    node.network.handle(SetRates, partial(_set_rates, node))
-    node.network.handle(Issue, partial(_issue, node))
-    node.network.handle(ListInvoices, partial(_list, node))
-    node.network.handle(Show, partial(_show, node))
-    node.network.handle(Verify, partial(_verify, node), stoppable=True)
-    node.network.handle(ReadEvidence, partial(_evidence, node), stoppable=True)
+    clerk = Clerk(node, outbox := Outbox(node))
+    spend.install(node, outbox)
+    node.network.handle(GetRates, clerk.get_rates, stoppable=True)
+    node.network.handle(GetHistory, clerk.get_history, stoppable=True)
+    node.network.handle(SetRates, clerk.set_rates)
+    node.network.handle(Issue, clerk.issue)
+    node.network.handle(ListInvoices, clerk.list_invoices, stoppable=True)
+    node.network.handle(Show, clerk.show, stoppable=True)
+    node.network.handle(Verify, clerk.verify, stoppable=True)
+    node.network.handle(ReadEvidence, clerk.read_evidence, stoppable=True)
 
 
-async def _get_rates(node: Host, request: GetRates) -> RateHistory:
-    partition = await source.confirmed(node, request.partition)
-    if RATES_KEY not in books_of(partition.timeline, request.advertiser).entries:
-        raise NotFound(f"advertiser {request.advertiser} has no rates; an admin sets them with PUT")
-    now = _now(partition)
-    revisions = await _read(node, partition, request.advertiser, jobs.read_revisions)
-    return RateHistory(revisions, next_minute(Tariff(revisions), now))
+class Clerk:
+    def __init__(self, node: Host, outbox: Outbox) -> None:
+        self._node, self._outbox = node, outbox
+        self._writers: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        """One writer at a time for each advertiser, so that they don't void each other's work."""
 
+    async def get_rates(self, request: GetRates) -> Document:
+        partition = await with_rates(self._node, request.partition, request.advertiser)
+        return await self._answer(partition, request.advertiser, documents.current_rates, _now(partition))
 
-async def _set_rates(node: Host, request: SetRates) -> Rates:
-    partition = await source.confirmed(node, request.partition)
+    async def get_history(self, request: GetHistory) -> Document:
+        partition = await with_rates(self._node, request.partition, request.advertiser)
+        job = documents.rate_history, _now(partition), request.since, request.shows_author
+        return await self._answer(partition, request.advertiser, *job)
 
-    async def attempt() -> bool:
-        """The record is void if the books have changed or its minute has expired meanwhile."""
-        if request.start is None and ((age := partition.age_ms()) is None or age > limits.STALE_AFTER_MS):
-            raise Unavailable("the cluster is not sure of the time, so it can't date these rates; give `from`, or wait")
-        books = View.of(partition.timeline, request.advertiser)
-        job = jobs.write_revision, books, request.rates, request.start, _now(partition), partition.timeline.floor
-        if (revision := await read_files(node, partition, "read", books.volumes, *job)) is None:
-            return True
-        return await partition.propose(
-            Book(request.advertiser, books.version, revision.key, encode(revision), request.start)
+    async def set_rates(self, request: SetRates) -> Document:
+        partition = await source.confirmed(self._node, request.partition)
+
+        async def attempt() -> Booking | None:
+            timeline, age = partition.timeline, partition.age_ms()
+            books, is_sure = View.of(timeline, request.advertiser), age is not None and age <= limits.STALE_AFTER_MS
+            pricing = drafting.Pricing(request.partition, books, request.by, _now(partition), is_sure, timeline.floor)
+            job = drafting.book_rates, pricing, PickleBuffer(request.body)
+            lane = _lane(partition, request.advertiser, len(request.body))
+            booking = await read_files(self._node, partition, lane, books.volumes, *job)
+            return booking if await self._book(partition, booking) else None
+
+        return self._outbox.offer(request.advertiser, (await self._write(request.advertiser, attempt)).answer or [])
+
+    async def issue(self, request: Issue) -> Document:
+        """Counts that change meanwhile go on the next invoice."""
+        partition = await source.confirmed(self._node, request.partition)
+
+        async def attempt() -> Booking | None:
+            await await_deferred(partition)
+            basis = drafting.Drafting.of(
+                partition.timeline, request.partition, request.advertiser, request.period, request.by
+            )
+            epochs = {epoch.number: epoch for _, epoch in partition.timeline.schedule}
+            job = drafting.book_invoice, basis, request.dry_run, request.shows_author
+            booking = await read_files(self._node, partition, "books", basis.blocks + basis.books.volumes, *job)
+            await _pin(partition, [epochs[number] for number in booking.unpinned])
+            return booking if await self._book(partition, booking) and booking.answer else None
+
+        booking = await self._write(request.advertiser, attempt)
+        if not booking.is_dry_run:
+            await partition.witness.cover(books_of(partition.timeline, request.advertiser).version)
+        return self._outbox.offer(request.advertiser, booking.answer or [])
+
+    async def list_invoices(self, request: ListInvoices) -> Document:
+        partition = await source.confirmed(self._node, request.partition)
+        await partition.witness.cover()
+        return await self._answer(partition, request.advertiser, documents.invoice_list)
+
+    async def show(self, request: Show) -> Document:
+        partition = await source.confirmed(self._node, request.partition)
+        await partition.witness.cover()
+        advertiser = request.owner or await self._owner_of(partition, request.invoice)
+        return await self._answer(
+            partition, advertiser, documents.stored_invoice, request.invoice, request.shows_author
         )
 
-    for _ in range(_ATTEMPTS):
-        if await with_new_snapshots(attempt):
-            return request.rates
-    raise _contended(request.advertiser)
+    async def verify(self, request: Verify) -> Document:
+        partition = await source.confirmed(self._node, request.partition)
+        advertiser, recounts = await self._owner_of(partition, request.invoice), {}
+        for basis in await self._read(partition, advertiser, verifying.read_bases, request.invoice):
+            try:
+                recounts[basis.period] = await self._recount(partition, advertiser, basis)
+            except Expired:
+                if basis.is_own:
+                    raise Expired(
+                        "the invoice's raw records have expired, so it can be shown but not verified"
+                    ) from None
+        job = verifying.write_verdict, request.partition, request.invoice, recounts
+        return await self._answer(partition, advertiser, *job)
+
+    async def read_evidence(self, request: ReadEvidence) -> Document:
+        partition, name = await source.confirmed(self._node, request.partition), request.period_invoice
+        advertiser = await self._owner_of(partition, request.invoice)
+        heading = await self._read(partition, advertiser, evidence.read_heading, name)
+        if heading.only_adjusts:
+            raise Invalid(f"invoice {name} only adjusts others; name one of those as the period")
+        if not heading.start <= (cursor := request.cursor or evidence.Cursor(heading.start)).start < heading.end:
+            raise Invalid("after is no cursor of this period")
+
+        async def attempt() -> documents.Pieces:
+            if cursor.start < (timeline := partition.timeline).floor:
+                raise Expired(
+                    f"the period of invoice {name} begins at {format_minute(heading.start)}, and raw records before "
+                    f"{format_minute(timeline.floor)} have expired"
+                )
+            timeline.check_whole(cursor.start, heading.end)
+            job = evidence.Job.of(timeline, advertiser, request.invoice, name, heading.period, cursor)
+            files = job.archives + job.books.volumes
+            return await read_files(self._node, partition, "audit", files, evidence.write_page, job)
+
+        async with self._node.workers.turn("audit", advertiser):
+            return self._outbox.offer(advertiser, await with_new_snapshots(attempt))
+
+    async def _write(self, advertiser: str, attempt: Callable[[], Awaitable[Booking | None]]) -> Booking:
+        """Repeats the attempt while its record is void, because the books changed or its minutes expired meanwhile."""
+        async with self._writers.setdefault(advertiser, asyncio.Lock()):
+            for _ in range(_ATTEMPTS):
+                if booking := await with_new_snapshots(attempt):
+                    return booking
+        raise _contended(advertiser)
+
+    async def _book(self, partition: Partition, booking: Booking) -> bool:
+        if (record := booking.record) is None:
+            return True
+        if record.files:
+            files = await self._node.files.spread_or_delete(record.files, partition.replica.route.nodes)
+            record = replace(record, files=tuple(files))
+        return await partition.propose(record)
+
+    async def _read(self, partition: Partition, advertiser: str, job: Callable[..., T], *arguments: object) -> T:
+        """Runs `job(file store, books, *arguments)` in a worker."""
+
+        async def attempt() -> T:
+            books = View.of(partition.timeline, advertiser)
+            return await read_files(self._node, partition, lane, books.volumes, job, books, *arguments)
+
+        lane: Lane = "read" if advertiser == SHARED else _lane(partition, advertiser)
+        return await with_new_snapshots(attempt)
+
+    async def _answer(
+        self, partition: Partition, advertiser: str, job: Callable[..., documents.Pieces], *arguments: object
+    ) -> Document:
+        """An advertiser that asks for large answers again and again gets only its share of the worker."""
+        async with self._node.workers.turn(_lane(partition, advertiser), advertiser):
+            self._outbox.check_room(advertiser)
+            return self._outbox.offer(advertiser, await self._read(partition, advertiser, job, *arguments))
+
+    async def _recount(self, partition: Partition, advertiser: str, basis: verifying.Basis) -> bytes:
+        async def add(minutes: Period, epoch: int, so_far: bytes) -> bytes:
+            await await_deferred(partition)
+            timeline = partition.timeline
+            check_kept(timeline.floor, minutes[0])
+            timeline.check_recountable(*minutes, advertiser)
+            files = [*timeline.archives_around(*minutes), *timeline.select("block", *minutes)]
+            shared, exempt = View.of(timeline, SHARED), {epoch: timeline.exempt.get(epoch, ())}
+            job = verifying.Recount(timeline.settings, files, advertiser, minutes, epoch, exempt, shared, basis)
+            async with self._node.workers.turn("audit", advertiser):
+                read = files + shared.volumes
+                return await read_files(self._node, partition, "audit", read, verifying.add_recount, job, so_far)
+
+        check_kept(partition.timeline.floor, basis.period[0])
+        total = verifying.NOTHING_COUNTED
+        for start, end, epoch in basis.epochs:
+            for minutes in await plan_slowly(partition.timeline, [(start, end)]):
+                total = await with_new_snapshots(partial(add, minutes, epoch, total))
+        return total
+
+    async def _owner_of(self, partition: Partition, invoice: str) -> str:
+        for advertiser, books in partition.timeline.books.items():
+            if invoice in books.entries:
+                return advertiser
+        if (owner := await self._read(partition, SHARED, read_owner, invoice)) is None:
+            raise no_such_invoice(invoice)
+        return owner
+
+
+def _lane(partition: Partition, advertiser: str, more_bytes: int = 0) -> Lane:
+    return "read" if books_of(partition.timeline, advertiser).size + more_bytes <= SMALL_BOOKS_BYTES else "books"
 
 
 def _now(partition: Partition) -> int:
@@ -173,140 +302,6 @@ async def _pin(partition: Partition, epochs: list[Epoch]) -> None:
             waiting = dict(rest[len(more) :])
         elif (refused := refused + 1) == _ATTEMPTS:
             raise _contended(SHARED)
-
-
-async def _issue(node: Host, request: Issue) -> Stored:
-    partition = await source.confirmed(node, request.partition)
-    for _ in range(_ATTEMPTS):
-        if (stored := await with_new_snapshots(partial(_try_to_issue, node, partition, request))) is not None:
-            if stored.issued:
-                await partition.witness.cover(books_of(partition.timeline, request.advertiser).version)
-            return stored
-    raise _contended(request.advertiser)
-
-
-async def _try_to_issue(node: Host, partition: Partition, request: Issue) -> Stored | None:
-    """Issues one invoice at most. Counts that change meanwhile go on the next.
-
-    Returns None if that was not yet the period's own, or if the books changed or the period expired meanwhile.
-    """
-    await await_deferred(partition)
-    job = jobs.Drafting.of(partition.timeline, request.partition, request.advertiser, request.period)
-    epochs = {epoch.number: epoch for _, epoch in partition.timeline.schedule}
-    drafts = await read_files(node, partition, "read", job.blocks + job.books.volumes, jobs.write_invoices, job)
-    draft = drafts[-1] if request.dry_run else drafts[0]
-    if draft.start is None or request.dry_run:
-        return Stored(request.advertiser, draft.key, draft.value, issued=draft.start is None)
-    await _pin(partition, [epochs[number] for number in draft.unpinned])
-    booked = await partition.propose(Book(request.advertiser, job.books.version, draft.key, draft.value, draft.start))
-    return Stored(request.advertiser, draft.key, draft.value) if booked and len(drafts) == 1 else None
-
-
-async def _read(node: Host, partition: Partition, advertiser: str, job: Callable[..., T], *arguments: object) -> T:
-    """Runs `job(file store, books, *arguments)` in a worker."""
-
-    async def attempt() -> T:
-        books = View.of(partition.timeline, advertiser)
-        return await read_files(node, partition, "read", books.volumes, job, books, *arguments)
-
-    return await with_new_snapshots(attempt)
-
-
-async def _list(node: Host, request: ListInvoices) -> Listing:
-    partition = await source.confirmed(node, request.partition)
-    await partition.witness.cover()
-    return Listing(await _read(node, partition, request.advertiser, jobs.read_invoices, Heading))
-
-
-async def _show(node: Host, request: Show) -> Stored:
-    partition = await source.confirmed(node, request.partition)
-    await partition.witness.cover()
-    advertiser = request.owner or await _owner_of(node, partition, request.invoice)
-    if (value := await _read(node, partition, advertiser, jobs.read_entry, request.invoice)) is None:
-        raise no_such_invoice(request.invoice)
-    return Stored(advertiser, request.invoice, value)
-
-
-async def _verify(node: Host, request: Verify) -> Verdict:
-    partition = await source.confirmed(node, request.partition)
-    advertiser = await _owner_of(node, partition, request.invoice)
-    invoices = await _read(node, partition, advertiser, jobs.read_invoices, Invoice)
-    invoice, issued = invoices[request.invoice], list(invoices.values())
-    tariff = Tariff(await _read(node, partition, advertiser, jobs.read_revisions))
-    verdict = Verdict(advertiser, ledger.total_is_right(invoice), [], [])
-    for charge in charges.charges_of(invoice):
-        try:
-            counts = await _recount(
-                node, partition, advertiser, charge, invoice.position, tariff.starts(*charge.period)
-            )
-        except Expired:
-            if charge is invoice.charge:
-                raise Expired("the invoice's raw records have expired, so it can be shown but not verified") from None
-            verdict.expired.append((charge.start, charge.end))
-        else:
-            verdict.differences.extend(ledger.differences(invoice, charge, tariff, issued, counts))
-    return verdict
-
-
-async def _recount(
-    node: Host, partition: Partition, advertiser: str, charge: Charge, position: int, starts: list[int]
-) -> Mapping[int, Billable]:
-    async def count(start: int, end: int, epoch: Epoch) -> dict[int, Billable]:
-        await await_deferred(partition)
-        timeline = partition.timeline
-        check_kept(timeline.floor, start)
-        timeline.check_recountable(start, end, advertiser)
-        files = [*timeline.archives_around(start, end), *timeline.select("block", start, end)]
-        job = (jobs.recount_billable, timeline.settings, files, advertiser, start, end, epoch, position, starts)
-        async with node.workers.turn("audit", advertiser):
-            return await read_files(node, partition, "audit", files, *job)
-
-    check_kept(partition.timeline.floor, charge.start)
-    total: dict[int, dict[str, tuple[int, int]]] = {}
-    for start, end, number in charge.epochs:
-        if (pinned := await _read(node, partition, SHARED, jobs.read_entry, epoch_key(number))) is None:
-            raise Damaged(f"the books of partition {partition.number} lack the rules of epoch {number}")
-        epoch = partition.timeline.with_exemptions(decode(pinned, Epoch))
-        for part in await plan_slowly(partition.timeline, [(start, end)]):
-            ledger.add_to(total, await with_new_snapshots(partial(count, *part, epoch)))
-    return total
-
-
-async def _evidence(node: Host, request: ReadEvidence) -> bytes:
-    partition, name = await source.confirmed(node, request.partition), request.period_invoice
-    advertiser = await _owner_of(node, partition, request.invoice)
-    if (heading := (await _read(node, partition, advertiser, jobs.read_invoices, Heading)).get(name)) is None:
-        raise no_such_invoice(name)
-    if heading.only_adjusts:
-        raise Invalid(f"invoice {name} only adjusts others; name one of those as the period")
-    if not heading.start <= (cursor := request.cursor or evidence.Cursor(heading.start)).start < heading.end:
-        raise Invalid("after is no cursor of this period")
-
-    async def attempt() -> bytes:
-        if cursor.start < (timeline := partition.timeline).floor:
-            raise Expired(
-                f"the period of invoice {name} begins at {format_minute(heading.start)}, and raw records before "
-                f"{format_minute(timeline.floor)} have expired"
-            )
-        timeline.check_whole(cursor.start, heading.end)
-        job = evidence.Job.of(timeline, advertiser, request.invoice, name, heading.period, cursor)
-        return await read_files(node, partition, "audit", job.archives + job.books.volumes, evidence.write_page, job)
-
-    async with node.workers.turn("audit", advertiser):
-        return await with_new_snapshots(attempt)
-
-
-async def _owner_of(node: Host, partition: Partition, invoice: str) -> str:
-    for advertiser, books in partition.timeline.books.items():
-        if invoice in books.entries:
-            return advertiser
-    if (owner := await _read(node, partition, SHARED, jobs.read_entry, owner_key(invoice))) is None:
-        raise no_such_invoice(invoice)
-    return decode(owner, str)
-
-
-def no_such_invoice(invoice: str) -> NotFound:
-    return NotFound(f"there is no invoice {invoice[:64]}")
 
 
 def _contended(advertiser: str) -> Unavailable:

@@ -21,10 +21,10 @@ from kestrel.billing.books import (
     adjusting_id,
     invoice_id,
 )
-from kestrel.billing.tariff import Tariff
+from kestrel.billing.tariff import Revision, Tariff
 from kestrel.errors import Conflict
+from kestrel.http.tokens import Author
 from kestrel.serving.calendar import edges, month_range, zone_named
-from kestrel.serving.windows import check_kept
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
 
@@ -34,6 +34,8 @@ class Subject(Struct, frozen=True):
     advertiser: str
     period: Period
     month: str | None
+    by: Author | None = None
+    carried_until: int = 0
 
 
 class Difference(Struct, frozen=True):
@@ -78,7 +80,6 @@ def check_billable(timeline: Timeline, period: Period, tariff: Tariff, issued: M
             f"the period is not wholly exact: counts are exact until {format_minute(timeline.exact_until)}; "
             "wait, or end the period there"
         )
-    check_kept(timeline.floor, start)
     currency = tariff.at(start).rates.currency
     if (change := tariff.other_currency(start, end, currency)) is not None:
         raise Conflict(
@@ -101,25 +102,30 @@ def draft(
             due[issued[name].currency].append(adjustment)
     drafts: dict[str, Invoice] = {}
 
-    def compose(charge: Charge, month: str | None, last_minute: int, *others: tuple[str, str, str]) -> Invoice:
-        rates, digits = tariff.rates_at(last_minute), tariff.at(last_minute).digits
+    def compose(charge: Charge, month: str | None, last: Revision, *others: tuple[str, str, str]) -> Invoice:
+        rates, digits = replace(last.rates, tz=tariff.tz), last.digits
         adjustments = tuple(due.get(rates.currency, ()))
         total = charges.amount_of((line for each in (charge, *adjustments) for line in each.lines), digits)
         heading = len(issued) + len(drafts) + 1, *charge.period, month, timeline.time, rates.currency, f"{total:f}"
-        return Invoice(*heading, timeline.archived, rates, charge, adjustments, tariff.latest.number, digits, others)
+        charged = timeline.archived, rates, charge, adjustments, tariff.latest.number, digits, others
+        return Invoice(*heading, *charged, last.table, subject.by)
 
     start, end = subject.period
     # Once for each currency, or a trickle of late events could put off the period's own invoice for ever.
     done = {tariff.at(start).rates.currency, *(invoice.currency for invoice in _awaiting_a_period(issued).values())}
     for currency in sorted(due.keys() - done):
-        invoice = compose(Charge(start, start, (), ()), None, due[currency][-1].end - 1)
+        newest = due[currency][-1]
+        if not (last := tariff.at(newest.end - 1)).has_prices:  # Earlier rates since then may have another currency.
+            last = tariff.as_of(issued[newest.corrects].revision).at(newest.end - 1)
+        invoice = compose(Charge(start, start, (), ()), None, last)
         drafts[adjusting_id(subject.partition, subject.advertiser, invoice.number)] = invoice
     others = [(name, each.currency, each.total) for name, each in (_awaiting_a_period(issued) | drafts).items()]
     count = counts[subject.period]
     charge = Charge(
         start, end, count.epochs, charges.price(count.parts, tariff, tariff.at(end - 1).digits), count.invalid
     )
-    invoice = compose(charge, subject.month or month_of(subject.period, tariff.tz), end - 1, *others)
+    invoice = compose(charge, subject.month or month_of(subject.period, tariff.tz), tariff.at(end - 1), *others)
+    invoice = replace(invoice, carried_until=subject.carried_until, recountable=start >= timeline.floor)
     return drafts | {invoice_id(subject.partition, subject.advertiser, start, end): invoice}
 
 
@@ -164,8 +170,11 @@ def add_to(total: dict[int, dict[str, tuple[int, int]]], parts: Mapping[int, Bil
             sums[campaign] = before[0] + impressions, before[1] + clicks
 
 
-def _by_price(lines: Iterable[Line]) -> dict[tuple[str, str, str], Line]:
-    return {(line.campaign, line.cpm or "", line.cpc or ""): replace(line, causes=()) for line in lines}
+def _by_price(lines: Iterable[Line]) -> dict[tuple[str, str, str, bool], Line]:
+    """An adjustment is told from a line without a price by its causes."""
+    return {
+        (line.campaign, line.cpm or "", line.cpc or "", bool(line.causes)): replace(line, causes=()) for line in lines
+    }
 
 
 def _month_index(month: str) -> int:

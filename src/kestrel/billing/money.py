@@ -9,10 +9,11 @@ from babel import numbers
 from msgspec import Struct, field
 
 from kestrel.errors import Invalid
+from kestrel.http.tokens import check_name
 from kestrel.serving.calendar import zone_named
 
 RATES_KEY = "rates"
-"""Of the first rates in an advertiser's books. They stay in the timeline, so the key tells who has rates."""
+"""Of the entry that opens an advertiser's books. It stays in the timeline, so the key tells who has rates."""
 
 _PRICE = re.compile(r"\d{1,15}(\.\d{1,12})?", re.ASCII)
 _EXACT = Context(prec=80, rounding=ROUND_HALF_EVEN)
@@ -47,15 +48,9 @@ class Rates(Struct, frozen=True, forbid_unknown_fields=True):
         if not numbers.is_currency(self.currency):
             raise Invalid(f"currency {self.currency[:64]!r} is unknown; give an ISO 4217 code such as USD")
         zone_named(self.tz)
-        prices: list[tuple[str, str | None]] = [("cpm", self.cpm), ("cpc", self.cpc)]
+        _check_prices(self, "")
         for campaign, own in self.campaigns.items():
-            prices += [(f"the cpm of {campaign}", own.cpm), (f"the cpc of {campaign}", own.cpc)]
-        for name, text in prices:
-            if text is not None and not _PRICE.fullmatch(text):
-                raise Invalid(
-                    f'{name} is {text[:64]!r}; write a price like "2.50": '
-                    "not negative, with at most 15 digits before the point and 12 after it"
-                )
+            _check_prices(own, f" of {check_name(campaign, 'campaign')}")
 
     def price(self, campaign: str) -> Price:
         own = self.campaigns.get(campaign, CampaignRates())
@@ -66,6 +61,15 @@ class NewRates(Rates, frozen=True, forbid_unknown_fields=True):
     """Without `from`, the first rates apply to all traffic, and later ones from the next whole minute."""
 
     start: str | int | None = field(default=None, name="from")
+
+
+def _check_prices(prices: Rates | CampaignRates, whose: str) -> None:
+    for name, text in ("cpm", prices.cpm), ("cpc", prices.cpc):
+        if text is not None and not _PRICE.fullmatch(text):
+            raise Invalid(
+                f'the {name}{whose} is {text[:64]!r}; write a price like "2.50": '
+                "not negative, with at most 15 digits before the point and 12 after it"
+            )
 
 
 def add_up(amounts: Iterable[Decimal], digits: int = 0) -> Decimal:

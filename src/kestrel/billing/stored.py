@@ -9,8 +9,11 @@ from kestrel.errors import Damaged
 T = TypeVar("T")
 
 UNDATED = b"\x01"
-"""The format from before rates had dates. Its invoices are those of `FORMAT` without their last fields."""
-FORMAT = b"\x02"
+"""The format from before rates had dates."""
+DATED = b"\x02"
+"""The format in which an advertiser's first rates apply to all its traffic, whatever their date."""
+FORMAT = b"\x03"
+"""Invoices and revisions in the earlier formats only lack its last fields."""
 
 
 def encode(value: object) -> bytes:
@@ -18,6 +21,6 @@ def encode(value: object) -> bytes:
 
 
 def decode(value: bytes, shape: type[T]) -> T:
-    if not value.startswith((FORMAT, UNDATED)):
+    if not value.startswith((FORMAT, DATED, UNDATED)):
         raise Damaged("a billing record has a format that is unknown to this release; upgrade the node")
     return msgspec.msgpack.decode(memoryview(value)[1:], type=shape)

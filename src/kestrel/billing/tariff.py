@@ -1,81 +1,145 @@
 """Dated rates. Each change is a revision that is never rewritten, so the prices known to any invoice can be found."""
 
+import hashlib
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.billing.books import Heading, Invoice, invoices_in
-from kestrel.billing.money import RATES_KEY, Rates, installed_digits
-from kestrel.billing.stored import UNDATED, decode
+from kestrel.billing.books import INVOICE, Heading, Invoice, View, invoices_in
+from kestrel.billing.money import RATES_KEY, CampaignRates, Price, Rates, installed_digits
+from kestrel.billing.stored import DATED, UNDATED, decode, encode
 from kestrel.errors import Conflict, Expired, Invalid
+from kestrel.http.tokens import Author
 from kestrel.settings import END_OF_TIME, MINUTE_MS
+from kestrel.storage.store import FileStore
 from kestrel.times import format_minute
+
+TABLE_BYTES = 4 * limits.KIB
+"""Campaigns' prices of this size get an entry of their own, which is read only when they are needed."""
 
 
 class Revision(Struct, frozen=True, array_like=True):
     number: int
-    """The order in which they were set, from 1."""
+    """The order in which they were set, from 1. Number 0 is never stored, and stands for minutes without rates."""
     start: int
     set_at: int | None
     """None for rates that were set before rates had dates."""
     rates: Rates
     digits: int
     """Of the currency's minor unit."""
+    by: Author | None = None
+    table: str = ""
+    """If set, the key of the entry that holds the campaigns of `rates`."""
 
     @property
     def key(self) -> str:
-        return RATES_KEY if self.number == 1 else f"{RATES_KEY}-{self.number}"
+        return f"{RATES_KEY}-{self.number}"
+
+    @property
+    def has_prices(self) -> bool:
+        return self.number > 0
 
 
 class Tariff:
     """The rates of every minute, as some revisions give them. Of two with one start, the later one stands."""
 
-    def __init__(self, revisions: Sequence[Revision]) -> None:
+    def __init__(self, revisions: Sequence[Revision], read: Callable[[str], bytes], opened: int | None) -> None:
         self.revisions = sorted(revisions, key=lambda revision: revision.number)
         self.latest = self.revisions[-1]
-        self._by_start = {0: self.revisions[0]} | {revision.start: revision for revision in self.revisions}
+        self.opened = opened
+        """The floor when the first rates were set. None for books of earlier releases."""
+        self._read = read
+        self._by_start = {revision.start: revision for revision in self.revisions}
+        first = self._by_start[min(self._by_start)]
+        self._by_start.setdefault(0, Revision(0, 0, None, Rates(first.rates.currency), first.digits))
         self._starts = sorted(self._by_start)
         self._earlier: dict[int, Tariff] = {}
+        self._tables: dict[str, dict[str, CampaignRates]] = {}
 
     @property
     def tz(self) -> str:
         return self.latest.rates.tz
 
+    @property
+    def priced_from(self) -> int:
+        return 0 if self.at(0).has_prices else self._starts[1]
+
+    def with_revisions(self, revisions: Sequence[Revision]) -> "Tariff":
+        tariff = Tariff(revisions, self._read, self.opened)
+        tariff._tables = self._tables
+        return tariff
+
     def as_of(self, number: int) -> "Tariff":
         """What was known when an invoice with this `revision` was issued."""
         if number not in self._earlier:
-            self._earlier[number] = Tariff([each for each in self.revisions if each.number <= max(1, number)])
+            known = [each for each in self.revisions if each.number <= max(1, number)]
+            self._earlier[number] = self.with_revisions(known)
         return self._earlier[number]
 
     def at(self, minute: int) -> Revision:
         return self._by_start[self._starts[bisect_right(self._starts, minute) - 1]]
 
     def rates_at(self, minute: int) -> Rates:
-        return replace(self.at(minute).rates, tz=self.tz)
+        revision = self.at(minute)
+        return replace(with_table(revision.rates, revision.table, self._read), tz=self.tz)
+
+    def price(self, minute: int, campaign: str) -> Price | None:
+        if not (revision := self.at(minute)).has_prices:
+            return None
+        if not revision.table:
+            return revision.rates.price(campaign)
+        if revision.table not in self._tables:
+            self._tables[revision.table] = self.rates_at(minute).campaigns
+        return replace(revision.rates, campaigns=self._tables[revision.table]).price(campaign)
 
     def starts(self, start: int = 0, end: int = END_OF_TIME) -> list[int]:
         """The first minutes of the parts into which changes cut [start, end)."""
         return [start, *self._starts[bisect_right(self._starts, start) : bisect_left(self._starts, end)]]
 
+    def next_change(self, minute: int) -> int | None:
+        return next(iter(self.starts(minute)[1:]), None)
+
     def other_currency(self, start: int, end: int, currency: str) -> int | None:
         """The first minute of [start, end) that is priced in another currency."""
-        return next((first for first in self.starts(start, end) if self.at(first).rates.currency != currency), None)
+        parts = ((first, self.at(first)) for first in self.starts(start, end))
+        return next((first for first, each in parts if each.has_prices and each.rates.currency != currency), None)
 
 
-def tariff_in(entries: Mapping[str, bytes]) -> Tariff:
-    """`entries` holds the advertiser's rates, and also its invoices if `is_undated`."""
-    later = [decode(value, Revision) for key, value in entries.items() if key.startswith(f"{RATES_KEY}-")]
-    if not is_undated(entries):
-        return Tariff([decode(entries[RATES_KEY], Revision), *later])
-    invoices = sorted(invoices_in(entries, Invoice).values(), key=lambda invoice: invoice.number)
-    return Tariff([*_date(decode(entries[RATES_KEY], Rates), invoices), *later])
+def split_table(rates: Rates) -> tuple[Rates, str, bytes]:
+    """The rates as they are stored, and their table's key and value if they have one. Equal tables share a key."""
+    value = encode(dict(sorted(rates.campaigns.items())))
+    if len(value) < TABLE_BYTES:
+        return rates, "", b""
+    return replace(rates, campaigns={}), f"table-{hashlib.blake2b(value, digest_size=16).hexdigest()}", value
 
 
-def is_undated(entries: Mapping[str, bytes]) -> bool:
-    return entries[RATES_KEY].startswith(UNDATED)
+def with_table(rates: Rates, table: str, read: Callable[[str], bytes]) -> Rates:
+    return replace(rates, campaigns=decode(read(table), dict[str, CampaignRates])) if table else rates
+
+
+def read_tariff(store: FileStore, books: View) -> Tariff:
+    """The advertiser has rates."""
+    entries = books.entries(store, RATES_KEY)
+    if entries[RATES_KEY].startswith(UNDATED):
+        entries |= books.entries(store, INVOICE)
+    return tariff_in(entries, partial(books.need, store))
+
+
+def tariff_in(entries: Mapping[str, bytes], read: Callable[[str], bytes]) -> Tariff:
+    """`entries` holds the advertiser's rates, and also its invoices if those are undated."""
+    revisions = [decode(value, Revision) for key, value in entries.items() if key.startswith(f"{RATES_KEY}-")]
+    opening = entries[RATES_KEY]
+    if opening.startswith(UNDATED):
+        invoices = sorted(invoices_in(entries, Invoice).values(), key=lambda invoice: invoice.number)
+        return Tariff([*_date(decode(opening, Rates), invoices), *revisions], read, None)
+    if opening.startswith(DATED):
+        first = decode(opening, Revision)
+        return Tariff([replace(first, start=0), first, *revisions], read, None)
+    return Tariff(revisions, read, decode(opening, int))
 
 
 def _date(current: Rates, invoices: Sequence[Invoice]) -> list[Revision]:
@@ -98,20 +162,31 @@ def next_minute(tariff: Tariff | None, now: int) -> int:
     return max(now, (tariff and tariff.latest.set_at) or 0) // MINUTE_MS + 1
 
 
+class NewPrices(Struct, frozen=True):
+    rates: Rates
+    start: int | None
+    by: Author | None = None
+
+
 def revise(
-    tariff: Tariff | None, rates: Rates, start: int | None, now: int, floor: int, issued: Mapping[str, Heading]
-) -> Revision | None:
-    """The revision that sets `rates` from `start`, or None if the books have it already."""
+    tariff: Tariff | None, new: NewPrices, now: int, floor: int, issued: Mapping[str, Heading]
+) -> dict[str, bytes]:
+    """The entries that set the new prices. There are none if the books have them already."""
+    start, (rates, table, campaigns) = new.start, split_table(new.rates)
+    is_known = not table or (tariff and any(each.table == table for each in tariff.revisions))
+    entries = {} if is_known else {table: campaigns}
     if start is not None and start < floor:
         raise Expired(f"the minutes before {format_minute(floor)} have expired; date the rates from then or later")
     if tariff is None:
-        return Revision(1, start or 0, now, rates, installed_digits(rates.currency))
+        revision = Revision(1, start or 0, now, rates, installed_digits(rates.currency), new.by, table)
+        return {RATES_KEY: encode(floor), revision.key: encode(revision)} | entries
     start = next_minute(tariff, now) if start is None else start
-    if (tariff.at(start).start, tariff.rates_at(start)) == (start, rates):
-        return None
-    set_at = max(now, tariff.latest.set_at or 0)
-    revision = Revision(tariff.latest.number + 1, start, set_at, rates, _digits(tariff.revisions, rates.currency))
-    revised = Tariff([*tariff.revisions, revision])
+    before = tariff.at(start)
+    if (before.start, replace(before.rates, tz=tariff.tz), before.table) == (start, rates, table):
+        return {}
+    set_at, digits = max(now, tariff.latest.set_at or 0), _digits(tariff.revisions, rates.currency)
+    revision = Revision(tariff.latest.number + 1, start, set_at, rates, digits, new.by, table)
+    revised = tariff.with_revisions([*tariff.revisions, revision])
     if start not in tariff.starts(floor) and len(tariff.starts(floor)) > limits.RATE_CHANGES:
         raise Invalid(f"an advertiser's rates may change {limits.RATE_CHANGES:,} times within retention, and no more")
     for name, invoice in issued.items():
@@ -120,7 +195,7 @@ def revise(
                 f"invoice {name} bills {format_minute(invoice.start)} to {format_minute(invoice.end)} in "
                 f"{invoice.currency}, and that can't change; date the rates in {rates.currency} from after it"
             )
-    return revision
+    return {revision.key: encode(revision)} | entries
 
 
 def _digits(revisions: Iterable[Revision], currency: str) -> int:

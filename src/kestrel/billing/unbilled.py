@@ -1,14 +1,15 @@
-"""Finds the traffic that has rates and no invoice, before a cut of retention expires it."""
+"""Finds the advertisers whose traffic has a price and no invoice."""
 
 from collections.abc import Sequence
 
-import numpy as np
 from msgspec import Struct
 
-from kestrel.archive.query import visible_rows
-from kestrel.billing.books import Heading, View, invoices_in
+from kestrel.billing import days
+from kestrel.billing.books import Period, View
+from kestrel.billing.indexes import indexed, read_billed, read_carried
 from kestrel.billing.money import RATES_KEY
-from kestrel.counting.fold import Fold
+from kestrel.billing.periods import Traffic
+from kestrel.billing.tariff import read_tariff
 from kestrel.serving.windows import outline, visible_blocks
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import outside
@@ -17,41 +18,55 @@ from kestrel.timeline.timeline import Timeline
 
 
 class Search(Struct, frozen=True):
-    """Of the minutes from the floor to `end`, as of one position."""
+    """Of the exact minutes [start, end), as of one position."""
 
     timeline: Timeline
+    start: int
     end: int
     blocks: list[FileRef]
+    volumes: list[FileRef]
     books: list[View]
-    provisional: set[str]
-    """The advertisers with counts in those of the minutes that are not yet exact, and so have no invoice."""
 
     @classmethod
-    def of(cls, timeline: Timeline, fold: Fold, end: int) -> "Search":
-        books = [view for view in View.of_all(timeline).values() if RATES_KEY in view.unfiled]
-        live = fold.table(timeline.exact_until, max(end, timeline.exact_until))["advertiser"].unique().to_pylist()
-        return cls(outline(timeline, 0, 0), end, visible_blocks(timeline, timeline.floor, end), books, set(live))
+    def of(cls, timeline: Timeline, start: int, end: int) -> "Search":
+        """With a `start` below `days.filed_until`, it also covers all the days that the books carry."""
+        books = [view for _, view in sorted(View.of_all(timeline).items()) if RATES_KEY in view.unfiled]
+        end = min(end, timeline.exact_until)
+        blocks = visible_blocks(timeline, max(start, days.filed_until(timeline)), end)
+        return cls(outline(timeline, 0, 0), start, end, blocks, timeline.select("books"), books)
 
     @property
     def files(self) -> Sequence[FileRef]:
-        return [*self.blocks, *(self.books[0].volumes if self.books else ())]
+        return [*self.blocks, *self.volumes]
 
 
 def find_unbilled(store: FileStore, search: Search) -> list[str]:
-    """Runs in a worker. Returns advertisers."""
-    return [books.advertiser for books in search.books if _has_unbilled(store, search, books)]
+    """Runs in a worker."""
+    filed = days.filed_until(search.timeline)
+    carried = read_carried(store, search.volumes) if search.start < filed else {}
+    start = max(search.start, filed)
+    unfiled = [entry for books in search.books for entry in indexed(books.advertiser, books.unfiled)]
+    billed = read_billed(store, search.volumes, unfiled, min([start, *(own[0].start for own in carried.values())]))
+    traffic, found = Traffic(store, search.blocks, search.timeline.schedule), []
+    for books in search.books:
+        periods = [each.period for each in billed.get(books.advertiser, ())]
+        is_owed = any(any(outside(periods, *day.period)) for day in carried.get(books.advertiser, ()))
+        if is_owed or _has_priced_traffic(store, search, books, list(outside(periods, start, search.end)), traffic):
+            found.append(books.advertiser)
+    return found
 
 
-def _has_unbilled(store: FileStore, search: Search, books: View) -> bool:
+def _has_priced_traffic(store: FileStore, search: Search, books: View, gaps: list[Period], traffic: Traffic) -> bool:
     timeline, advertiser = search.timeline, books.advertiser
-    if advertiser in search.provisional:
-        return True
-    billed = [heading.period for heading in invoices_in(books.entries(store), Heading).values()]
-    for start, end in outside(billed, timeline.floor, min(search.end, timeline.exact_until)):
+
+    def has_traffic(start: int, end: int) -> bool:
         owed = (each for each in timeline.absences() if each.overlaps(start, end))
         if any(each.hides(start, end) or (each.owes_counts and advertiser in each.advertisers) for each in owed):
             return True
-        pages = visible_rows(store, search.blocks, timeline.schedule, "counts", start, end, advertiser)
-        if any(np.any(page.values) for page in pages):
-            return True
-    return False
+        return traffic.exists(advertiser, (start, end))
+
+    if not (gaps := [gap for gap in gaps if has_traffic(*gap)]):
+        return False
+    tariff = read_tariff(store, books)
+    first = max(tariff.priced_from, days.first_billable(timeline, tariff))
+    return any(first <= start or (first < end and has_traffic(first, end)) for start, end in gaps)

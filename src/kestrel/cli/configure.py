@@ -19,7 +19,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--retention", metavar="TIME", help="how long events and counts are kept; a cut deletes the older ones at once")
     add("--lateness", metavar="TIME", help="how long a window stays open after its end")
     add("--yes", action="store_true", help="cut retention without being asked")
-    add("--accept-loss", action="store_true", help="cut it though traffic that has rates and no invoice expires")
+    add("--accept-loss", action="store_true", help="cut it though raw records that have no invoice expire")
 
 
 def run(client: Client, args: argparse.Namespace) -> None:
@@ -50,8 +50,9 @@ def _confirm(preview: Outcome, loss: Loss, args: argparse.Namespace) -> None:
     if loss.unbilled:
         names = ", ".join(loss.unbilled[:_NAMED]) + (", …" if len(loss.unbilled) > _NAMED else "")
         say(f"It expires traffic that has rates and no invoice, of {plural(len(loss.unbilled), 'advertiser')}: {names}")
+        say("Its counts will be kept and can be invoiced, but without raw records no such invoice can be verified.")
         if not args.accept_loss:
-            raise Conflict("nothing was changed; invoice that traffic first, or give it up with --accept-loss")
+            raise Conflict("nothing was changed; invoice that traffic first, or give its records up with --accept-loss")
     if args.yes:
         return
     if not sys.stdin.isatty():

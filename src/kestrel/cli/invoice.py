@@ -98,7 +98,7 @@ async def _issue(client: AsyncClient, args: argparse.Namespace) -> int:
 async def _issue_one(client: AsyncClient, advertiser: str, args: argparse.Namespace) -> Json:
     if args.month:
         return await client.invoice(advertiser, args.month, dry_run=args.dry_run)
-    zone = (await client.call("GET", f"/v1/advertisers/{segment(advertiser)}/rates"))["tz"]
+    zone = await rates.zone_of(client, advertiser)
     start, end = options.range_of(args, zone)
     return await client.invoice(advertiser, (format_minute(start), format_minute(end)), dry_run=args.dry_run)
 
@@ -164,11 +164,17 @@ def _print_invoice(invoice: Json, as_json: bool) -> None:
     rows = [(*(each.get(key, "") for key in figures), _why(each)) for each in invoice["lines"] + invoice["adjustments"]]
     total = ("total", "", "", invoice["total"], "", "", "")
     print_table(("campaign", ">impressions", ">clicks", f">{invoice['currency']}", ">cpm", ">cpc", ""), [*rows, total])
+    if "by" in invoice:
+        say(f"Issued by {rates.author(invoice)}.")
+    if invoice.get("recountable") is False:
+        say("Raw records of this period had expired when it was issued, so it can't be recounted.")
     for other in invoice.get("other_currencies", ()):
         say(f"Invoice {other['id']} carries the adjustments in {other['currency']}: {other['total']}.")
 
 
 def _why(line: Json) -> str:
+    if line.get("unpriced"):
+        return "before the first rates, so without a price"
     causes = f" ({', '.join(line['causes'])})" if "causes" in line else ""
     return f"adjusts {line['invoice']}{causes}" if "invoice" in line else ""
 

@@ -1,25 +1,47 @@
-"""`POST /v1/settings`. The order stands once the metadata store has it, whatever fails afterwards."""
+"""`/v1/settings`. An order stands once the metadata store has it, whatever fails afterwards."""
 
 from functools import partial
 
-from msgspec.structs import replace
+import msgspec
+from msgspec.structs import asdict, replace
 
+from kestrel import limits
 from kestrel.cluster import changes
+from kestrel.cluster.issued import author_of
 from kestrel.configure.leader import WAIT_S, AskLoss, AskStanding, AwaitChange, InForce
-from kestrel.configure.wire import SEARCH_S, Durations, Loss, NewSettings, Outcome
+from kestrel.configure.wire import SEARCH_S, Durations, Loss, Made, NewSettings, Outcome
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.serving.host import Host
 from kestrel.settings import MINUTE_MS, Change, Settings
-from kestrel.times import format_duration, format_minute, parse_duration
+from kestrel.times import format_duration, format_minute, format_time, now_ms, parse_duration
 
 LONGEST_MS = 100 * 366 * 86_400_000
+KEPT_CHANGES = 100
 _NAMED = 5
+
+
+class _Order(Change, frozen=True):
+    """A change as the metadata store has it. Logs take only the change."""
+
+    history: tuple[Made, ...] = ()
 
 
 def install(node: Host) -> None:
     if node.api is not None:
-        node.api.route("POST", "/v1/settings", partial(_post, node))
+        node.api.route("POST", "/v1/settings", partial(_post, node), body_bytes=16 * limits.KIB)
+        node.api.route("GET", "/v1/settings", partial(_get, node))
+
+
+async def _get(node: Host, request: Request) -> Response:
+    last, _ = await _read(node)
+    settings = last.of(node.view.settings) if last else node.view.settings
+    return json_response(asdict(_durations(settings)) | {"changes": last.history if last else ()})
+
+
+async def _read(node: Host) -> tuple[_Order | None, int]:
+    value, revision = await node.view.read(changes.KEY)
+    return msgspec.json.decode(value, type=_Order) if value else None, revision
 
 
 async def _post(node: Host, request: Request) -> Response:
@@ -27,7 +49,8 @@ async def _post(node: Host, request: Request) -> Response:
     given = _given(order)
     if node.closed:
         raise Unavailable(node.closed)
-    last, revision = await changes.read(node.view)
+    stored, revision = await _read(node)
+    last: Change | None = stored
     standings = await node.leaders.each(AskStanding, InForce)
     for each in standings:
         last = each.change if each.change and each.change.follows(last) else last
@@ -47,13 +70,17 @@ async def _post(node: Host, request: Request) -> Response:
         _require_consent(order, outcome.floor, loss)
 
     change = Change(last.number + 1 if last else 1, after.lateness_ms, after.retention_ms, floor)
-    if not await changes.write(node.view, change, revision):
+    made = Made(format_time(now_ms()), await author_of(node.view, request), outcome.before, outcome.after)
+    history = (*(stored.history if stored else ()), made)[-KEPT_CHANGES:]
+    if not await changes.write(node.view, _Order(**asdict(change), history=history), revision):
         raise Conflict("the settings were changed meanwhile; look at them, and try again")
     try:
         floors = await node.leaders.each(partial(AwaitChange, change=change), int, 2 * WAIT_S)
     except Unavailable as error:
         raise Unavailable(f"the change stands, and each partition takes it up as soon as it can: {error}") from error
-    return json_response(replace(outcome, held_back=[number for number, own in enumerate(floors) if own < floor]))
+    return json_response(
+        replace(outcome, held_back=[number for number, own in enumerate(floors) if own < floor], by=made.by)
+    )
 
 
 def _given(order: NewSettings) -> dict[str, int]:
@@ -81,6 +108,6 @@ def _require_consent(order: NewSettings, floor: str, loss: Loss) -> None:
     if loss.unbilled and not order.accept_loss:
         more = f" and {len(loss.unbilled) - _NAMED:,} more" if len(loss.unbilled) > _NAMED else ""
         raise Conflict(
-            f"the traffic of {', '.join(loss.unbilled[:_NAMED])}{more} before {floor} has rates and no invoice, and "
-            'could never be billed; invoice it first, or give it up with "accept_loss": true'
+            f"the traffic of {', '.join(loss.unbilled[:_NAMED])}{more} before {floor} has rates and no invoice. Its "
+            'counts would be kept, but an invoice could not be verified; invoice it first, or add "accept_loss": true'
         )

@@ -6,6 +6,7 @@ from functools import partial
 
 from msgspec import Struct
 
+from kestrel.billing.advertisers import with_live_counts
 from kestrel.billing.unbilled import Search, find_unbilled
 from kestrel.cluster import changes
 from kestrel.configure.wire import Loss
@@ -79,8 +80,10 @@ async def _loss(node: Host, request: AskLoss) -> Loss:
         await asyncio.sleep(_LOOK_EVERY_S)
 
     async def unbilled() -> list[str]:
-        search = Search.of(partition.timeline, source.fold_of(partition), request.floor)
-        return await read_files(node, partition, "audit", search.files, find_unbilled, search) if search.books else []
+        search = Search.of(partition.timeline, partition.timeline.floor, request.floor)
+        live = with_live_counts(partition, request.floor) & {books.advertiser for books in search.books}
+        found = await read_files(node, partition, "audit", search.files, find_unbilled, search) if search.books else []
+        return sorted(live.union(found))
 
     names = await with_new_snapshots(unbilled)
     timeline = partition.timeline

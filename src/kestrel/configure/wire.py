@@ -2,6 +2,8 @@
 
 from msgspec import Struct
 
+from kestrel.http.tokens import Author
+
 SEARCH_S = 600.0
 """The longest that a cut may look for traffic without an invoice."""
 
@@ -18,6 +20,15 @@ class NewSettings(Struct, frozen=True, forbid_unknown_fields=True):
 class Durations(Struct, frozen=True):
     lateness: str
     retention: str
+
+
+class Made(Struct, frozen=True):
+    """One change in the history of the settings."""
+
+    at: str
+    by: Author | None
+    before: Durations
+    after: Durations
 
 
 class Loss(Struct, frozen=True):
@@ -38,3 +49,5 @@ class Outcome(Struct, frozen=True):
     """Only for a cut."""
     held_back: list[int] = []
     """The partitions whose floor has yet to get there."""
+    by: Author | None = None
+    """None for a dry run."""

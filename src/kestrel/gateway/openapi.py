@@ -8,6 +8,7 @@ from kestrel import limits
 from kestrel.billing.endpoints import ARROW_STREAM
 from kestrel.breakdown.messages import FIELDS
 from kestrel.gateway.shapes import (
+    AUTHOR,
     COUNT,
     FLAG,
     GIVEN_TIME,
@@ -154,8 +155,20 @@ OPERATIONS = {
         "Read why counts changed", ref("Notes"), optional={"advertiser": TEXT, "campaign": NAME}
     ),
     "GET /v1/advertisers/{advertiser}/rates": Operation("Read rates", ref("Rates")),
-    "PUT /v1/advertisers/{advertiser}/rates": Operation("Set rates", ref("NewRates"), body=ref("NewRates")),
-    "GET /v1/advertisers/{advertiser}/rates/history": Operation("Read the history of rates", ref("RateHistory")),
+    "PUT /v1/advertisers/{advertiser}/rates": Operation("Set rates", ref("RatesSet"), body=ref("NewRates")),
+    "GET /v1/advertisers/{advertiser}/rates/history": Operation(
+        "Read the history of rates",
+        ref("RateHistory"),
+        optional={"from": said(_MINUTE, "Leave out the rates that had ended by this minute.")},
+    ),
+    "GET /v1/spend": Operation(
+        "Read what each campaign has cost today",
+        ref("Spend"),
+        optional={
+            "advertiser": NAME,
+            "after": said(TEXT, "The `cursor` of an earlier answer. Only the campaigns that changed are then listed."),
+        },
+    ),
     "POST /v1/invoices": Operation("Issue an invoice", ref("Invoice"), body=ref("NewInvoice")),
     "GET /v1/invoices": Operation("List invoices", ref("InvoiceList"), optional=_ADVERTISER),
     "GET /v1/invoices/{id}": Operation("Read an invoice", ref("Invoice")),
@@ -171,7 +184,7 @@ OPERATIONS = {
     ),
     "POST /v1/tokens": Operation("Issue a token", ref("Token"), 201, ref("NewToken")),
     "GET /v1/tokens": Operation("List the tokens that were issued", ref("Tokens")),
-    "DELETE /v1/tokens/{id}": Operation("Revoke a token", record(id=TEXT, revoked=FLAG)),
+    "DELETE /v1/tokens/{id}": Operation("Revoke a token", ref("Revocation")),
     "POST /v1/secret/retire": Operation(
         "Retire the cluster's secret, in favour of the one that signed the caller's token",
         record(secret=TEXT, retired=nullable(TEXT), tokens=array(TEXT)),
@@ -189,6 +202,14 @@ OPERATIONS = {
     "POST /v1/partitions/{partition}/trust-disks": Operation(
         "Restart a partition from what is left, which may lose events", record(partition=COUNT, term=COUNT), 202
     ),
+    "GET /v1/settings": Operation(
+        "Read lateness and retention, and who changed them",
+        record(
+            lateness=TEXT,
+            retention=TEXT,
+            changes=array(record(at=TIME, by=nullable(AUTHOR), before=mapping(TEXT), after=mapping(TEXT))),
+        ),
+    ),
     "POST /v1/settings": Operation(
         "Change lateness or retention; a cut of retention deletes history",
         record(
@@ -197,6 +218,7 @@ OPERATIONS = {
             floor=TIME,
             loss=nullable(record(files=COUNT, bytes=COUNT, events=COUNT, unbilled=array(TEXT))),
             held_back=array(COUNT),
+            by=nullable(AUTHOR),
         ),
         body=record({}, {"lateness": TEXT, "retention": TEXT, "dry_run": FLAG, "cut": FLAG, "accept_loss": FLAG}),
     ),

@@ -56,15 +56,23 @@ TIME: Schema = {"type": "string", "format": "date-time"}
 NAME: Schema = {"type": "string", "minLength": 1, "maxLength": limits.NAME_BYTES}
 GIVEN_TIME = said({"anyOf": [TIME, COUNT]}, "RFC 3339 with an offset, or epoch milliseconds.")
 _GIVEN_NAME = said({"anyOf": [NAME, INTEGER]}, f"1 to {limits.NAME_BYTES} bytes. An integer is read as its digits.")
+AUTHOR = record(id=TEXT, name=TEXT)
 _MONEY: Schema = {"type": "string", "pattern": r"^-?\d+(\.\d+)?$"}
 _RANGE = {"from": TIME, "to": TIME}
 _EVENTS = record(impressions=COUNT, clicks=COUNT)
 _RESTATED = {"before": _EVENTS, "after": _EVENTS}
 _LINE = {"campaign": TEXT, "impressions": INTEGER, "clicks": INTEGER, "amount": _MONEY}
-_PRICED_LINE = record(_LINE, {"cpm": _MONEY, "cpc": _MONEY})
+_PRICED_LINE = record(
+    _LINE, {"cpm": _MONEY, "cpc": _MONEY, "unpriced": said(FLAG, "Traffic from before the first rates.")}
+)
+_BY = {"by": said(AUTHOR, "The token that did it. For admins only.")}
 _DRY_RUN = {"dry_run": said(FLAG, "The invoice is only shown, and not issued.")}
 _HEADING = {"id": TEXT, **_RANGE, "issued_at": TIME, "currency": TEXT, "total": _MONEY}
 _CLAIMS = {"id": TEXT, "kind": choice(*Kind), "advertiser": nullable(TEXT), "expires": nullable(TEXT)}
+_CUT_SHORT = said(FLAG, "It expires with the token that issued it, sooner than was asked for.")
+_LISTED_TOKEN = record(
+    _CLAIMS | dict.fromkeys(("name", "issued", "issued_by", "secret", "state"), TEXT), cut_short=_CUT_SHORT
+)
 _DERIVED = [Rates, NewRates, Status, NewEpoch, Activation, Tally]
 
 SCHEMAS: dict[str, Schema] = {
@@ -132,7 +140,7 @@ SCHEMAS: dict[str, Schema] = {
         optional={
             "based_on": said(nullable(COUNT), "The epoch that was in force when it was ordered."),
             "edits_history": said(FLAG, "Each replayed minute keeps its own rules, but for the order's change."),
-            **dict.fromkeys(("by", "activated_by"), said(nullable(record(id=TEXT, name=TEXT)), "For admins only.")),
+            **dict.fromkeys(("by", "activated_by"), said(nullable(AUTHOR), "For admins only.")),
         },
         epoch=COUNT,
         state=choice("replaying", "paused", "staged", "active", "cancelled", "failed"),
@@ -176,11 +184,31 @@ SCHEMAS: dict[str, Schema] = {
         {"notes": mapping(TEXT)},
         {"replays": mapping(record(_RANGE | _RESTATED, {"campaign": record({"changed": nullable(FLAG)}, _RESTATED)}))},
     ),
+    "RatesSet": record(
+        optional={"from": TIME, "until": said(TIME, "Where a later change ends them.")},
+        **dict.fromkeys(("currency", "tz", "cpm", "cpc"), TEXT),
+        campaigns=mapping(ref("CampaignRates")),
+    ),
     "RateHistory": record(
         advertiser=TEXT,
         next_minute=said(TIME, "Where rates without a date would begin."),
         history=array(
-            record(dict.fromkeys(("from", "to", "set_at"), nullable(TIME)), minor_unit=COUNT, rates=ref("Rates"))
+            record(dict.fromkeys(("from", "to", "set_at"), nullable(TIME)), _BY, minor_unit=COUNT, rates=ref("Rates"))
+        ),
+    ),
+    "Spend": record(
+        as_of=said(nullable(TIME), "The oldest of any advertiser that could be read, listed or not."),
+        stale=FLAG,
+        cursor=said(TEXT, "Pass it as `after`."),
+        unknown=said(array(TEXT), "The advertisers that can't be read now."),
+        unavailable_partitions=array(COUNT),
+        advertisers=array(
+            record(
+                dict.fromkeys(("advertiser", "day", "tz", "currency"), TEXT),
+                as_of=TIME,
+                stale=FLAG,
+                campaigns=mapping(record(impressions=COUNT, clicks=COUNT, amount=_MONEY)),
+            )
         ),
     ),
     "NewInvoice": {
@@ -192,7 +220,12 @@ SCHEMAS: dict[str, Schema] = {
     "InvoiceList": record(advertiser=TEXT, invoices=array(record(_HEADING))),
     "Invoice": record(
         _HEADING,
-        _DRY_RUN | {"other_currencies": array(record(id=TEXT, currency=TEXT, total=_MONEY))},
+        {
+            **_DRY_RUN,
+            **_BY,
+            "other_currencies": array(record(id=TEXT, currency=TEXT, total=_MONEY)),
+            "recountable": said(FLAG, "False if raw records of its period had expired when it was issued."),
+        },
         advertiser=TEXT,
         tz=TEXT,
         lines=array(_PRICED_LINE),
@@ -229,6 +262,7 @@ SCHEMAS: dict[str, Schema] = {
     "Refusals": record(
         gateways=COUNT,
         unanswered=array(TEXT),
+        token_names=said(mapping(TEXT), "By id, for the samples' tokens that have a name."),
         answers=array(
             record(
                 dict.fromkeys(("refused", "shed", "rejected", "failed"), mapping(COUNT)),
@@ -249,6 +283,9 @@ SCHEMAS: dict[str, Schema] = {
         optional={"advertiser": nullable(NAME), "name": TEXT, "expires_in": nullable(TEXT)}, kind=choice(*Kind)
     ),
     "Claims": record(_CLAIMS),
-    "Token": record(_CLAIMS, optional={"listed": FLAG}, token=TEXT),
-    "Tokens": record(tokens=array(record(_CLAIMS, name=TEXT, issued=TEXT, issued_by=TEXT, secret=TEXT, state=TEXT))),
+    "Token": record(_CLAIMS, optional={"listed": FLAG, "cut_short": _CUT_SHORT}, token=TEXT),
+    "Tokens": record(tokens=array(_LISTED_TOKEN)),
+    "Revocation": record(
+        id=TEXT, revoked=FLAG, issued=said(array(_LISTED_TOKEN), "The tokens that came from it, and stay valid.")
+    ),
 }

@@ -30,6 +30,8 @@ class Closing(Struct, frozen=True, array_like=True):
 class Books(Struct):
     version: int = 0
     entries: dict[str, bytes] = {}
+    size: int = 0
+    """The bytes that were booked, filed ones included. It only chooses the worker that reads them."""
 
 
 class Prefix(Struct):

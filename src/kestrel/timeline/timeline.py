@@ -418,6 +418,8 @@ class Timeline(Prefix):
             return False
         books.version = self.position
         books.entries.update({record.key: record.value} if record.value else {}, **record.more)
+        books.size += len(record.value) + sum(map(len, record.more.values()))
+        books.size += sum(file.size for file in record.files)
         self._add(record.files)
         self.books[record.advertiser] = books
         return True

@@ -1,0 +1,130 @@
+"""Uninvoiced counts that have expired. The books carry them by local day, price and campaign. It runs in a worker."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
+
+from kestrel.billing import ledger
+from kestrel.billing.books import Count, Period, View
+from kestrel.billing.indexes import index_day
+from kestrel.billing.periods import count_periods
+from kestrel.billing.stored import decode, encode
+from kestrel.billing.tariff import Tariff
+from kestrel.billing.volumes import Entry
+from kestrel.errors import Conflict, Expired
+from kestrel.serving.calendar import edges, zone_named
+from kestrel.settings import DAY_MINUTES
+from kestrel.storage.store import FileStore
+from kestrel.timeline.absences import outside
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.timeline import Timeline
+from kestrel.times import format_minute
+
+REACH = 2 * DAY_MINUTES
+"""Longer than any local day."""
+
+
+def filed_until(timeline: Timeline) -> int:
+    """Where the next filing begins. A partition without books keeps no blocks below its floor."""
+    return max(timeline.settled, timeline.kept)
+
+
+def first_billable(timeline: Timeline, tariff: Tariff) -> int:
+    """Earlier minutes expired before the advertiser had rates, or under a release that carried nothing."""
+    if tariff.opened is not None:
+        return tariff.opened
+    return filed_until(timeline) if timeline.carried_from is None else timeline.carried_from
+
+
+def carry(
+    store: FileStore,
+    timeline: Timeline,
+    blocks: Sequence[FileRef],
+    books: View,
+    tariff: Tariff,
+    billed: Sequence[Period],
+    until: int,
+) -> Iterator[Entry]:
+    """The entries for the advertiser's uninvoiced traffic from the last filing up to a minute.
+
+    A day that the floor is passing through is written again, with a later end, by each filing that adds to it.
+    """
+    filed, zone = filed_until(timeline), zone_named(tariff.tz)
+    earliest = max(filed, min(block.start for block in blocks)) - REACH
+    gaps = outside(billed, max(earliest, first_billable(timeline, tariff)), until)
+    days = [day for gap in gaps for day in pairwise(edges(*gap, "day", zone)) if day[1] > filed]
+    unfiled = [(max(start, filed), end) for start, end in days]
+    counts = count_periods(store, timeline, blocks, books.advertiser, unfiled, tariff)
+    last = next(reversed(read_days(store, books, filed - REACH, filed)), None)
+    for (start, end), count in zip(days, counts.values(), strict=True):
+        if not any(any(tally) for part in count.parts.values() for tally in part.values()):
+            continue
+        if last and start <= last.start:
+            day = combined((last.start, end), [last, count], tariff)
+        else:  # After a change of zone, the last day may reach into this one.
+            day = combined((max(start, last.end) if last else start, end), [count], tariff)
+        yield (books.advertiser, _key(day.start)), encode(day)
+        if any(tariff.at(first).has_prices for first in day.parts):
+            yield index_day(books.advertiser, day.start, day.end)
+
+
+def check_carried(store: FileStore, timeline: Timeline, books: View, tariff: Tariff, period: Period) -> int:
+    """Raises unless the period's expired minutes can be counted. Returns its `Invoice.carried_until`."""
+    if period[0] < (first := first_billable(timeline, tariff)):
+        raise Expired(
+            f"the counts before {format_minute(first)} have expired, and were not kept for an invoice; "
+            "start at that time or later"
+        )
+    until = min(period[1], filed_until(timeline))
+    for edge in period if period[0] < until else ():
+        for day in read_days(store, books, edge - REACH, edge):
+            if edge < day.end:
+                raise Conflict(
+                    f"the period splits {format_minute(day.start)} to {format_minute(day.end)}, which has expired and "
+                    "is kept only as one day's counts; bill all of that day, or none of it"
+                )
+    return until if period[0] < until else 0
+
+
+def count_billed(
+    store: FileStore,
+    timeline: Timeline,
+    blocks: Sequence[FileRef],
+    books: View,
+    tariff: Tariff,
+    carried_until: Mapping[Period, int],
+) -> dict[Period, Count]:
+    """Counts each period from carried days up to its minute, and from blocks after that."""
+    rests = {period: (max(period[0], until), period[1]) for period, until in carried_until.items()}
+    in_blocks = [(start, end) for start, end in rests.values() if start < end]
+    counted, counts = count_periods(store, timeline, blocks, books.advertiser, in_blocks, tariff), {}
+    for period, rest in rests.items():
+        if rest == period:
+            counts[period] = counted[rest]
+        else:
+            pieces = read_days(store, books, period[0], rest[0]) + ([counted[rest]] if rest in counted else [])
+            counts[period] = combined(period, pieces, tariff)
+    return counts
+
+
+def read_days(store: FileStore, books: View, start: int, end: int) -> list[Count]:
+    """Those that begin in [start, end), in order."""
+    return [decode(value, Count) for value in books.between(store, _key(max(0, start)), _key(end - 1)).values()]
+
+
+def combined(period: Period, pieces: Iterable[Count], tariff: Tariff) -> Count:
+    """The sum of counts that follow each other within the period."""
+    epochs: list[tuple[int, int, int]] = []
+    parts: dict[int, dict[str, tuple[int, int]]] = {}
+    invalid: Counter[str] = Counter()
+    for piece in pieces:
+        for start, end, number in piece.epochs:
+            epochs.append((epochs.pop()[0] if epochs and epochs[-1][1:] == (start, number) else start, end, number))
+        for first, part in piece.parts.items():
+            ledger.add_to(parts, {max(period[0], tariff.at(first).start): part})
+        invalid.update(piece.invalid or {})
+    return Count(*period, tuple(epochs), parts, dict(invalid))
+
+
+def _key(start: int) -> str:
+    return f"day-{start:012}"

@@ -1,0 +1,149 @@
+"""Works out what to book for new rates or an invoice. It runs in a worker, so no event loop decodes either."""
+
+from collections.abc import Mapping
+from pickle import PickleBuffer
+
+from msgspec import Struct
+
+from kestrel import limits
+from kestrel.billing import charges, days, documents, ledger
+from kestrel.billing.books import FINAL, SHARED, Heading, Invoice, Period, View, epoch_key, final_counts_in, invoice_id
+from kestrel.billing.indexes import indexed
+from kestrel.billing.money import RATES_KEY, NewRates, Rates
+from kestrel.billing.stored import encode
+from kestrel.billing.tariff import NewPrices, next_minute, read_tariff, revise
+from kestrel.billing.volumes import write_volume
+from kestrel.errors import Conflict, Invalid, Unavailable
+from kestrel.http.messages import decode_json
+from kestrel.http.tokens import Author
+from kestrel.serving.windows import outline, visible_blocks
+from kestrel.settings import END_OF_TIME
+from kestrel.storage.store import FileStore
+from kestrel.timeline.files import FileRef
+from kestrel.timeline.records import Book
+from kestrel.timeline.timeline import Timeline
+from kestrel.times import format_minute, parse_minute
+
+INVOICE_BYTES = 32 * limits.MIB
+"""About 800,000 lines."""
+LOGGED_BYTES = 128 * limits.KIB
+"""A larger entry goes straight into a file, since every replica's event loop handles the log and the checkpoint."""
+
+
+class Booking(Struct, frozen=True):
+    record: Book | None
+    """None if there is nothing to write."""
+    answer: documents.Pieces | None
+    """For the client, once the record has taken effect. None if more has to be booked first."""
+    is_dry_run: bool = False
+    unpinned: list[int] = []
+    """The epochs whose rules the books lack, and that verifying an invoice will need."""
+
+
+class Pricing(Struct, frozen=True):
+    partition: int
+    books: View
+    by: Author | None
+    now: int
+    is_sure_of_time: bool
+    floor: int
+
+
+class Drafting(Struct, frozen=True):
+    """All that an invoice is made from, as of one position."""
+
+    partition: int
+    period: Period | str
+    timeline: Timeline
+    blocks: list[FileRef]
+    books: View
+    shared: View
+    by: Author | None
+
+    @classmethod
+    def of(
+        cls, timeline: Timeline, partition: int, advertiser: str, period: Period | str, by: Author | None = None
+    ) -> "Drafting":
+        blocks = visible_blocks(timeline, timeline.kept, timeline.exact_until)
+        books, shared = View.of(timeline, advertiser), View.of(timeline, SHARED)
+        return cls(partition, period, outline(timeline, 0, 0), blocks, books, shared, by)
+
+
+def book_rates(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Booking:
+    new = _read_prices(bytes(body), job.by)
+    if new.start is None and not job.is_sure_of_time:
+        raise Unavailable("the cluster is not sure of the time, so it can't date these rates; give `from`, or wait")
+    tariff = read_tariff(store, job.books) if RATES_KEY in job.books.unfiled else None
+    entries = revise(tariff, new, job.now, job.floor, job.books.invoices(store, Heading))
+    until = tariff.next_change(new.start or next_minute(tariff, job.now)) if tariff else None
+    # First rates record the floor, so they are void if it has moved.
+    record = _record(store, job.partition, job.books, entries, new.start if tariff else job.floor) if entries else None
+    return Booking(record, documents.new_rates(new, until))
+
+
+def _read_prices(body: bytes, by: Author | None) -> NewPrices:
+    new = decode_json(body, NewRates)
+    new.check()
+    start = None if new.start is None else parse_minute(new.start, "from")
+    if start is not None and start >= END_OF_TIME:
+        raise Invalid(f"from must lie before {format_minute(END_OF_TIME)}")
+    return NewPrices(Rates(new.currency, new.tz, new.cpm, new.cpc, new.campaigns), start, by)
+
+
+def book_invoice(store: FileStore, job: Drafting, dry_run: bool, shows_author: bool) -> Booking:
+    """Of one invoice at most. Those that carry adjustments in other currencies come before the period's own."""
+    drafts, is_issued = draft_invoices(store, job)
+    name = [*drafts][-1 if dry_run else 0]
+    invoice, is_dry_run = drafts[name], dry_run and not is_issued
+    if len(value := encode(invoice)) > INVOICE_BYTES:
+        raise Invalid(f"the invoice would take over {INVOICE_BYTES // limits.MIB} MiB; bill shorter periods")
+    answer = None
+    if not invoice.only_adjusts:
+        answer = documents.invoice(store, job.books, name, invoice, shows_author, is_dry_run)
+    if is_issued or dry_run:
+        return Booking(None, answer, is_dry_run)
+    verifiable = (charge for charge in charges.charges_of(invoice) if charge.start >= job.timeline.floor)
+    epochs = sorted({number for charge in verifiable for _, _, number in charge.epochs})
+    pinned = job.shared.holding(store, {*map(epoch_key, epochs)})
+    settled = job.timeline.settled if invoice.start < job.timeline.floor else None
+    record = _record(store, job.partition, job.books, {name: value}, invoice.start, settled)
+    return Booking(record, answer, unpinned=[each for each in epochs if epoch_key(each) not in pinned])
+
+
+def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice], bool]:
+    """The invoices to issue, in order; or the one that the period has already, and then True."""
+    timeline, books = job.timeline, job.books
+    if RATES_KEY not in books.unfiled:
+        raise Conflict(
+            f"advertiser {books.advertiser} has no rates; set them with PUT /v1/advertisers/{{advertiser}}/rates"
+        )
+    tariff, issued = read_tariff(store, books), books.invoices(store, Invoice)
+    if isinstance(job.period, str):
+        month, period = job.period, ledger.period_of_month(job.period, tariff.tz, issued.values())
+    else:
+        month, period = None, job.period
+    if (name := invoice_id(job.partition, books.advertiser, *period)) in issued:
+        return {name: issued[name]}, True
+    ledger.check_billable(timeline, period, tariff, issued)
+    carried_until = days.check_carried(store, timeline, books, tariff, period)
+
+    counts = final_counts_in(books.entries(store, FINAL))
+    unsettled = {each.period: each.carried_until for each in issued.values() if not each.only_adjusts}
+    unsettled = {each: until for each, until in unsettled.items() if each not in counts} | {period: carried_until}
+    counts |= days.count_billed(store, timeline, job.blocks, books, tariff, unsettled)
+    subject = ledger.Subject(job.partition, books.advertiser, period, month, job.by, carried_until)
+    return ledger.draft(timeline, subject, tariff, issued, counts), False
+
+
+def _record(
+    store: FileStore,
+    partition: int,
+    books: View,
+    entries: Mapping[str, bytes],
+    start: int | None,
+    settled: int | None = None,
+) -> Book:
+    large = {key: value for key, value in entries.items() if len(value) > LOGGED_BYTES}
+    files = (write_volume(store, partition, sorted(indexed(books.advertiser, large))),) if large else ()
+    key, small = next(iter(entries)), {key: value for key, value in entries.items() if key not in large}
+    return Book(books.advertiser, books.version, key, small.pop(key, b""), start, small, files, settled)

@@ -1,0 +1,135 @@
+"""The gateway's side of spend: it joins the partitions' answers, and says how fresh each is."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Coroutine, Iterable
+from functools import partial
+from typing import Any, NamedTuple
+
+import msgspec
+from msgspec import Struct
+
+from kestrel import metrics
+from kestrel.billing import relay
+from kestrel.billing.spend.messages import FRESHNESS, ListRated, Place, ReadSpend, Spend
+from kestrel.errors import Expired, Invalid, KestrelError, NotFound
+from kestrel.http import tokens
+from kestrel.http.api import Api
+from kestrel.http.messages import JSON, Download, Request
+from kestrel.names import partition_of
+from kestrel.serving import source
+from kestrel.serving.host import Host
+from kestrel.serving.render import is_stale
+from kestrel.times import format_time
+
+ASK_AGAIN_S = 0.6
+"""A partition's answer that is older than this, after waiting for another partition, is replaced."""
+_REPLICAS_S = 0.5
+
+
+class Cursor(Struct, frozen=True, array_like=True):
+    advertiser: str | None
+    places: dict[int, Place]
+
+
+class _Answer(NamedTuple):
+    spend: Spend
+    taken: float
+    """A monotonic time that lies before its snapshot."""
+
+    @property
+    def is_stale(self) -> bool:
+        return is_stale(self.spend.watermark.age_after(time.monotonic() - self.taken))
+
+
+def install(node: Host, api: Api) -> None:
+    api.route("GET", "/v1/spend", partial(_get, node))
+
+
+async def _get(node: Host, request: Request) -> Download:
+    source.check_open(node)
+    advertiser, count = request.advertiser if "advertiser" in request.query else None, node.view.settings.partitions
+    places = _read_cursor(request.query.get("after"), advertiser)
+    numbers = range(count) if advertiser is None else [partition_of(advertiser, count)]
+    reads = [ReadSpend(number, advertiser, places.get(number)) for number in numbers]
+    answers, unknown, unavailable = dict[int, _Answer](), list[str](), list[int]()
+
+    async def ask(read: ReadSpend) -> None:
+        began = time.monotonic()
+        try:
+            spend = await source.ask_leader(node, read.partition, read, Spend)
+        except (Expired, NotFound):
+            raise
+        except KestrelError:
+            if read.partition not in answers:
+                unavailable.append(read.partition)
+                unknown.extend(await _ask_replicas(node, read.partition) if advertiser is None else [advertiser])
+        else:
+            answers[read.partition] = _Answer(spend, began + spend.waited_s)
+
+    await _all(map(ask, reads))
+    outdated = {number for number, each in answers.items() if time.monotonic() - each.taken > ASK_AGAIN_S}
+    await _all(ask(read) for read in reads if read.partition in outdated)
+
+    places |= {number: each.spend.place for number, each in answers.items()}
+    oldest = min((each.spend.watermark.time for each in answers.values()), default=None)
+    about: dict[str, object] = {
+        "as_of": oldest and format_time(oldest),
+        "stale": not answers or any(each.is_stale for each in answers.values()),
+        "cursor": tokens.encode(msgspec.msgpack.encode(Cursor(advertiser, places))),
+        "unknown": sorted([*unknown, *(name for each in answers.values() for name in each.spend.unknown)]),
+        "unavailable_partitions": sorted(unavailable),
+    }
+    if about["stale"]:
+        metrics.STALE_ANSWERS.inc()
+    return Download(_body(node, about, [each for _, each in sorted(answers.items())]), JSON)
+
+
+async def _all(calls: Iterable[Coroutine[Any, Any, None]]) -> None:
+    """Raises the first error, and ends the other calls."""
+    tasks = [*map(asyncio.create_task, calls)]
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def _ask_replicas(node: Host, partition: int) -> set[str]:
+    """The advertisers with rates, as far as any replica in reach knows them."""
+    names: set[str] = set()
+
+    async def ask(replica: str) -> None:
+        with contextlib.suppress(KestrelError):
+            names.update(await node.network.call(replica, ListRated(partition), list[str], _REPLICAS_S, bulk=True))
+
+    route = node.view.routes.get(partition)
+    await _all(map(ask, route.nodes if route else ()))
+    return names
+
+
+async def _body(node: Host, about: dict[str, object], answers: list[_Answer]) -> AsyncIterator[bytes]:
+    yield msgspec.json.encode(about)[:-1] + b',"advertisers":['
+    for index, answer in enumerate(each for each in answers if each.spend.advertisers.first):
+        if index:
+            yield b","
+        freshness = {"as_of": format_time(answer.spend.watermark.time), "stale": answer.is_stale}
+        async with contextlib.aclosing(relay.fetch(node, answer.spend.advertisers)) as pieces:
+            async for piece in pieces:
+                yield piece.replace(FRESHNESS, msgspec.json.encode(freshness)[1:-1])
+    yield b"]}"
+
+
+def _read_cursor(text: str | None, advertiser: str | None) -> dict[int, Place]:
+    if text is None:
+        return {}
+    try:
+        cursor = msgspec.msgpack.decode(tokens.decode(text), type=Cursor)
+    except (ValueError, msgspec.DecodeError):
+        raise Invalid(f"after {text[:64]!r} is not a cursor; give the `cursor` of an earlier answer") from None
+    if cursor.advertiser != advertiser:
+        raise Invalid("the cursor comes from a request with another `advertiser`")
+    return cursor.places

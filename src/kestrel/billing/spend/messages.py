@@ -1,0 +1,61 @@
+"""What a gateway, a leader and its worker say to each other about spend."""
+
+import pyarrow as pa
+from msgspec import Struct
+
+from kestrel.billing.books import View
+from kestrel.billing.relay import Document
+from kestrel.serving.render import Watermark
+from kestrel.timeline.absences import Range
+from kestrel.timeline.files import FileRef
+
+FRESHNESS = b"\xfe"
+"""Stands in each advertiser's JSON where the gateway puts `as_of` and `stale`. UTF-8 never holds this byte."""
+CURSOR_MINUTES = 23 * 60
+KNOWN_MINUTES = CURSOR_MINUTES + 25 * 60
+"""Any campaign that a cursor's holder has seen with spend had events within this time, so it can be sent as zero."""
+
+
+class Place(Struct, frozen=True, array_like=True):
+    """One partition's part of a cursor."""
+
+    sheet: int
+    update: int
+    position: int
+    minute: int
+
+
+class ReadSpend(Struct, frozen=True):
+    partition: int
+    advertiser: str | None
+    after: Place | None
+
+
+class Spend(Struct, frozen=True):
+    watermark: Watermark
+    waited_s: float
+    """From the request's arrival to the snapshot."""
+    place: Place
+    advertisers: Document
+    """JSON objects, with commas between them."""
+    unknown: list[str]
+
+
+class ListRated(Struct, frozen=True):
+    """Any replica answers it."""
+
+    partition: int
+
+
+class Snapshot(Struct, frozen=True):
+    """It holds only the books and the provisional minutes that differ from those of the snapshot before."""
+
+    follows: tuple[int, int] | None
+    """The sheet and its update that the snapshot before gave."""
+    minute: int
+    unreadable: list[Range]
+    books: list[View]
+    volumes: list[FileRef]
+    blocks: list[tuple[FileRef, Range]]
+    """Each with minutes in which it is visible."""
+    live: dict[int, pa.Table | None]

@@ -1,0 +1,162 @@
+"""Today's prices of a partition's advertisers, as arrays. The arithmetic is that of `money.Price`, and as exact."""
+
+from collections.abc import Mapping
+from datetime import datetime
+from decimal import Decimal
+from functools import lru_cache
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from kestrel.archive.series import key_range
+from kestrel.billing.books import Period
+from kestrel.billing.spend.campaigns import Campaigns, Entries, Numbers
+from kestrel.billing.spend.messages import FRESHNESS
+from kestrel.billing.tariff import Tariff
+from kestrel.serving.calendar import edges, zone_named
+from kestrel.settings import DAY_MINUTES
+
+_PRICE, _COUNT = pa.decimal256(27, 12), pa.decimal256(19, 0)
+AMOUNT = pa.decimal256(60, 15)
+_SHIFT = 32
+"""Two numbers make one key: the first goes above this many bits."""
+
+
+class Part(NamedTuple):
+    """Minutes of today in which an advertiser has one set of prices."""
+
+    start: int
+    campaigns: Numbers
+    """Those with prices of their own."""
+    cpm: pa.Array
+    cpc: pa.Array
+    """The default price, and then each of those campaigns'."""
+
+
+class Account(NamedTuple):
+    """One advertiser's day."""
+
+    opening: bytes
+    """Its JSON up to the first campaign."""
+    digits: int
+    parts: list[Part]
+    end: int
+    valid_until: int
+
+    @property
+    def edges(self) -> list[int]:
+        return [*(part.start for part in self.parts), self.end]
+
+
+def open_account(advertiser: str, tariff: Tariff, minute: int, campaigns: Campaigns) -> Account:
+    """Minutes without rates, or in another currency than the present one, cost nothing."""
+    (start, end), date = _day_of(minute, tariff.tz)
+    now, prefix, parts = tariff.at(minute), key_range(advertiser)[0], []
+    for first in tariff.starts(start, end):
+        rates = tariff.rates_at(first)
+        own = rates.campaigns if rates.currency == now.rates.currency else {}
+        cpm, cpc = (rates.cpm, rates.cpc) if rates.currency == now.rates.currency else ("0", "0")
+        numbers = campaigns.numbers([prefix + name.encode() for name in own])
+        prices = [cpm, *(each.cpm or cpm for each in own.values())], [cpc, *(each.cpc or cpc for each in own.values())]
+        parts.append(Part(first, numbers, *(pa.array(texts, pa.string()) for texts in prices)))
+    about = {"advertiser": advertiser, "day": date, "tz": tariff.tz, "currency": now.rates.currency}
+    opening = b'%b,%b,"campaigns":{' % (msgspec.json.encode(about)[:-1], FRESHNESS)
+    return Account(opening, now.digits, parts, end, min(end, tariff.next_change(minute) or end))
+
+
+@lru_cache(maxsize=1024)
+def _day_of(minute: int, tz: str) -> tuple[Period, str]:
+    bounds = edges(minute - 2 * DAY_MINUTES, minute + 2 * DAY_MINUTES, "day", zone := zone_named(tz))
+    start, end = max(edge for edge in bounds if edge <= minute), min(edge for edge in bounds if edge > minute)
+    return (start, end), datetime.fromtimestamp(start * 60, zone).date().isoformat()
+
+
+class Lines(NamedTuple):
+    """Today's valid events by campaign and part."""
+
+    key: Numbers
+    impressions: Numbers
+    clicks: Numbers
+
+
+def add_lines(*lines: Lines) -> Lines:
+    keys, *counts = map(np.concatenate, zip(*lines, strict=True))
+    coded = pc.dictionary_encode(pa.array(keys))
+    return Lines(coded.dictionary.to_numpy(), *(_sums(coded.indices.to_numpy(), each, 0) for each in counts))
+
+
+def _sums(groups: Numbers, values: Numbers, least: int) -> Numbers:
+    """Exact up to 2^53 events."""
+    return np.bincount(groups, values, least).astype(np.int64)
+
+
+class Totals(NamedTuple):
+    """By campaign."""
+
+    impressions: Numbers
+    clicks: Numbers
+    amount: pa.Array
+    is_listed: np.typing.NDArray[np.bool_]
+    """It has events today, or a price of its own."""
+
+
+class PriceList:
+    def __init__(self, accounts: Mapping[int, Account]) -> None:
+        # A first part that nobody has, so that every search finds one.
+        nobody = -1, 0, Part(0, np.empty(0, np.int64), pa.array(["0"]), pa.array(["0"]))
+        owned = [
+            nobody,
+            *((number, each.end, part) for number, each in sorted(accounts.items()) for part in each.parts),
+        ]
+        parts = [part for _, _, part in owned]
+        self._starts = np.array([(number << _SHIFT) + part.start for number, _, part in owned])
+        self._ends = np.array([(number << _SHIFT) + end for number, end, _ in owned])
+        sizes = np.array([len(part.campaigns) for part in parts])
+        self._defaults = np.cumsum(sizes + 1) - sizes - 1
+        self._priced = np.concatenate([part.campaigns for part in parts])
+        self._own = pa.array(np.arange(len(parts)).repeat(sizes) << _SHIFT | self._priced)
+        cpm, self._cpc = (
+            pa.concat_arrays(each).cast(_PRICE) for each in ([p.cpm for p in parts], [p.cpc for p in parts])
+        )
+        self._per_impression = pc.multiply(cpm, pa.scalar(Decimal("0.001")))
+
+    def lines(self, entries: Entries, owner: Numbers) -> Lines:
+        """Leaves out what lies in no advertiser's today."""
+        when = owner.take(entries.campaign) << _SHIFT | entries.minute
+        part = self._starts.searchsorted(when, "right") - 1
+        today = when < self._ends.take(part)
+        return add_lines(
+            Lines((part << _SHIFT | entries.campaign)[today], entries.impressions[today], entries.clicks[today])
+        )
+
+    def totals(self, lines: Lines, campaigns: int) -> Totals:
+        part, campaign = lines.key >> _SHIFT, lines.key & (1 << _SHIFT) - 1
+        own = pc.index_in(lines.key, self._own).fill_null(-1).to_numpy()
+        price = np.where(own < 0, self._defaults.take(part), own + part + 1)
+        amounts = pc.add(
+            pc.multiply(self._per_impression.take(price), pa.array(lines.impressions).cast(_COUNT)),
+            pc.multiply(self._cpc.take(price), pa.array(lines.clicks).cast(_COUNT)),
+        )
+        table = pa.table({"campaign": campaign, "amount": amounts})
+        sums = table.group_by("campaign", use_threads=False).aggregate([("amount", "sum")])
+        place = np.full(campaigns, len(sums))
+        place[sums["campaign"].to_numpy()] = np.arange(len(sums))
+        amount = pa.concat_arrays([*sums["amount_sum"].cast(AMOUNT).chunks, pa.array([0], AMOUNT)]).take(place)
+        is_listed = place < len(sums)
+        is_listed[self._priced] = True
+        impressions, clicks = (_sums(campaign, each, campaigns) for each in (lines.impressions, lines.clicks))
+        return Totals(impressions, clicks, amount, is_listed)
+
+
+def as_text(amounts: pa.Array, digits: Numbers) -> pa.Array:
+    """Each is rounded half to even, to its own number of digits."""
+    texts = pa.nulls(len(amounts), pa.string())
+    for each in np.unique(digits).tolist():
+        rounded = pc.round(amounts.filter(chosen := digits == each), each, "half_to_even")
+        texts = pc.replace_with_mask(
+            texts, chosen, rounded.cast(pa.decimal256(AMOUNT.precision, each)).cast(pa.string())
+        )
+    return texts

@@ -1,0 +1,210 @@
+"""One partition's spend, which the `spend` worker keeps between jobs. An update reads only what has changed.
+
+All of it can be computed again from the timeline and the fold, so a lost sheet costs only time.
+"""
+
+import secrets
+import time
+from collections import defaultdict
+from itertools import zip_longest
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec.structs import replace
+
+from kestrel.billing.books import View
+from kestrel.billing.documents import Pieces, in_pieces
+from kestrel.billing.spend.campaigns import Campaigns, Entries, Numbers
+from kestrel.billing.spend.exact import read_block
+from kestrel.billing.spend.messages import ReadSpend, Snapshot
+from kestrel.billing.spend.prices import Account, PriceList, add_lines, as_text, open_account
+from kestrel.billing.tariff import read_tariff
+from kestrel.storage.store import FileStore
+from kestrel.timeline.absences import Range
+
+UNUSED_S = 180.0
+SPARE_CAMPAIGNS = 100_000
+"""A sheet begins again once the campaigns that have ended exceed the others by this many."""
+
+
+class Written(NamedTuple):
+    version: tuple[int, int]
+    """The sheet, and its update."""
+    advertisers: Pieces
+    unknown: list[str]
+
+
+class Sheet:
+    def __init__(self) -> None:
+        self.id, self.updates, self.used = secrets.randbits(48), 0, 0.0
+        self.is_bloated = False
+        self._campaigns = Campaigns()
+        self._books: dict[str, View] = {}
+        self._accounts: dict[int, Account] = {}
+        self._unknown: set[str] = set()
+        self._unreadable: list[Range] = []
+        self._reviewed = -1
+        self._cuts: dict[int, list[str]] = {}
+        self._blocks: dict[tuple[str, Range], Entries] = {}
+        self._live: dict[int, Entries] = {}
+        self._prices = PriceList({})
+        self._exact = self._prices.lines(Entries.joined([]), self._campaigns.owner)
+        self._totals = self._prices.totals(self._exact, 0)
+        self._openings = pa.array([], pa.binary())
+        self._digits: Numbers = np.empty(0, np.int64)
+        """Of each advertiser's minor unit. -1 for one that has no rates, or is unknown."""
+        self._opened = self._changed = self._digits
+        """The update in which each advertiser's opening last changed, and each campaign's totals."""
+        self._written: dict[tuple[str | None, int | None], Pieces] = {}
+
+    def update(self, store: FileStore, snapshot: Snapshot) -> None:
+        self.updates += 1
+        campaigns = self._campaigns
+        repriced = self._review_accounts(store, snapshot)
+        reread = self._read_blocks(store, snapshot)
+        self._live = {
+            minute: self._live[minute] if table is None else campaigns.entries_of(table)
+            for minute, table in snapshot.live.items()
+        }
+        campaigns.extend()
+        if repriced or reread:
+            exact = Entries.joined(self._blocks.values())
+            self._exact = self._prices.lines(exact, campaigns.owner)
+        live = self._prices.lines(Entries.joined(self._live.values()), campaigns.owner)
+        before, self._totals = self._totals, self._prices.totals(add_lines(self._exact, live), len(campaigns))
+        if reread:
+            active = np.count_nonzero(np.bincount(exact.campaign)) + np.count_nonzero(self._totals.is_listed)
+            self.is_bloated = len(campaigns) > 2 * int(active) + SPARE_CAMPAIGNS
+
+        known, now = len(before.clicks), self._totals
+        changed = now.is_listed.copy()
+        changed[:known] &= ~before.is_listed
+        changed[:known] |= (before.impressions != now.impressions[:known]) | (before.clicks != now.clicks[:known])
+        changed[:known] |= pc.not_equal(before.amount, now.amount[:known]).to_numpy(zero_copy_only=False)
+        changed |= self._review_listing(snapshot.unreadable, repriced).take(campaigns.owner)
+        self._changed = np.where(changed, self.updates, _padded(self._changed, len(campaigns)))
+        self._written.clear()
+
+    def write(self, request: ReadSpend) -> Written:
+        after = None
+        if request.after:  # Nothing is known about what another sheet showed, so everything has changed.
+            after = request.after.update if request.after.sheet == self.id else 0
+        if (key := (request.advertiser, after)) not in self._written:
+            if len(self._written) >= 8:
+                self._written.clear()
+            self._written[key] = in_pieces(self._as_json(*key))
+        unknown = self._unknown if request.advertiser is None else self._unknown & {request.advertiser}
+        return Written((self.id, self.updates), self._written[key], sorted(unknown))
+
+    def _review_accounts(self, store: FileStore, snapshot: Snapshot) -> bool:
+        """Opens those whose books have changed, or whose day or prices have ended. Returns whether there were any."""
+        due = {books.advertiser: books for books in snapshot.books}
+        self._books |= due
+        if snapshot.minute != self._reviewed:
+            self._reviewed, numbers = snapshot.minute, self._campaigns.advertisers
+            for name, books in self._books.items():
+                if name not in due and self._accounts[numbers[name]].valid_until <= snapshot.minute:
+                    due[name] = books
+        if not due:
+            return False
+        new_cuts: set[int] = set()
+        for name, books in sorted(due.items()):
+            tariff, number = (
+                read_tariff(store, replace(books, volumes=snapshot.volumes)),
+                self._campaigns.advertiser(name),
+            )
+            account, before = open_account(name, tariff, snapshot.minute, self._campaigns), self._accounts.get(number)
+            self._accounts[number] = account
+            new_cuts |= set(account.edges).difference(before.edges if before else ())
+        for block, (start, end) in list(self._blocks):
+            if any(start < cut < end for cut in new_cuts):
+                del self._blocks[block, (start, end)]
+        self._prices, self._cuts = PriceList(self._accounts), defaultdict(list)
+        for name in self._books:
+            for cut in self._accounts[self._campaigns.advertisers[name]].edges:
+                self._cuts[cut].append(name)
+        return True
+
+    def _read_blocks(self, store: FileStore, snapshot: Snapshot) -> bool:
+        """Returns whether the visible ones have changed."""
+        before, self._blocks = self._blocks, {}
+        for block, minutes in snapshot.blocks:
+            if (entries := before.get((block.name, minutes))) is None:
+                entries = read_block(store.need([block])[0], block, minutes, self._cuts, self._campaigns)
+            self._blocks[block.name, minutes] = entries
+        return before.keys() != self._blocks.keys()
+
+    def _review_listing(self, unreadable: list[Range], repriced: bool) -> np.typing.NDArray[np.bool_]:
+        """Returns, by advertiser, whether it is new, has a new day or currency, or can be read again."""
+        advertisers = self._campaigns.advertisers
+        if not repriced and len(advertisers) == len(self._opened) and unreadable == self._unreadable:
+            return np.zeros(len(advertisers), np.bool_)
+        self._unreadable, self._unknown, listed = unreadable, set(), list[Account | None]()
+        for name, number in advertisers.items():
+            account = self._accounts.get(number)
+            if account and any(start < account.end and account.parts[0].start < end for start, end in unreadable):
+                self._unknown.add(name)
+            listed.append(None if name in self._unknown else account)
+        before, openings = self._openings.to_pylist(), [each.opening if each else b"" for each in listed]
+        is_new = np.array([opening != old for opening, old in zip_longest(openings, before, fillvalue=b"")], np.bool_)
+        self._openings = pa.array(openings, pa.binary())
+        self._digits = np.array([each.digits if each else -1 for each in listed], np.int64)
+        self._opened = np.where(is_new, self.updates, _padded(self._opened, len(advertisers)))
+        return is_new
+
+    def _as_json(self, advertiser: str | None, after: int | None) -> bytes:
+        campaigns, totals, wanted = self._campaigns, self._totals, self._digits >= 0
+        if advertiser is not None:
+            wanted &= np.arange(len(wanted)) == campaigns.advertisers.get(advertiser)
+        chosen = wanted.take(campaigns.owner) & (totals.is_listed if after is None else self._changed > after)
+        rows = campaigns.by_owner[chosen.take(campaigns.by_owner)]
+        owners = campaigns.owner.take(rows)
+        members = _join(
+            campaigns.names.take(rows),
+            b':{"impressions":',
+            pa.array(totals.impressions.take(rows)).cast(pa.string()),
+            b',"clicks":',
+            pa.array(totals.clicks.take(rows)).cast(pa.string()),
+            b',"amount":"',
+            as_text(totals.amount.take(rows), self._digits.take(owners)),
+            b'"}',
+        )
+        sizes = np.bincount(owners, minlength=len(wanted))
+        if after is not None:
+            wanted &= (sizes > 0) | (self._opened > after)
+        listed = _join(self._openings.filter(wanted), _with_commas(members, sizes[wanted]), b"}}")
+        return bytes(_with_commas(listed, np.array([len(listed)]))[0].as_py())
+
+
+def _padded(numbers: Numbers, length: int) -> Numbers:
+    return np.pad(numbers, (0, length - len(numbers)))
+
+
+def _join(*texts: pa.Array | bytes) -> pa.Array:
+    return pc.binary_join_element_wise(
+        *(each if isinstance(each, bytes) else each.cast(pa.binary()) for each in texts), b""
+    )
+
+
+def _with_commas(texts: pa.Array, sizes: Numbers) -> pa.Array:
+    """Joins runs of those sizes."""
+    return pc.binary_join(pa.ListArray.from_arrays(np.append(0, sizes.cumsum()).astype(np.int32), texts), b",")
+
+
+_sheets: dict[int, Sheet] = {}
+
+
+def write_spend(store: FileStore, request: ReadSpend, basis: Snapshot | tuple[int, int]) -> Written | None:
+    """The job. It gives None if the sheet that `basis` follows, or names, is not here: then start from nothing."""
+    now, follows = time.monotonic(), basis.follows if isinstance(basis, Snapshot) else basis
+    for partition in [partition for partition, each in _sheets.items() if now - each.used > UNUSED_S]:
+        del _sheets[partition]
+    sheet = _sheets.pop(request.partition, None) if follows else Sheet()  # A failed update leaves no sheet behind.
+    if sheet is None or sheet.is_bloated or follows not in (None, (sheet.id, sheet.updates)):
+        return None
+    if isinstance(basis, Snapshot):
+        sheet.update(store, basis)
+    sheet.used, _sheets[request.partition] = now, sheet
+    return sheet.write(request)
