@@ -44,16 +44,18 @@ class Sandbox:
     def attempt(self, name: str, parameters: Any, table: pa.Table, seconds: float) -> Trial:
         """Only time in which the rule computes or sleeps counts, so a busy machine is not taken for a hang."""
         process, pipe = self._child = self._child or _fork()
+        trial = Trial(Fault.CRASHED)
         try:
-            trial = _supervise(process, pipe, (name, msgspec.json.encode(parameters), _serialize(table)), seconds)
-        except (EOFError, OSError, psutil.Error):
-            trial = Trial(Fault.CRASHED)
-        if trial.fault:
-            self._child = None
-            pipe.close()
-            with contextlib.suppress(psutil.Error):
-                process.kill()
-                process.wait()
+            # Any other error, such as a lack of descriptors, is not the rule's fault, and must exempt no event.
+            with contextlib.suppress(EOFError, ConnectionError, psutil.NoSuchProcess):
+                trial = _supervise(process, pipe, (name, msgspec.json.encode(parameters), _serialize(table)), seconds)
+        finally:
+            if trial.fault:
+                self._child = None
+                pipe.close()
+                with contextlib.suppress(psutil.Error):
+                    process.kill()
+                    process.wait()
         return trial
 
 
