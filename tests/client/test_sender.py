@@ -198,7 +198,7 @@ async def test_new_events_go_first_and_what_piled_up_gets_every_fourth_request_a
 
 async def test_the_small_batches_of_an_outage_are_retried_together(options):
     async with FakeGateway(lambda *_: "refused") as gateway, AsyncClient(gateway.url, "token") as client:
-        sender = client.sender(**options | {"batch_bytes": 100_000, "linger": 0.001})
+        sender = client.sender(**options | {"batch_bytes": 100_000, "linger": 0.001, "concurrency": 1})
         for number in range(5):
             sender.offer(event(number))
             while gateway.seen[f"e{number}"] < 2:

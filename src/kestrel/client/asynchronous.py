@@ -136,7 +136,7 @@ class AsyncClient:
         raise Unavailable("the gateway ended the breakdown without an answer; try again")
 
     async def set_rates(self, advertiser: str, rates: Rates, start: Time | None = None) -> None:
-        """The first rates apply to all traffic. Later ones apply from `start`, or else from the next minute."""
+        """Rates apply from `start`. Without it the first apply to all traffic, and later ones from the next minute."""
         body = {**rates, **({} if start is None else {"from": time_text(start)})}
         await self.call("PUT", f"/v1/advertisers/{segment(advertiser)}/rates", body)
 
