@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections.abc import AsyncIterator
 from functools import partial
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from kestrel.archive.minutes import Minutes
@@ -18,6 +18,7 @@ from kestrel.counting.epoch import Epoch
 from kestrel.counting.schedule import between
 from kestrel.errors import Damaged, Invalid
 from kestrel.http.messages import Download, Request
+from kestrel.limits import MIB
 from kestrel.serving import source
 from kestrel.serving.calendar import check_range
 from kestrel.serving.files import Superseded, read_files, with_new_snapshots
@@ -32,6 +33,8 @@ from kestrel.timeline.files import FileRef
 from kestrel.times import parse_time
 
 PAGE_RECORDS = 30_000
+PAGE_BYTES = 8 * MIB
+"""Of lines, which two nodes copy on their loops."""
 
 
 class ReadPage(Struct, frozen=True):
@@ -91,8 +94,10 @@ async def _read_page(node: Host, request: ReadPage) -> Page:
         archived = timeline.archived
         files = [file for file in timeline.archives_around(request.start, request.end) if file.first <= request.through]
         tail = partition.tail(archived) if request.through > archived else None
+        # Pickling months of archives would take twenty times as long.
+        job = write_page, request, timeline.settings, msgpack.encode(files), tail
         try:
-            return await read_files(node, partition, "log", files, write_page, request, timeline.settings, files, tail)
+            return await read_files(node, partition, "log", files, *job)
         except Damaged as error:
             if tail is not None and partition.timeline.archived > archived:
                 raise Superseded("the log was archived while it was being read; try again") from error
@@ -102,12 +107,16 @@ async def _read_page(node: Host, request: ReadPage) -> Page:
         return await with_new_snapshots(attempt)
 
 
-def write_page(
-    store: FileStore, request: ReadPage, settings: Settings, files: list[FileRef], tail: Located | None
-) -> Page:
+def write_page(store: FileStore, request: ReadPage, settings: Settings, files: bytes, tail: Located | None) -> Page:
     """Runs in a worker."""
-    history, minutes = History(store, settings, request.advertiser, files, tail), Minutes(request.start, request.end)
+    history = History(store, settings, request.advertiser, msgpack.decode(files, type=list[FileRef]), tail)
+    minutes, lines = Minutes(request.start, request.end), bytearray()
     records, following = read_records(history, minutes, request.after, request.through, PAGE_RECORDS)
     first, end = request.within or (request.start * MINUTE_MS, request.end * MINUTE_MS)
-    lines = b"".join(line for time, line in log_lines(history, records, request.schedule) if first <= time < end)
-    return Page(lines, None if following is None else replace(request, after=following))
+    for row, (time, line) in enumerate(log_lines(history, records, request.schedule)):
+        if len(lines) >= PAGE_BYTES:
+            following = records["position"][row - 1].as_py()
+            break
+        if first <= time < end:
+            lines += line
+    return Page(bytes(lines), None if following is None else replace(request, after=following))

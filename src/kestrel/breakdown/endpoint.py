@@ -40,12 +40,13 @@ class _Endpoint:
         breakdown = Breakdown(self._node, question)
         if not request.flag("progress"):
             kind = "text/csv; charset=utf-8" if csv else JSON
-            return Response(await self._answer(breakdown, question, csv), content_type=kind)
+            first, *rest = await self._answer(breakdown, question, csv)
+            return Response(first, content_type=kind, rest=tuple(rest))
         if csv:
             raise Invalid("progress comes as lines of JSON; leave out either progress or format")
         return Download(self._lines(breakdown, question))
 
-    async def _answer(self, breakdown: Breakdown, question: Question, csv: bool) -> bytes:
+    async def _answer(self, breakdown: Breakdown, question: Question, csv: bool) -> list[bytes]:
         if needs_scan(question) and self._scans.locked():
             raise Overloaded(f"this gateway is running {limits.BREAKDOWNS} breakdowns already; try again shortly")
         async with self._scans if needs_scan(question) else contextlib.nullcontext():
@@ -59,12 +60,13 @@ class _Endpoint:
                 begun = True
                 yield msgspec.json.encode({"progress": breakdown.progress}) + b"\n"
             try:
-                last = answer.result()
+                pieces = answer.result()
             except KestrelError as error:
                 if not begun:
                     raise
-                last = b'{"problem":%b}' % problem(error).body
-            yield last + b"\n"
+                pieces = [b'{"problem":%b}' % problem(error).body]
+            for piece in *pieces[:-1], pieces[-1] + b"\n":
+                yield piece
         finally:
             answer.cancel()
 

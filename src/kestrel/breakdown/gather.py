@@ -4,7 +4,7 @@ import asyncio
 import secrets
 from collections.abc import Callable, Sequence
 from itertools import zip_longest
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from kestrel import limits
 from kestrel.breakdown.host import Host
 from kestrel.breakdown.leader import AskAdvertisers, AskPlan, Counted, Plan
 from kestrel.breakdown.messages import Found, Pass, Question, Task
-from kestrel.breakdown.render import render
+from kestrel.breakdown.render import render_in_pieces
 from kestrel.breakdown.search import Search, advance, combine, top_of
 from kestrel.breakdown.tasks import Runner
 from kestrel.client.tasks import task_group
@@ -49,7 +49,7 @@ class Breakdown:
         self._runner, self._client = Runner(node), secrets.token_hex(8)
         self.progress = Progress()
 
-    async def answer(self, csv: bool) -> bytes:
+    async def answer(self, csv: bool) -> list[bytes]:
         node, question = self._node, self._question
         lane: Lane = "breakdown" if needs_scan(question) else "read" if question.top <= QUICK_TOP else "scan"
         if needs_scan(question):
@@ -60,7 +60,7 @@ class Breakdown:
             replies = (await self._ask_leaders(AskAdvertisers, Counted)).values()
             snapshots, parts = [reply.snapshot for reply in replies], [reply.found for reply in replies]
             top = await node.workers.read(lane, top_of, question, parts)
-        return await node.workers.read(lane, render, question, top, snapshots, csv)
+        return cast(list[bytes], await node.workers.read(lane, render_in_pieces, question, top, snapshots, csv))
 
     async def _ask_leaders(self, ask: Callable[[int, Question], Struct], reply_type: type[T]) -> dict[int, T]:
         question, count = self._question, self._node.view.settings.partitions

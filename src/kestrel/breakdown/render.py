@@ -1,6 +1,7 @@
 """A breakdown's answer, as JSON or CSV. Runs in a worker."""
 
 from collections.abc import Sequence
+from pickle import PickleBuffer
 
 import msgspec
 
@@ -8,8 +9,17 @@ from kestrel.breakdown.as_csv import as_csv
 from kestrel.breakdown.groups import Rows
 from kestrel.breakdown.messages import Found, Question, Snapshot
 from kestrel.counting.definition import COUNT_NAMES
+from kestrel.limits import MIB
 from kestrel.storage.store import FileStore
 from kestrel.times import format_time
+
+
+def render_in_pieces(
+    store: FileStore, question: Question, top: Found, snapshots: Sequence[Snapshot], csv: bool
+) -> list[PickleBuffer]:
+    """They reach the node as bytes, and it never joins them."""
+    text = render(store, question, top, snapshots, csv)
+    return [PickleBuffer(text[at : at + MIB]) for at in range(0, len(text), MIB)]
 
 
 def render(store: FileStore, question: Question, top: Found, snapshots: Sequence[Snapshot], csv: bool) -> bytes:

@@ -62,6 +62,10 @@ def advance(store: FileStore, question: Question, search: Search | None, parts: 
         if found.rows is not None:
             rows, read = Rows.unpack(found.rows), Buckets.unpack(search.wanted.buckets or b"")
             best = added([best, rows.ranked(fields, question.top)]).ranked(fields, question.top)
+            if best.size > limits.ANSWER_BYTES:
+                raise Invalid(
+                    f"the answer would take over {limits.ANSWER_BYTES >> 20} MiB; ask for a smaller top or fewer fields"
+                )
             room = FILL * limits.BREAKDOWN_BYTES / max(1, rows.size) * int(read.events.clip(0, crowd).sum())
             left.events[left.numbers.searchsorted(read.numbers)] = 0
     left = left.take((left.events >= (best.events[-1] if len(best.keys) == question.top else 1)).nonzero()[0])

@@ -24,7 +24,7 @@ from kestrel.slowpath.verdicts import History
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 
-PAGE_BYTES = 16 * 1024 * 1024
+PAGE_BYTES = 8 * 1024 * 1024
 _BATCH_ROWS = 512
 _RECORD = pa.schema([*SCHEMA, ("position", pa.int64()), ("duplicate", pa.bool_())])
 

@@ -222,7 +222,7 @@ class _Worker:
                 return cast(tuple[bool, Any], wire.unpack(await process.send(job)))
         except Unavailable as error:
             return False, error
-        except (OSError, RuntimeError) as error:
+        except (OSError, MemoryError, RuntimeError) as error:
             return False, Unavailable(f"the {self.lane} process of {self.node.name} can't be used ({error})")
         finally:
             self._turns.release()

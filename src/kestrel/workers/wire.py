@@ -6,6 +6,7 @@ Those are never joined or copied, so that a large job or reply crosses a node's 
 import asyncio
 import pickle
 import struct
+from types import SimpleNamespace
 from typing import IO, Any
 
 _NUMBER = struct.Struct("<Q")
@@ -19,8 +20,10 @@ def pack(value: object) -> list[bytes]:
             parts.extend((_NUMBER.pack(len(data)), data))
         return not isinstance(data, bytes)
 
-    pickled = pickle.dumps(value, protocol=5, buffer_callback=stays_inside)
-    return [_NUMBER.pack(1 + len(parts) // 2), _NUMBER.pack(len(pickled)), pickled, *parts]
+    pickled: list[bytes] = []  # A pickler hands large bytes to its file as they are.
+    pickle.dump(value, SimpleNamespace(write=pickled.append), protocol=5, buffer_callback=stays_inside)
+    sizes = 1 + len(parts) // 2, sum(memoryview(piece).nbytes for piece in pickled)
+    return [*map(_NUMBER.pack, sizes), *(each if type(each) is bytes else bytes(each) for each in pickled), *parts]
 
 
 def unpack(parts: list[bytes]) -> Any:
