@@ -54,9 +54,6 @@ class Budget:
         if size:
             self._last_spent = self._time
 
-    def owes(self) -> bool:
-        return self._tokens < 0
-
     @property
     def available(self) -> bool:
         """A round that has missed the aim gets no more, so that queues drain while the rate is still too high."""

@@ -125,7 +125,8 @@ class Pacer:
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(until_tick(TICK_S if self._paced or self.budget.owes() else ROUND_S))
+            at_ease_s = 2 * TICK_S if self._paced else ROUND_S
+            await asyncio.sleep(until_tick(at_ease_s if self.budget.available else TICK_S))
             now, heard = self.node.now(), self._heard
             commits = (partition.intake.waited(now) for partition in self.node.partitions.values())
             own = Strain(max((self.node.wal.sync_seconds, *commits)), self.node.overload.level >= Level.BACKGROUND)
