@@ -60,9 +60,9 @@ def test_a_client_may_hang_up_at_any_moment(start_cluster):
         ("GET", "breakdown?" + urlencode(span | {"by": "advertiser"}), ""),
         ("POST", "audit", json.dumps(span)),
     ]
-    pids, url = [cluster.pid(node) for node in range(3)], urlsplit(cluster.nodes[0]["url"])
+    pids, url = [cluster.pid(node) for node in range(3)], urlsplit(cluster.gateways[0])
     for method, path, body in requests:
-        head = f"Host: k\r\nAuthorization: Bearer {cluster.token('admin')}\r\nContent-Length: {len(body)}"
+        head = f"Host: k\r\nAuthorization: Bearer {cluster.admin_token}\r\nContent-Length: {len(body)}"
         for pause_s in 0, *(0.0005 * 2**doubling for doubling in range(10)), None:
             with socket.create_connection((url.hostname, url.port), 120) as client:
                 client.sendall(f"{method} /v1/{path} HTTP/1.1\r\n{head}\r\n\r\n{body}".encode())

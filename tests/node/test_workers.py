@@ -30,6 +30,8 @@ from kestrel.workers.pacer import Pacer
 from kestrel.workers.pool import HUNG_S
 from tests.storage.waiting import until
 
+IDLE = SimpleNamespace(waited=lambda now: 0.0)
+
 
 def hang(store):
     os.kill(os.getpid(), signal.SIGSTOP)
@@ -77,6 +79,7 @@ async def pool(tmp_path, monkeypatch, pytestconfig):
     node.wal, node.now = SimpleNamespace(sync_seconds=0.0), lambda: Now(time.monotonic(), time.time_ns() // 10**6)
     pool = workers.Workers(node)
     spawn(pool.retire())
+    spawn(node.pacer.run())
     yield pool
     for task in tasks:
         task.cancel()
@@ -247,10 +250,10 @@ def wait_for(store, flag):
 @pytest.mark.parametrize(("lane", "pauses"), [("replay", True), ("audit", True), ("compact", False), ("step", False)])
 async def test_under_overload_replays_and_audits_pause_and_the_others_go_on(pool, tmp_path, lane, pauses):
     node, flag = pool.node, tmp_path / "go"
-    node.spawn(node.pacer.run())
     pid = await pool.run(lane, compute, 0)
-    node.overload.level = Level.BACKGROUND
     job = asyncio.ensure_future(pool.run(lane, wait_for, flag))
+    await until(flag.with_suffix(".begun").exists)
+    node.overload.level = Level.BACKGROUND
     if pauses:
         await until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED)
     flag.touch()
@@ -265,7 +268,7 @@ async def test_a_step_leaves_spare_cores_once_it_is_awaited(pool, tmp_path, monk
     policies, state = [], SimpleNamespace(awaits_step=False, unarchived_bytes=64 * MIB)
     monkeypatch.setattr(os, "sched_setscheduler", lambda pid, policy, _: policies.append(policy))
     monkeypatch.setattr(priority, "SPARE_S", 0.2 if cause == "time" else 600)
-    pool.node.partitions[0] = SimpleNamespace(leading=True, state=state, fold=None)
+    pool.node.partitions[0] = SimpleNamespace(leading=True, state=state, fold=None, intake=IDLE)
     await pool.run("step", compute, 0)
     policies.clear()
     job = asyncio.ensure_future(pool.run("step", wait_for, tmp_path / "go"))
@@ -286,7 +289,7 @@ async def test_steps_are_never_idle_without_the_right_to_come_back(pool, monkeyp
 
     monkeypatch.setattr(os, "sched_setscheduler", set_policy)
     state = SimpleNamespace(awaits_step=False, unarchived_bytes=64 * MIB)
-    pool.node.partitions[0] = SimpleNamespace(leading=True, state=state, fold=None)
+    pool.node.partitions[0] = SimpleNamespace(leading=True, state=state, fold=None, intake=IDLE)
     assert await pool.run("step", compute, 0) not in idled and len(idled) == 1
 
 

@@ -21,11 +21,14 @@ from kestrel.errors import Invalid
 from kestrel.overload import Level
 from kestrel.python import cpu_s
 from kestrel.times import TICK_S, until_tick
-from kestrel.workers.budget import HARMLESS_DELAY_S, MIB, ROUND_S, Budget
+from kestrel.workers.budget import HARMLESS_DELAY_S, MIB, Budget
 from kestrel.workers.host import Host
 
+WARN_EVERY_S = 0.2
 BYTES_FOR_CPU_SECOND = 32 * MIB
 """A worker at idle priority still shares a core's caches and its sibling thread, so its CPU is charged too."""
+JOB_BYTES = MIB // 64
+"""What a job is charged before it begins. A short one can be over before the pacer has looked at it."""
 GUARANTEED_EVERY = 4
 """Ticks, of which `Pace.SLOWS` gets one whatever the budget says, so that files can't pile up without end."""
 
@@ -111,6 +114,12 @@ class Pacer:
                 await asyncio.sleep(until_tick())
             self.budget.spend(size)
 
+    async def admit(self, pace: Pace) -> None:
+        """Waits until a job may begin."""
+        self.budget.spend(JOB_BYTES * (pace is Pace.BUDGETED))
+        while pace is not Pace.SLOWS and not self._allows(pace):
+            await asyncio.sleep(until_tick())
+
     @contextlib.asynccontextmanager
     async def pacing(self, pid: int, pace: Pace, fetched: Callable[[], int]) -> AsyncIterator[None]:
         with open(f"/proc/{pid}/io", "rb", buffering=0) as traffic:
@@ -125,25 +134,24 @@ class Pacer:
 
     async def run(self) -> None:
         while True:
-            at_ease_s = 2 * TICK_S if self._paced else ROUND_S
-            await asyncio.sleep(until_tick(at_ease_s if self.budget.available else TICK_S))
+            await asyncio.sleep(until_tick(2 * TICK_S if self.budget.available else TICK_S))
             now, heard = self.node.now(), self._heard
             commits = (partition.intake.waited(now) for partition in self.node.partitions.values())
             own = Strain(max((self.node.wal.sync_seconds, *commits)), self.node.overload.level >= Level.BACKGROUND)
             self._heard = Strain(0.0, heard.overloaded and now.monotonic < self._heard_until)
             self._own, worst = self._own.worst_with(own), own.worst_with(heard)
             self.budget.observe(now.wall_ms / 1000, worst.delay_s, worst.overloaded)
-            if now.monotonic >= self._warned_at + ROUND_S - TICK_S / 2:
+            if now.monotonic >= self._warned_at + WARN_EVERY_S:
                 self._warn_helpers(now.monotonic)
                 metrics.REPLAY_BUDGET.set(0 if self.budget.paused else self.budget.rate)
             is_guaranteed = round(now.wall_ms / 1000 / TICK_S - 0.4) % GUARANTEED_EVERY == 0
             for paced in self._paced:
                 with contextlib.suppress(OSError):
                     self.budget.spend(paced.newly_moved())
-                    if paced.pace is Pace.PAUSES:
-                        paced.allow(not self.budget.paused)
-                    else:
-                        paced.allow(self.budget.available or (paced.pace is Pace.SLOWS and is_guaranteed))
+                    paced.allow(self._allows(paced.pace) or (paced.pace is Pace.SLOWS and is_guaranteed))
+
+    def _allows(self, pace: Pace) -> bool:
+        return not self.budget.paused if pace is Pace.PAUSES else self.budget.available
 
     def _warn_helpers(self, now: float) -> None:
         strain, self._own, self._warned_at = self._own, Strain(), now
@@ -155,4 +163,4 @@ class Pacer:
     def _hear(self, sender: str, strain: Strain) -> None:
         self._heard = self._heard.worst_with(strain)
         if strain.overloaded:
-            self._heard_until = self.node.now().monotonic + 3 * ROUND_S
+            self._heard_until = self.node.now().monotonic + 3 * WARN_EVERY_S

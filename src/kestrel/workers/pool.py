@@ -217,6 +217,8 @@ class _Worker:
 
     async def _exchange(self, job: list[bytes]) -> tuple[bool, Any]:
         try:
+            if pace := PACES.get(self.lane):
+                await self.node.pacer.admit(pace)
             process = self.running or await self._start()
             async with self._yielding(process):
                 return cast(tuple[bool, Any], wire.unpack(await process.send(job)))
