@@ -1,4 +1,4 @@
-"""Runs the query in docs/archive.md, as it stands there."""
+"""Runs the queries of docs/archive.md and examples/recount.sql, as they stand there."""
 
 import re
 import shutil
@@ -16,9 +16,9 @@ from tests.counting.test_as_logged import NETWORKS, USERS, logged_addresses
 from tests.slowpath.traffic import RULE_SETS, Traffic
 from tests.slowpath.world import MIDNIGHT, SETTINGS, Table, World, event
 
-FIRST_LOOK, SET_UP, QUERY = re.findall(
-    r"```sql\n(.*?)```", (Path(__file__).parents[2] / "docs/archive.md").read_text(), re.S
-)
+ROOT = Path(__file__).parents[2]
+FIRST_LOOK, SET_UP = re.findall(r"```sql\n(.*?)```", (ROOT / "docs/archive.md").read_text(), re.S)
+QUERY = (ROOT / "examples/recount.sql").read_text()
 DOCUMENTED = Rules(("p7",), (), ("203.0.113.0/24",), ("bot",), 5)
 
 
