@@ -57,6 +57,8 @@ class Run(Struct, forbid_unknown_fields=True):
     name: str
     kestrel: str
     flags: str
+    generator: str = ""
+    """Another `kestrel` command than this installation's, to apply the load."""
     prepare_s: int = 60
     """For starting the cluster, seeding it and warming up."""
     settle_s: int = 30
@@ -71,7 +73,7 @@ class Run(Struct, forbid_unknown_fields=True):
     def load(self) -> Load:
         parser = argparse.ArgumentParser()
         add_flags(parser)
-        return options_of(parser.parse_args(shlex.split(self.flags))).load
+        return options_of(parser.parse_known_args(shlex.split(self.flags))[0]).load
 
     @property
     def seconds(self) -> float:
@@ -218,7 +220,8 @@ async def take_part(schedule: Schedule, run: Run, began: float, host: str, data:
 
 
 async def generate(schedule: Schedule, run: Run, plan: Plan, host: str, data: Path, out: Path) -> None:
-    kestrel, urls = [sys.executable, "-m", "kestrel"], ",".join(schedule.gateways(schedule.machines))
+    kestrel = [run.generator] if run.generator else [sys.executable, "-m", "kestrel"]
+    urls = ",".join(schedule.gateways(schedule.machines))
     token = subprocess.check_output([run.kestrel, "cluster", "admin-token", data / "secret"], text=True)
     os.environ.update(KESTREL_URL=urls, KESTREL_TOKEN=token.strip())
     flags = (

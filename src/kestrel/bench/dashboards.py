@@ -2,10 +2,12 @@
 
 import asyncio
 import gc
+import gzip
 import math
 import random
 import time
 from collections import deque
+from collections.abc import Callable
 from functools import lru_cache, partial
 from itertools import count
 
@@ -93,6 +95,33 @@ class Polls:
                 self.measures.add("polled_windows_checked")
 
 
+class Revalidating(Exchanges):
+    """Takes gzip and sends the last answer's tag. A 304 reaches `take` as that answer, with its new time and cursor."""
+
+    def __init__(self, take: Callable[[int, bytes], None], gateway: Gateway) -> None:
+        super().__init__(self._complete, gateway)
+        self._take_whole = take
+        self._headers: dict[bytes, bytes] = {}
+        self._condition = self._body = b""
+
+    def get(self, path: str) -> None:
+        self.send(self.gateway.head("GET", path) + b"Accept-Encoding: gzip\r\n" + self._condition + b"\r\n")
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self._headers[name.lower()] = value
+
+    def _complete(self, status: int, body: bytes) -> None:
+        headers, self._headers = self._headers, {}
+        if b"content-encoding" in headers:
+            body = gzip.decompress(body)
+        if status == 304:
+            as_of, cursor = headers[b"kestrel-as-of"].decode(), int(headers[b"kestrel-cursor"])
+            status, body = 200, msgspec.json.encode(Answer(as_of, False, cursor, decode_answer(self._body).windows))
+        elif status == 200 and b"etag" in headers:
+            self._condition, self._body = b"If-None-Match: %b\r\n" % headers[b"etag"], body
+        self._take_whole(status, body)
+
+
 class Dashboard:
     """A poll that is due while another is under way waits, and the wait counts. One that fails is not repeated."""
 
@@ -110,8 +139,9 @@ class Dashboard:
         return self._asked is not None or bool(self.waiting)
 
     async def run(self) -> None:
+        kind = Revalidating if self._polls.plan.load.revalidate else Exchanges
         for home in count(self._number):
-            connection = await connect_any(self._gateways, home, partial(Exchanges, self._take))
+            connection = await connect_any(self._gateways, home, partial(kind, self._take))
             self._connection = connection
             self._ask()
             try:

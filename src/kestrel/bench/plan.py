@@ -51,6 +51,7 @@ class Load(Struct, frozen=True):
     dashboards: int = 0
     polls: float = 0.0
     polling: Polling = "spread"
+    revalidate: bool = False
     large_campaigns: int = 0
     floods: tuple[Flood, ...] = ()
     flood_clients: int = 0

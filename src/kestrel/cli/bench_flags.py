@@ -77,6 +77,7 @@ def add_flags(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("more readers").add_argument
     add("--dashboards", choices=get_args(plan.Polling), help="12,000 dashboards that each stream and poll")
     add("--polls", type=_within(1), help="polls a second (default: two for each dashboard, or 0.2 for an hour)")
+    add("--revalidate", action="store_true", help="polls take gzip, and send If-None-Match")
     add("--large", type=_within(100, 1e6, whole=True), metavar="N", help="add an advertiser with N active campaigns")
     add("--flood", type=_list_of("floods", floods), default=(), metavar="LIST", help=f"in turn: {','.join(floods)}")
     add("--flood-clients", type=positive, default=0, metavar="N", help="in place of each flood's own number")
@@ -159,6 +160,7 @@ def _load(args: argparse.Namespace) -> plan.Load:
         dashboards=dashboards,
         polls=args.polls or dashboards * (0.2 if args.dashboards == "hour" else 2),
         polling=args.dashboards or "spread",
+        revalidate=args.revalidate,
         large_campaigns=args.large or (plan.LARGE_CAMPAIGNS if "large" in args.flood else 0),
         floods=args.flood,
         flood_clients=args.flood_clients,
@@ -184,7 +186,7 @@ def _check(args: argparse.Namespace, load: plan.Load) -> None:
             args.url and (args.dir or args.kill_at is not None or args.faults)
         ),
         "give either --kill-at or --faults": args.faults and args.kill_at is not None,
-        "--polls goes with --dashboards": args.polls and not args.dashboards,
+        "--polls and --revalidate go with --dashboards": (args.polls or args.revalidate) and not args.dashboards,
         "--duration must give each of several floods a multiple of 10s, and be 5m at most": (
             len(load.floods) > 1 and (load.turn % 10 or load.duration > 300)
         ),
