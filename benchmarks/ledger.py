@@ -2,13 +2,15 @@
 
     python -m benchmarks.ledger [--kestrel OTHER_CHECKOUT/.venv/bin/kestrel] [--flags "--scale 0.5"] [--functions 40]
 
-It needs py-spy, perf and ss on the PATH, and the right to trace processes. The kernel gives each process's and thread's
+It needs perf and ss on the PATH, and the right to trace processes. The kernel gives each process's and thread's
 CPU time. Stack samples only divide a node's threads among the stages, by the innermost package that names one.
-The samplers add a few percent, so take the cost itself from `benchmarks.front standard`.
+Sampling adds a few percent, so take the cost itself from `benchmarks.front standard`.
 """
 
 import argparse
 import asyncio
+import json
+import math
 import os
 import re
 import shlex
@@ -16,7 +18,7 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -44,7 +46,7 @@ STAGES = {
     "Control plane and timers": (20, "control/ cluster/ meta/ node/ gateway/ billing/ configure/", "supervisor"),
     "Other workers": (50, "", ""),
 }
-LOOP, OTHER_WORKERS = "Log protocol, RPC, event loop", "Other workers"
+LOOP, FILES, OTHER_WORKERS = "Log protocol, RPC, event loop", "Files, and replays' bookkeeping", "Other workers"
 BY_PATH = sorted(((path, stage) for stage, row in STAGES.items() for path in row[1].split()), reverse=True)
 """Reversed, so that a file comes before its package."""
 BY_KIND = {row[2]: stage for stage, row in STAGES.items()}
@@ -52,11 +54,9 @@ CALLS_S = 4
 """Counting calls slows the nodes, so it follows the measured time."""
 
 
-def stage_of(frames: list[str]) -> str:
-    """`frames` are py-spy's, outermost first."""
-    paths = [found[1] for frame in frames if (found := re.search(r"\(kestrel/(\S+/\S+)\.py", frame))]
-    matches = filter(None, (next((m for m in BY_PATH if path.startswith(m[0])), None) for path in reversed(paths)))
-    return next((stage for _, stage in matches), LOOP)
+def stage_of(frames: list[str], otherwise: str = LOOP) -> str:
+    """Each frame begins with its path in the package. The innermost comes first."""
+    return next((stage for frame in frames for path, stage in BY_PATH if frame.startswith(path)), otherwise)
 
 
 def thread_seconds(processes: list[psutil.Process]) -> Counter[int]:
@@ -96,13 +96,10 @@ def counters(running: Rig, processes: list[psutil.Process]) -> dict[str, Counter
     }
 
 
-def stacks_by_thread(folder: Path) -> dict[int, Counter[tuple[str, ...]]]:
-    threads: dict[int, Counter[tuple[str, ...]]] = defaultdict(Counter)
-    for line in (line for path in folder.glob("*.stacks") for line in path.read_text().splitlines()):
-        stack, _, samples = line.rpartition(" ")
-        if thread := re.match(r"thread \((\d+)\)", stack):
-            threads[int(thread[1])][tuple(stack.split(";")[1:])] += int(samples)
-    return threads
+def tell(processes: list[psutil.Process], step: int) -> None:
+    """See sampled/sitecustomize.py."""
+    for process in processes:
+        process.send_signal(signal.SIGRTMIN + step)
 
 
 class Ledger:
@@ -117,47 +114,40 @@ class Ledger:
         await sleep_until(start)
         meter = CpuMeter([running.cluster.pid])
         live = {process: kind for process, kind in meter.kinds.items() if kind in ("node", "serving")}
-        spy = f"py-spy record --nonblocking --nolineno --threads --rate 30 --format raw --duration {seconds}"
-        commands = [f"{spy} --pid {process.pid} --output {folder}/{process.pid}.stacks" for process in live]
         pids = ",".join(str(process.pid) for process, kind in meter.kinds.items() if kind != REPLAY)
-        commands.append(f"perf stat -x, -e raw_syscalls:sys_enter -o {folder}/perf -p {pids} sleep {seconds}")
-        tools = [subprocess.Popen(shlex.split(command), stdout=subprocess.DEVNULL) for command in commands]
-        nodes = [process for process, kind in live.items() if kind == "node"]
-        threads, counted = thread_seconds(list(live)), counters(running, list(meter.kinds))
-        while time.time() < start + seconds:
-            await sleep_until(min(start + seconds, time.time() + 0.5))
-            meter.sample()
-        threads = thread_seconds(list(live)) - threads
-        for name, after in counters(running, list(meter.kinds)).items():
-            self.counts[name] = (after - counted[name]).total() / seconds
-        for tool in tools:
-            await asyncio.to_thread(tool.wait)
+        perf = f"perf stat -x, -e raw_syscalls:sys_enter -o {folder}/perf -p {pids} sleep {seconds}"
+        with subprocess.Popen(shlex.split(perf)):
+            tell(list(live), 1)
+            threads, counted = thread_seconds(list(live)), counters(running, list(meter.kinds))
+            while time.time() < start + seconds:
+                await sleep_until(min(start + seconds, time.time() + 0.5))
+                meter.sample()
+            threads = thread_seconds(list(live)) - threads
+            for name, after in counters(running, list(meter.kinds)).items():
+                self.counts[name] = (after - counted[name]).total() / seconds
         self.counts["system calls"] = int(re.search(r"^(\d+),", (folder / "perf").read_text(), re.M)[1]) / seconds
-        self._divide(meter, threads, set(thread_seconds(nodes)), stacks_by_thread(folder), seconds)
-        await self._count_calls(list(live), folder)
-
-    def _divide(self, meter: CpuMeter, threads: Counter[int], of_nodes: set[int], stacks: dict, seconds: int) -> None:
-        unsampled = meter.seconds["node"]
-        for thread, samples in stacks.items():
-            for frames, count in samples.items():
-                used = threads[thread] * count / samples.total()
-                own = [frame for frame in frames if "(kestrel/" in frame] or ["no Python of Kestrel's"]
-                self.functions[f"{'node' if thread in of_nodes else 'serving'}: {own[-1]}"] += used / seconds
-                if thread in of_nodes:
-                    self.stages[stage_of(list(frames))] += used / seconds
-                    unsampled -= used
-        self.stages[LOOP] += unsampled / seconds
-        for kind, used in meter.seconds.items():
-            if kind not in ("node", REPLAY):
-                self.stages[BY_KIND.get(kind, OTHER_WORKERS)] += used / seconds
-
-    async def _count_calls(self, processes: list[psutil.Process], folder: Path) -> None:
-        for number, wait_s in (signal.SIGRTMIN + 1, CALLS_S), (signal.SIGRTMIN + 2, 1):
-            for process in processes:
-                process.send_signal(number)
+        for step, wait_s in (2, CALLS_S), (3, 2):
+            tell(list(live), step)
             await asyncio.sleep(wait_s)
-        calls = sum(int(path.read_text()) for path in folder.glob("*.calls"))
-        self.counts["Python calls in nodes and serving"] = calls / CALLS_S
+        reports = {process: json.loads((folder / f"{process.pid}.json").read_bytes()) for process in live}
+        self.counts["Python calls in nodes and serving"] = sum(each["calls"] for each in reports.values()) / CALLS_S
+        cores = Counter({kind: used / seconds for kind, used in meter.seconds.items() if kind != REPLAY})
+        for process, report in reports.items():
+            for thread in {thread for thread, _, _ in report["stacks"]}:
+                # A pool's idle threads show no frame of Kestrel's. Their jobs are the reading and writing of files.
+                stacks = Counter({stack: n for each, stack, n in report["stacks"] if each == thread and stack})
+                used = threads[thread] / seconds
+                self._divide(live[process], stacks or Counter({"a pool's thread": 1}), used, thread == process.pid)
+                cores[live[process]] -= used
+        for kind, used in cores.items():
+            self.functions[f"{kind}: {'other threads' if kind in live.values() else 'all'}"] += used
+            self.stages[FILES if kind == "node" else BY_KIND.get(kind, OTHER_WORKERS)] += used
+
+    def _divide(self, kind: str, stacks: Counter[str], cores: float, is_main: bool) -> None:
+        for stack, samples in stacks.items():
+            frames, share = stack.split(";"), cores * samples / stacks.total()
+            self.functions[f"{kind}{'' if is_main else ', thread'}: {frames[0]}"] += share
+            self.stages[BY_KIND.get(kind) or stage_of(frames, LOOP if is_main else FILES)] += share
 
     def print(self, events_per_s: int, functions: int) -> None:
         for name, cores in self.functions.most_common(functions):
@@ -174,9 +164,9 @@ class Ledger:
 async def run(args: argparse.Namespace) -> None:
     ledger = Ledger()
     with tempfile.TemporaryDirectory() as folder:
-        os.environ.update(PYTHONPATH=str(Path(__file__).with_name("counted")), KESTREL_CALLS_DIR=folder)
+        os.environ.update(PYTHONPATH=str(Path(__file__).with_name("sampled")), KESTREL_SAMPLES_DIR=folder)
         async with rig(args, args.nodes) as running:
-            start = rigs.soon(25)
+            start = math.ceil(rigs.soon(20) / 60) * 60  # Every run then sees the same closings and cutovers.
             flags = f"--warm-up 10s --history 1e6 --duration {args.seconds + CALLS_S + 4}s {args.flags}"
             figures, _ = await asyncio.gather(
                 running.bench(flags, start), ledger.measure(running, start, args.seconds, Path(folder))
@@ -188,7 +178,7 @@ async def run(args: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--nodes", type=int, default=6)
-    parser.add_argument("--seconds", type=int, default=60, help="a whole minute has one closing")
+    parser.add_argument("--seconds", type=int, default=90)
     parser.add_argument("--flags", default="", help="for `kestrel bench`")
     parser.add_argument("--functions", type=int, default=0, help="also list this many of the dearest")
     rigs.add_flags(parser)

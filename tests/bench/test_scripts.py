@@ -17,7 +17,7 @@ from kestrel.errors import KestrelError
     ],
 )
 def test_a_sample_belongs_to_its_innermost_package(paths, stage):
-    assert stage_of([*(f"f (kestrel/{path}.py)" for path in paths), "g (numpy/core.py)"]) == stage
+    assert stage_of([f"{path}.py f" for path in reversed(paths)]) == stage
 
 
 async def test_senders_settle_what_is_doubtful_and_notice_a_wrong_count(start_cluster, monkeypatch):
