@@ -20,6 +20,7 @@ def test_every_count_is_right_through_each_fault(tmp_path):
         found = figures(bench(*flags, "--faults", ",".join(names), "--duration", "24s"))
     finally:
         ports.release()
+    assert "sitecustomize" not in (tmp_path / "bench-cluster.log").read_text()
     worst = {each["fault"]: each["worst_10s_p99_ms"] for each in found["faults"]}
     assert list(worst) == names and found["events_checked"] == 25 * 2000
     assert worst["delay"] > 150 and worst["freeze"] > 500 and worst["zone"] > 500

@@ -18,6 +18,8 @@ from weakref import WeakKeyDictionary, WeakSet
 import msgspec
 from msgspec import Struct
 
+from kestrel.http.batching import SocketBatch
+from kestrel.http.messages import Feed
 from kestrel.http.responder import Responder
 from kestrel.limits import MIB
 from kestrel.net.connection import SILENCE_MS, Connection
@@ -48,10 +50,14 @@ class _Impaired:
         self._held: WeakKeyDictionary[object, deque[Callable[[], None]]] = WeakKeyDictionary()
         self._due: WeakKeyDictionary[object, float] = WeakKeyDictionary()
         self._broken: WeakSet[Connection] = WeakSet()
-        self._disk = threading.Lock()
         self._unsynced = 0
 
-    def follow(self) -> None:
+    def begin(self) -> None:
+        """Also in a forked worker, which inherits neither the thread nor a lock that it can trust."""
+        self._disk = threading.Lock()
+        threading.Thread(target=self._follow, name="impairments", daemon=True).start()
+
+    def _follow(self) -> None:
         while True:
             self._now = msgspec.json.decode(self._path.read_bytes(), type=Impairment)
             self._suffers = os.getpgrp() in self._now.nodes.values()
@@ -105,13 +111,22 @@ class _Impaired:
         return slowed
 
 
+def _through_responder(_: Callable[..., None]) -> Callable[[Feed, bytes], None]:
+    """A feed otherwise writes straight to its transport, past the delay."""
+    return lambda feed, data: feed.send_pieces([data])
+
+
 def install() -> None:
     impaired = _Impaired(Path(os.environ[SETTING]))
-    threading.Thread(target=impaired.follow, name="impairments", daemon=True).start()
+    impaired.begin()
+    os.register_at_fork(after_in_child=impaired.begin)
     wrappers: list[tuple[object, str, Callable[[Any], Any]]] = [
         (Connection, "write", impaired.delaying),
         (Connection, "write", impaired.cutting),
-        (Responder, "_write", impaired.delaying),
+        (Responder, "write", impaired.delaying),
+        (Responder, "push", impaired.delaying),
+        (SocketBatch, "respond_ok", impaired.delaying),
+        (Feed, "send", _through_responder),
         (Responder, "_linger", impaired.delaying),
         (os, "pwritev", impaired.counting),
         (os, "fsync", impaired.slowing),

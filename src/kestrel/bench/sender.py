@@ -99,11 +99,11 @@ class _Server(Connection):
 
     def on_message_complete(self) -> None:
         batch, reply, self.batch, self._reply = self.batch, self._reply, None, b""
-        self.watchdog.relax()
-        self._patience.note(time.time() - self.sent_at, self.parser.get_status_code())
         if not self.parser.should_keep_alive() or self._avoided:
             self.transport.abort()
-        if batch is not None:
+        if batch is not None:  # An overloaded gateway may refuse a connection before its first request.
+            self.watchdog.relax()
+            self._patience.note(time.time() - self.sent_at, self.parser.get_status_code())
             self.sender.take_reply(batch, self.parser.get_status_code(), reply)
             self.sender.release(self)
 
