@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel.counting.definition import supports
+from kestrel.counting.definition import supports_all
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.epochs import orders
 from kestrel.epochs.dispatch import Dispatcher
@@ -83,7 +83,7 @@ def install(node: Host) -> None:
 
 
 async def run_task(node: Host, task: Task, lane: Lane = "replay") -> Staged:
-    if not supports(task.epoch):
+    if not supports_all([task.epoch]):
         raise lacking(node, task.epoch)
     if task.start >= task.governs:
         return Staged(task.epoch.number, task.after, task.through, task.start, task.end)
