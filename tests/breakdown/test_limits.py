@@ -3,6 +3,7 @@
 import json
 import socket
 import time
+from functools import partial
 from urllib.parse import urlencode, urlsplit
 
 import pytest
@@ -15,7 +16,7 @@ from kestrel.errors import Invalid
 from kestrel.workers import wire
 from tests.breakdown.test_against_plain import scanned
 from tests.breakdown.test_on_a_cluster import MINUTE_MS, save, this_minute
-from tests.cluster import event
+from tests.cluster import event, wait_until
 from tests.slowpath import world as alone
 
 
@@ -61,15 +62,18 @@ def test_a_client_may_hang_up_at_any_moment(start_cluster):
         ("POST", "audit", json.dumps(span)),
     ]
     pids, url = [cluster.pid(node) for node in range(3)], urlsplit(cluster.gateways[0])
-    for method, path, body in requests:
+
+    def hang_up(method, path, body, pause_s=None):
+        """Without a pause, it leaves in the middle of the answer, and says whether that was a success."""
         head = f"Host: k\r\nAuthorization: Bearer {cluster.admin_token}\r\nContent-Length: {len(body)}"
-        for pause_s in 0, *(0.0005 * 2**doubling for doubling in range(10)), None:
-            with socket.create_connection((url.hostname, url.port), 120) as client:
-                client.sendall(f"{method} /v1/{path} HTTP/1.1\r\n{head}\r\n\r\n{body}".encode())
-                if pause_s is None:
-                    assert client.recv(12) == b"HTTP/1.1 200"
-                else:
-                    time.sleep(pause_s)
+        with socket.create_connection((url.hostname, url.port), 120) as client:
+            client.sendall(f"{method} /v1/{path} HTTP/1.1\r\n{head}\r\n\r\n{body}".encode())
+            return client.recv(12) == b"HTTP/1.1 200" if pause_s is None else time.sleep(pause_s)
+
+    for request in requests:
+        for pause_s in 0, *(0.0005 * 2**doubling for doubling in range(10)):
+            hang_up(*request, pause_s)
+        wait_until(partial(hang_up, *request), "those that have left to give up their places")
     assert len(cluster.get("/v1/log", span | {"advertiser": "a1"}, timeout=120).body.splitlines()) == 20_000
     assert len(cluster.get("/v1/breakdown", top, timeout=120).json()["rows"]) == 20_000
     lines = cluster.get("/v1/breakdown", top | {"progress": "true"}, timeout=120).body.splitlines()
