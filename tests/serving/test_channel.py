@@ -1,6 +1,8 @@
 """A channel's readers, against a leader that a test can replace, set back or silence."""
 
 import asyncio
+import json
+import pickle
 import time
 from collections.abc import AsyncIterator
 from copy import deepcopy
@@ -13,8 +15,9 @@ import pytest
 from msgspec.structs import replace
 
 from kestrel.errors import Overloaded
-from kestrel.serving import stream, tops
+from kestrel.serving import calendar, stream, tops
 from kestrel.serving.reads import FEW_STREAMS
+from kestrel.serving.windows import Query
 from kestrel.settings import MINUTE_MS
 from kestrel.timeline import records
 from kestrel.times import parse_minute
@@ -187,3 +190,23 @@ async def test_a_frozen_leader_holds_no_fetch_once_another_leads(site: Site) -> 
     site.send("second")
     site.name = "successor"
     await site.until(lambda: clicks(site.messages()[-1]) == 2)
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_a_roll_up_that_the_leader_has_kept_follows_every_change(tmp_path: Path, seed: int) -> None:
+    with running_site(tmp_path, world := World(tmp_path, seed, retention_minutes=45)) as site:
+        read, jobs = site.read, []
+        site.read = lambda lane, job, *more: jobs.append(job) or read(lane, job, *pickle.loads(pickle.dumps(more)))
+        for _ in range(120):
+            world.act()
+            start = max(world.timeline.floor, START - 20)
+            end, step = start + world.random.choice((25, 150)), world.random.choice(("hour", "total"))
+            query = Query("a1", None, calendar.edges(start, end, step, calendar.zone_named("UTC")), rollup=True)
+            for _ in range(2):
+                asked = len(jobs)
+                answer = await site.reads.counts(
+                    request(advertiser="a1", from_=start * MINUTE_MS, to=end * MINUTE_MS, step=step)
+                )
+                assert json.loads(answer.body)["windows"] == world.read(query)
+            assert len(jobs) == asked
+        assert jobs

@@ -29,7 +29,7 @@ class Leader:
     closed = ""
 
     def __init__(self, world: World, before_job: Callable[[], None]) -> None:
-        self.timeline, self.fold = world.timeline, world.fold
+        self.state, self.timeline, self.fold = world.state, world.timeline, world.fold
         self.files = SimpleNamespace(store=world.store)
         self.workers = self
         self.jobs = 0

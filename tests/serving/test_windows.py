@@ -13,7 +13,7 @@ from kestrel.errors import Expired, NotLeader
 from kestrel.serving.answers import write_small
 from kestrel.serving.recent import RecentSums
 from kestrel.serving.render import Label, Window, csv_rows, finish_csv
-from kestrel.serving.windows import Query, capture, outline
+from kestrel.serving.windows import Query, capture, rendered, outline
 from kestrel.settings import Settings
 from kestrel.storage.store import MissingFiles
 from kestrel.timeline.records import Restatement
@@ -79,7 +79,7 @@ def test_remembered_sums_are_never_out_of_date(tmp_path: Path, budget: int) -> N
         captured = capture(world.timeline, world.fold, query)
         schedule, edges = world.timeline.schedule, captured.exact_edges
         expected = read_counts(world.store, captured.blocks, schedule, advertiser, campaign, edges)
-        assert recent.read(world.store, captured) == expected
+        assert recent.read(world.store, captured) == [*map(rendered, expected)]
 
 
 def test_a_capture_is_one_snapshot_however_late_its_blocks_are_read(tmp_path: Path) -> None:

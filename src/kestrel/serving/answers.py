@@ -3,6 +3,7 @@
 A small answer has an object for each count, and costs least that way. A large one stays in columns until it is written.
 """
 
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from pickle import PickleBuffer
@@ -19,8 +20,8 @@ from kestrel.counting.epoch import Schedule
 from kestrel.errors import Invalid
 from kestrel.serving import calendar, render, top
 from kestrel.serving.recent import RecentSums
-from kestrel.serving.render import Tally, Window
-from kestrel.serving.windows import Capture, Query, assemble, labels_of, sums_of
+from kestrel.serving.render import Exact, Tally, Window
+from kestrel.serving.windows import Capture, Query, assemble, labels_of, parsed, rendered, with_cells
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 
@@ -36,14 +37,23 @@ def read_windows(store: FileStore, captured: Capture, most_rows: int | None = No
     """With a top, also how many campaigns were ranked. Raises `TooMany` early if blocks hold over `most_rows`."""
     query, schedule = captured.query, captured.timeline.schedule
     if query.rollup:
-        buckets = _recent.read(store, captured, most_rows)
+        exact = _recent.read(store, captured, most_rows)
     else:
         subject = query.advertiser, query.campaign
-        buckets = read_counts(store, captured.blocks, schedule, *subject, captured.exact_edges, most_rows)
+        exact = [
+            *map(rendered, read_counts(store, captured.blocks, schedule, *subject, captured.exact_edges, most_rows))
+        ]
     if query.top is None:
-        return assemble(captured, buckets), None
-    counts, ranked = top.cut(sums_of(captured, buckets), query.top)
-    return [Window(label, *each) for label, each in zip(labels_of(captured, buckets), counts, strict=True)], ranked
+        return assemble(captured, exact), None
+    counts, ranked = top.cut(with_cells(captured, [*map(parsed, exact)]), query.top)
+    return [Window(label, *each) for label, each in zip(labels_of(captured, exact), counts, strict=True)], ranked
+
+
+def write_exact(store: FileStore, captured: Capture, most_rows: int) -> tuple[bytes, list[Exact]]:
+    """A roll-up's exact windows as JSON, and the exact part of the next one if it has any."""
+    exact = _recent.read(store, captured, most_rows)
+    whole = bisect_right(captured.query.edges, captured.timeline.exact_until) - 1
+    return render.json_windows(assemble(captured, exact)[:whole]), exact[whole:]
 
 
 def write_small(

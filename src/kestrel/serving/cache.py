@@ -15,8 +15,8 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 
 from kestrel import limits
-from kestrel.serving.messages import LARGE_BYTES, Exact, Subject, Update, selection_of
-from kestrel.serving.render import EMPTY, Moment, Watermark, answer_opening
+from kestrel.serving.messages import LARGE_BYTES, Subject, Update, selection_of
+from kestrel.serving.render import EMPTY, Exact, Moment, Watermark, answer_opening
 from kestrel.serving.rendered import Rendered
 from kestrel.serving.windows import label_minute
 from kestrel.settings import END_OF_TIME, MINUTE_MS

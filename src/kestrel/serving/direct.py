@@ -9,22 +9,28 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import time
+from bisect import bisect_right
+from collections.abc import Hashable
+from functools import partial
 from typing import TYPE_CHECKING, cast
 
 import msgspec
+from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.archive.query import TooMany, too_many
 from kestrel.errors import Invalid
 from kestrel.serving import source
-from kestrel.serving.answers import SMALL_ROWS, write_large, write_small
+from kestrel.serving.answers import SHORTEST_ROW_BYTES, SMALL_ROWS, write_exact, write_large, write_small
 from kestrel.serving.counts import Counts, DropRest, ReadCounts, ReadRest, Rest
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.held import HeldAnswers
 from kestrel.serving.host import Host
+from kestrel.serving.recent import Recent
+from kestrel.serving.render import Exact, json_windows
 from kestrel.serving.stream import LAST_HOUR
 from kestrel.serving.tops import ChooseTop, Chosen
-from kestrel.serving.windows import Query, Top, capture
+from kestrel.serving.windows import Capture, Query, Top, assemble, capture, provisional_cells
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 
 if TYPE_CHECKING:
@@ -36,6 +42,7 @@ TINY_ROWS = 500
 """With no block to read, an answer up to this size costs the loop less than a trip to a worker would."""
 REST_AFTER_COPY = 9
 """A large advertiser's provisional minutes are copied on the loop, which gets this many times as long to itself."""
+_KEPT_BYTES = 16 * limits.MIB
 
 
 def install(node: Host) -> None:
@@ -49,6 +56,8 @@ def install(node: Host) -> None:
 class DirectReads:
     def __init__(self, node: Host) -> None:
         self._node, self._held = node, HeldAnswers()
+        self._kept = Recent[tuple[bytes, list[Exact]]](_KEPT_BYTES)
+        """What `write_exact` gave for a roll-up. With it, the loop answers without a worker."""
 
     async def read(self, read: ReadCounts) -> Counts:
         began, query = time.monotonic(), read.query
@@ -57,6 +66,10 @@ class DirectReads:
         if query.steps is None and live <= SMALL_ROWS // 4:
             if live <= TINY_ROWS and query.edges[0] >= partition.timeline.exact_until:
                 return await self._small(partition, read, began)
+            if live <= TINY_ROWS and (kept := self._kept.get(_key_of(partition, read))):
+                timeline, cells = partition.timeline, provisional_cells(partition.timeline, partition.fold, query)
+                text = _completed(Capture(query, timeline, [], {}, cells), *kept)
+                return Counts(source.watermark(partition, read), text, time.monotonic() - began)
             with contextlib.suppress(TooMany):
                 async with self._node.workers.turn("read", query.advertiser):
                     return await with_new_snapshots(lambda: self._small(partition, read, began))
@@ -82,13 +95,22 @@ class DirectReads:
         self._held.drop(request.ticket)
 
     async def _small(self, partition: Partition, read: ReadCounts, began: float) -> Counts:
-        waited_s, mark = time.monotonic() - began, source.watermark(partition, read)
-        captured = capture(partition.timeline, partition.fold, read.query)
-        if not captured.blocks and _live_rows(partition, read.query) <= TINY_ROWS:
+        waited_s, mark, query = time.monotonic() - began, source.watermark(partition, read), read.query
+        captured, is_tiny = (
+            capture(partition.timeline, partition.fold, query),
+            _live_rows(partition, query) <= TINY_ROWS,
+        )
+        if is_tiny and not captured.blocks:
             text, ranked = write_small(self._node.files.store, captured, read.csv)
-        else:
-            job = write_small, captured, read.csv, SMALL_ROWS
-            text, ranked = await read_files(self._node, partition, "read", captured.blocks, *job)
+            return Counts(mark, text, waited_s, ranked)
+        run = partial(read_files, self._node, partition, "read", captured.blocks)
+        if is_tiny and query.rollup and query.top is None and not read.csv:
+            key = _key_of(partition, read)
+            text, partly = await run(write_exact, replace(captured, cells={}), SMALL_ROWS)
+            if (size := sum(len(each.campaigns) for each in partly)) <= TINY_ROWS * SHORTEST_ROW_BYTES:
+                self._kept.put(key, (text, partly), len(text) + size + 40 * len(query.edges))
+                return Counts(mark, _completed(captured, text, partly), waited_s)
+        text, ranked = await run(write_small, captured, read.csv, SMALL_ROWS)
         return Counts(mark, text, waited_s, ranked)
 
     async def _large(self, partition: Partition, read: ReadCounts, began: float) -> Counts:
@@ -103,6 +125,19 @@ class DirectReads:
         first, *others = cast(list[bytes], written)
         rest = Rest(self._node.name, self._held.hold(read.query.advertiser, others), len(others)) if others else None
         return Counts(mark, first, copying - began, ranked, rest)
+
+
+def _key_of(partition: Partition, read: ReadCounts) -> Hashable:
+    """Positions are never used twice, and no record after `revised` has changed an exact window."""
+    query = read.query
+    subject = query.advertiser, query.campaign, query.rollup, query.top, read.csv
+    return partition.state.feed.revised, subject, *query.edges
+
+
+def _completed(captured: Capture, exact: bytes, partly: list[Exact]) -> bytes:
+    edges = captured.query.edges
+    rest = replace(captured.query, edges=edges[bisect_right(edges, captured.timeline.exact_until) - 1 :])
+    return b",".join(filter(None, (exact, json_windows(assemble(replace(captured, query=rest, shared={}), partly)))))
 
 
 def _live_rows(partition: Partition, query: Query) -> int:

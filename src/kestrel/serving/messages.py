@@ -5,7 +5,7 @@ from collections.abc import Collection
 from msgspec import Struct, field
 
 from kestrel import limits
-from kestrel.serving.render import Watermark
+from kestrel.serving.render import Exact, Watermark
 from kestrel.serving.source import Read
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.timeline import Timeline
@@ -119,13 +119,6 @@ class Load(Read, frozen=True):
     since: int
     ranges: list[tuple[Subject, int, int]]
     streamed: bool
-
-
-class Exact(Struct, frozen=True, array_like=True, gc=False):
-    campaigns: bytes
-    version: int = 0
-    through: int = 0
-    """Of the window's newest amendment. Zeros if there is none."""
 
 
 class Loaded(Struct, frozen=True):

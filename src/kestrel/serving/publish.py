@@ -24,7 +24,6 @@ from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.serving.messages import (
     LARGE_BYTES,
-    Exact,
     Fetch,
     Fetched,
     Fetches,
@@ -39,8 +38,8 @@ from kestrel.serving.messages import (
     Update,
     selection_of,
 )
-from kestrel.serving.render import Tally, Watermark, with_other
-from kestrel.serving.windows import Query, Top, campaigns_json, outline, visible_blocks
+from kestrel.serving.render import Exact, Tally, Watermark, with_other
+from kestrel.serving.windows import Query, Top, outline, rendered, visible_blocks
 from kestrel.settings import END_OF_TIME
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import joined
@@ -299,11 +298,9 @@ def read_exact(
 def _read_range(reader: CountsReader, chosen: Selection, most_rows: int) -> list[Exact]:
     buckets = reader.read(chosen.advertiser, chosen.campaign, most_rows)
     if chosen.top is None:
-        texts = [campaigns_json(each.campaigns) for each in buckets]
-    else:
-        counts, _ = top.cut([each.campaigns for each in buckets], Top(0, names=chosen.top))
-        texts = [with_other(*each) for each in counts]
-    return [Exact(text, each.version, each.through) for text, each in zip(texts, buckets, strict=True)]
+        return [*map(rendered, buckets)]
+    counts, _ = top.cut([each.campaigns for each in buckets], Top(0, names=chosen.top))
+    return [Exact(with_other(*cut), each.version, each.through) for cut, each in zip(counts, buckets, strict=True)]
 
 
 def scan_exact(

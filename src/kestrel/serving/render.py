@@ -3,6 +3,7 @@
 import csv
 import io
 from collections.abc import Iterable
+from functools import lru_cache
 
 import msgspec
 from msgspec import Struct
@@ -41,6 +42,13 @@ class Tally(Struct, frozen=True, gc=False):
 decode_campaigns = msgspec.json.Decoder(dict[str, Tally]).decode
 
 
+class Exact(Struct, frozen=True, array_like=True, gc=False):
+    campaigns: bytes
+    version: int = 0
+    through: int = 0
+    """Of the window's newest amendment. Zeros if there is none."""
+
+
 class Label(Struct, frozen=True, gc=False):
     """Everything about a window except its counts."""
 
@@ -54,8 +62,9 @@ class Label(Struct, frozen=True, gc=False):
     through: int | None = None
     epochs: tuple[int, ...] | None = None
 
+    @lru_cache(maxsize=4096)  # noqa: B019
     def opening(self) -> bytes:
-        """The window's JSON up to the value of `campaigns`. Streams reuse it for every advertiser."""
+        """The window's JSON up to the value of `campaigns`. All advertisers share it, unless they were amended."""
         text = (
             f'{{"start":"{format_minute(self.start)}","end":"{format_minute(self.end)}","kind":"{self.kind}",'
             f'"closed":{_boolean(self.closed)},"version":{self.version},"epoch":{self.epoch},'
@@ -73,12 +82,9 @@ class Window(Struct, frozen=True, gc=False):
     """A JSON object. The fast path renders it natively, so it is rarely parsed on its way to a reader."""
     other: Tally | None = None
 
-    def counts(self) -> bytes:
-        """Its JSON from the value of `campaigns` on, without the last brace."""
-        return self.campaigns if self.other is None else with_other(self.campaigns, self.other)
-
     def json(self) -> bytes:
-        return b"%b%b}" % (self.label.opening(), self.counts())
+        counts = self.campaigns if self.other is None else with_other(self.campaigns, self.other)
+        return b"%b%b}" % (self.label.opening(), counts)
 
 
 def with_other(campaigns: bytes, other: Tally) -> bytes:

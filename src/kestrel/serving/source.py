@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from kestrel.errors import Invalid, KestrelError, NotLeader, Unavailable
 from kestrel.serving.host import Asker, Host
 from kestrel.serving.render import Watermark
+from kestrel.serving.windows import counting
 
 if TYPE_CHECKING:
     from kestrel.counting.fold import Fold
@@ -115,9 +116,7 @@ async def partition_for(node: Host, read: Read, end: int) -> Partition:
 
 
 def fold_of(partition: Partition) -> Fold:
-    if partition.fold is None:
-        raise NotLeader(f"partition {partition.number} is still rebuilding its provisional counts")
-    return partition.fold
+    return counting(partition.fold)
 
 
 def watermark(partition: Partition, read: Read | None = None) -> Watermark:

@@ -8,19 +8,19 @@ from __future__ import annotations
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
+from functools import lru_cache
 from itertools import pairwise
 from operator import add
-from typing import TYPE_CHECKING, Protocol
+from typing import TYPE_CHECKING, Any, Protocol
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
-from kestrel import limits
 from kestrel.counting import schedule
 from kestrel.counting.cells import Cells
-from kestrel.errors import Expired, Invalid, NotLeader
-from kestrel.serving.render import EMPTY, Label, Tally, Window
+from kestrel.errors import Expired, NotLeader
+from kestrel.serving.render import EMPTY, Exact, Label, Tally, Window, decode_campaigns
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.files import FileRef, visible
 from kestrel.timeline.timeline import Timeline
@@ -30,9 +30,6 @@ if TYPE_CHECKING:
     from kestrel.archive.query import Bucket
     from kestrel.counting.definition import Counts
     from kestrel.counting.fold import Fold
-
-LIVE_BYTES = 64 * limits.MIB
-"""Provisional counts are rendered on the loop that saves events, so one answer may not take much of its time."""
 
 
 class Amendment(Protocol):
@@ -45,11 +42,7 @@ class Amendment(Protocol):
     def through(self) -> int: ...
 
 
-class _NotAmended:
-    version = through = 0
-
-
-NOT_AMENDED = _NotAmended()
+NOT_AMENDED = Exact(EMPTY)
 
 
 class Top(Struct, frozen=True):
@@ -80,17 +73,17 @@ class Capture(Struct, frozen=True):
     """An `outline`."""
     blocks: list[FileRef]
     live: dict[int, bytes]
-    """The campaigns, as JSON, of each provisional minute that has any."""
+    """The campaigns, as JSON, of each provisional minute."""
     cells: dict[int, Cells] = {}
     """In place of `live`, for minutes that won't be sent as they are."""
+    shared: dict[str, Any] = {}
+    """What a worker has worked out for other advertisers from the same edges, outline and blocks."""
 
     def __reduce__(self) -> tuple[object, ...]:
         """Pickle would look up a dozen classes by name, which takes longer than the rest of the node's part."""
-        return _unpack_capture, (
-            msgspec.msgpack.encode((self.query, self.timeline, self.blocks)),
-            self.live,
-            self.cells,
-        )
+        query, timeline, encode = self.query, self.timeline, msgspec.msgpack.encode
+        layout = encode((query.edges, query.rollup, replace(timeline, position=0, time=0), self.blocks))
+        return _unpack_capture, (layout, encode(query), timeline.position, timeline.time, self.live, self.cells)
 
     @property
     def exact_edges(self) -> list[int]:
@@ -99,11 +92,18 @@ class Capture(Struct, frozen=True):
         return edges if edges[-1] <= until else [*edges[: bisect_left(edges, until)], until]
 
 
-_decode_capture = msgspec.msgpack.Decoder(tuple[Query, Timeline, list[FileRef]]).decode
+@lru_cache(maxsize=16)
+def _unpack_layout(layout: bytes) -> tuple[Timeline, list[FileRef], dict[str, Any]]:
+    _, _, timeline, blocks = msgspec.msgpack.decode(layout, type=tuple[Any, Any, Timeline, list[FileRef]])
+    return timeline, blocks, {}
 
 
-def _unpack_capture(packed: bytes, live: dict[int, bytes], cells: dict[int, Cells]) -> Capture:
-    return Capture(*_decode_capture(packed), live, cells)
+def _unpack_capture(
+    layout: bytes, query: bytes, position: int, time: int, live: dict[int, bytes], cells: dict[int, Cells]
+) -> Capture:
+    timeline, blocks, shared = _unpack_layout(layout)
+    timeline = replace(timeline, position=position, time=time)
+    return Capture(msgspec.msgpack.decode(query, type=Query), timeline, blocks, live, cells, shared)
 
 
 def check_kept(floor: int, start: int) -> None:
@@ -115,18 +115,29 @@ def capture(timeline: Timeline, fold: Fold | None, query: Query, as_cells: bool 
     start, end = query.edges[0], query.edges[-1]
     check_kept(timeline.floor, start)
     timeline.check_counted(start, end)
-    live, cells, size = {}, {}, 0
-    if end > timeline.exact_until:
-        if fold is None:
-            raise NotLeader("this replica is still rebuilding its provisional counts")
-        minutes = range(max(start, timeline.exact_until), min(end, timeline.settings.first_unreached(timeline.time)))
-        if as_cells or query.rollup or query.top is not None:
-            cells, minutes = fold.cells(query.advertiser, minutes.start, minutes.stop, query.campaign), range(0)
-        for minute in minutes:
-            if (campaigns := render_live(fold, query.advertiser, minute, query.campaign, size)) != EMPTY:
-                live[minute] = campaigns
-                size += len(campaigns)
+    live, cells = {}, {}
+    if as_cells or query.rollup or query.top is not None:
+        cells = provisional_cells(timeline, fold, query)
+    elif minutes := _provisional(timeline, query):
+        texts = (counting(fold).render(query.advertiser, minute, query.campaign) for minute in minutes)
+        live = dict(zip(minutes, texts, strict=True))
     return Capture(query, outline(timeline, start, end), visible_blocks(timeline, start, end), live, cells)
+
+
+def provisional_cells(timeline: Timeline, fold: Fold | None, query: Query) -> dict[int, Cells]:
+    minutes = _provisional(timeline, query)
+    return counting(fold).cells(query.advertiser, minutes.start, minutes.stop, query.campaign) if minutes else {}
+
+
+def _provisional(timeline: Timeline, query: Query) -> range:
+    end = min(query.edges[-1], timeline.settings.first_unreached(timeline.time))
+    return range(max(query.edges[0], timeline.exact_until), end)
+
+
+def counting(fold: Fold | None) -> Fold:
+    if fold is None:
+        raise NotLeader("this replica is still rebuilding its provisional counts")
+    return fold
 
 
 def outline(timeline: Timeline, start: int, end: int) -> Timeline:
@@ -159,26 +170,37 @@ def visible_blocks(timeline: Timeline, start: int, end: int) -> list[FileRef]:
     return list({block.name: block for block, _ in visible(blocks, timeline.schedule, start, end)}.values())
 
 
-def assemble(captured: Capture, buckets: Sequence[Bucket]) -> list[Window]:
-    """`buckets` holds the blocks' counts between `captured.exact_edges`."""
-    return [
-        Window(label, campaigns_json(counts) if counts else captured.live.get(label.start, EMPTY))
-        for label, counts in zip(labels_of(captured, buckets), sums_of(captured, buckets), strict=True)
-    ]
+def assemble(captured: Capture, exact: Sequence[Exact]) -> list[Window]:
+    """`exact` holds the blocks' counts between `captured.exact_edges`. Only one of them can have cells to add."""
+    edges, texts = captured.query.edges, [each.campaigns for each in exact]
+    texts += [captured.live.get(start, EMPTY) for start in edges[len(exact) : -1]]
+    if captured.cells:
+        sums: list[dict[str, Counts]] = [{} for _ in exact[1:]] + [*map(parsed, exact[-1:])]
+        live = {bisect_right(edges, minute) - 1 for minute in captured.cells}
+        for index, total in enumerate(with_cells(captured, sums)):
+            texts[index] = campaigns_json(total) if index in live else texts[index]
+    return [*map(Window, labels_of(captured, exact), texts)]
 
 
-def labels_of(captured: Capture, buckets: Sequence[Bucket]) -> list[Label]:
-    query, timeline, labels = captured.query, captured.timeline, []
-    for index, (start, end) in enumerate(pairwise(query.edges)):
-        mark: Amendment = buckets[index] if start < timeline.exact_until else NOT_AMENDED
-        labels.append(label_rollup(timeline, start, end, mark) if query.rollup else label_minute(timeline, start, mark))
+def labels_of(captured: Capture, marks: Sequence[Amendment]) -> list[Label]:
+    query, timeline = captured.query, captured.timeline
+
+    def label(start: int, end: int, mark: Amendment = NOT_AMENDED) -> Label:
+        return label_rollup(timeline, start, end, mark) if query.rollup else label_minute(timeline, start, mark)
+
+    if (closed := captured.shared.get("labels")) is None:
+        closed = [label(start, end) for start, end in pairwise(query.edges) if end <= timeline.closed_until]
+        captured.shared["labels"] = closed
+    labels: list[Label] = closed + [label(start, end) for start, end in pairwise(query.edges[len(closed) :])]
+    for index in [index for index, mark in enumerate(marks) if mark.version]:
+        labels[index] = label(query.edges[index], query.edges[index + 1], marks[index])
     return labels
 
 
-def sums_of(captured: Capture, buckets: Sequence[Bucket]) -> list[dict[str, Counts]]:
-    """Each window's counts from blocks and from cells."""
+def with_cells(captured: Capture, exact: list[dict[str, Counts]]) -> list[dict[str, Counts]]:
+    """Each window's counts. It adds to the `exact` ones in place."""
     edges = captured.query.edges
-    sums = [dict(bucket.campaigns) for bucket in buckets] + [{} for _ in edges[len(buckets) + 1 :]]
+    sums = exact + [{} for _ in edges[len(exact) + 1 :]]
     for minute, cells in captured.cells.items():
         total = sums[bisect_right(edges, minute) - 1]
         for name, counts in cells.by_campaign().items():
@@ -211,15 +233,13 @@ def label_rollup(timeline: Timeline, start: int, end: int, bucket: Amendment) ->
     return Label(start, end, kind, end <= timeline.closed_until, max(versions), epochs[-1], epochs=epochs)
 
 
-def render_live(fold: Fold, advertiser: str, minute: int, campaign: str | None, size_so_far: int) -> bytes:
-    """One provisional minute's campaigns, or the one named, as JSON."""
-    if size_so_far > LIVE_BYTES:
-        raise Invalid(
-            f"the provisional counts would take over {LIVE_BYTES // limits.MIB} MiB; "
-            "ask for one campaign or a shorter range"
-        )
-    return fold.render(advertiser, minute, campaign)
-
-
 def campaigns_json(campaigns: dict[str, Counts]) -> bytes:
-    return msgspec.json.encode({name: Tally(*counts) for name, counts in campaigns.items()})
+    return msgspec.json.encode({name: Tally(*counts) for name, counts in campaigns.items()}) if campaigns else EMPTY
+
+
+def rendered(bucket: Bucket) -> Exact:
+    return Exact(campaigns_json(bucket.campaigns), bucket.version, bucket.through)
+
+
+def parsed(window: Exact) -> dict[str, Counts]:
+    return {name: astuple(tally) for name, tally in decode_campaigns(window.campaigns).items()}
