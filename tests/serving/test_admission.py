@@ -8,7 +8,7 @@ import pytest
 from kestrel.errors import Overloaded
 from kestrel.overload import REFUSE_AFTER_S
 from kestrel.serving.admission import QUANTUM, SHEDDING_QUANTUM, Admission
-from kestrel.serving.rounds import TICK_S
+from kestrel.times import TICK_S
 
 
 @dataclass
@@ -30,7 +30,7 @@ class Read:
 def test_a_flood_delays_only_itself_and_is_refused_in_time_and_the_overload_ends(shedding, quantum):
     admission, outcomes, totals, slowest = Admission(), [], Counter(), Counter()
     admission.round(shedding, 0)
-    for tick in range(140):
+    for tick in range(120):
         now = tick * TICK_S
         for advertiser in ["flood"] * 3 * quantum + [f"light{tick % 20}"] if tick < 100 else ():
             admission.offer(Read(advertiser, outcomes, now), now)

@@ -12,10 +12,11 @@ from types import SimpleNamespace
 from typing import Any
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from kestrel.errors import Overloaded
-from kestrel.serving import calendar, stream, tops
+from kestrel.serving import calendar, direct, publish, stream, tops
 from kestrel.serving.reads import FEW_STREAMS
 from kestrel.serving.windows import Query
 from kestrel.settings import MINUTE_MS
@@ -210,3 +211,44 @@ async def test_a_roll_up_that_the_leader_has_kept_follows_every_change(tmp_path:
                 assert json.loads(answer.body)["windows"] == world.read(query)
             assert len(jobs) == asked
         assert jobs
+
+
+async def test_no_reply_holds_more_than_a_few_large_windows_and_an_oversized_stream_is_refused(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(publish, "STREAMED_ROWS", 9000)
+    monkeypatch.setattr(publish, "LARGE_REPLY_BYTES", 400_000)
+    for minutes_ago in range(12):
+        site.send(f"wide{minutes_ago}", campaigns=4000, minutes_ago=minutes_ago)
+    while site.state.next_step():
+        site.world.step()
+    call, sizes = site.call, []
+
+    async def measured(*arguments: Any, **options: Any) -> Any:
+        sizes.append(len(msgpack.encode(reply := await call(*arguments, **options))))
+        return reply
+
+    site.call = measured
+    feed = await site.open_stream(from_=(START - 15) * MINUTE_MS)
+    await site.until(site.messages)
+    assert sum(len(window["campaigns"]) for window in site.messages()[0]["windows"]) == 12 * 4000
+    assert max(sizes) < 9000 * 85
+    site.send("wider", campaigns=9001)
+    await site.until(lambda: feed.closed)
+    assert "use top" in site.messages()[-1]["detail"]
+
+
+async def test_a_large_answer_is_one_snapshot_although_its_minutes_are_copied_in_turn(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(direct, "SMALL_ROWS", 4)
+    for minutes_ago in 0, 1:
+        site.send(f"wide{minutes_ago}", campaigns=9, minutes_ago=minutes_ago)
+    query = request(advertiser="a1", from_=(START - 1) * MINUTE_MS, to=(START + 1) * MINUTE_MS, top=1)
+    read, clicks_at = asyncio.create_task(site.reads.counts(query)), {site.timeline.position: 3}
+    while not read.done():
+        site.send(f"more{len(clicks_at)}", minutes_ago=1)
+        clicks_at[site.timeline.position] = 3 + len(clicks_at)
+        await asyncio.sleep(0)
+    answer = json.loads(read.result().body)
+    assert clicks(answer) == clicks_at[answer["cursor"]] > 3

@@ -2,6 +2,7 @@
 
 import json
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from hypothesis import given, settings
@@ -39,16 +40,19 @@ def test_a_cache_never_continues_with_an_earlier_position_or_from_lost_records(t
 
 
 NAMES = st.lists(st.sampled_from(["}", ",", '"', "\\", ":", "{", "other", "é"]), min_size=1, max_size=5).map("".join)
-CELLS = st.dictionaries(NAMES, st.integers(0, 2).map(Tally), max_size=5)
+CELLS = st.dictionaries(NAMES, st.sampled_from([0, 1, 10, 12345]).map(Tally), max_size=5)
 
 
 @settings(derandomize=True, max_examples=1500, deadline=None)
-@given(CELLS, CELLS, st.booleans())
-def test_a_delta_completes_the_window_before_it(old: dict[str, Tally], added: dict[str, Tally], top: bool) -> None:
-    before, after = (
-        encode(cells) + (b',"other":' + encode(Tally(len(cells))) if top else b"") for cells in (old, old | added)
-    )
-    if (changed := difference(before, after)) is not None:
+@given(CELLS, CELLS, st.booleans(), st.sampled_from([0, 30, 100, 16384]), st.booleans())
+def test_a_delta_completes_the_window_before_it(
+    old: dict[str, Tally], added: dict[str, Tally], top: bool, piece_bytes: int, reordered: bool
+) -> None:
+    new = dict(sorted((old | added).items())) if reordered else old | added
+    before, after = (encode(cells) + (b',"other":' + encode(Tally(len(cells))) if top else b"") for cells in (old, new))
+    with patch("kestrel.serving.stream._PIECE_BYTES", piece_bytes):
+        changed = difference.__wrapped__(before, after)
+    if changed is not None:
         was, delta, whole = (json.loads(b'{"campaigns":%b}' % text) for text in (before, changed, after))
         assert delta | {"campaigns": was["campaigns"] | delta["campaigns"]} == whole
         assert not any(was["campaigns"].get(name) == counts for name, counts in delta["campaigns"].items())

@@ -13,13 +13,13 @@ from kestrel.archive import block, scan_counts
 from kestrel.archive.query import TooMany
 from kestrel.errors import Invalid
 from kestrel.serving import answers, top
-from kestrel.serving.windows import Query, Top, capture
+from kestrel.serving.windows import Query, Top, capture, provisional_cells
 from kestrel.settings import MINUTE_MS
 from tests.serving.world import ADVERTISERS, HISTORY, NAMES, START, World
 
 
 def large(world: World, query: Query, csv: bool = False) -> tuple[bytes, int | None]:
-    captured = capture(world.timeline, world.fold, query, as_cells=True)
+    captured = capture(world.timeline, world.fold, query, provisional_cells(world.timeline, world.fold, query))
     pieces, ranked = answers.write_large(world.store, captured, csv)
     return b"".join(pieces), ranked
 

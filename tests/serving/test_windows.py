@@ -13,7 +13,7 @@ from kestrel.errors import Expired, NotLeader
 from kestrel.serving.answers import write_small
 from kestrel.serving.recent import RecentSums
 from kestrel.serving.render import Label, Window, csv_rows, finish_csv
-from kestrel.serving.windows import Query, capture, rendered, outline
+from kestrel.serving.windows import Query, capture, outline, rendered
 from kestrel.settings import Settings
 from kestrel.storage.store import MissingFiles
 from kestrel.timeline.records import Restatement

@@ -11,7 +11,7 @@ from kestrel.errors import KestrelError, Overloaded
 from kestrel.fair import FairQueue
 from kestrel.overload import REFUSE_AFTER_S
 
-QUANTUM, SHEDDING_QUANTUM = 1024, 128
+QUANTUM, SHEDDING_QUANTUM = 2048, 256
 """In small polls. The first takes a core for about a tick, and the second an eighth of one."""
 LONG_READ = 16
 """What opening a stream costs, or a read that needs a replica's worker."""

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.archive.query import TooMany, too_many
+from kestrel.counting.cells import Cells
 from kestrel.errors import Invalid
 from kestrel.serving import source
 from kestrel.serving.answers import SHORTEST_ROW_BYTES, SMALL_ROWS, write_exact, write_large, write_small
@@ -30,7 +31,7 @@ from kestrel.serving.recent import Recent
 from kestrel.serving.render import Exact, json_windows
 from kestrel.serving.stream import LAST_HOUR
 from kestrel.serving.tops import ChooseTop, Chosen
-from kestrel.serving.windows import Capture, Query, Top, assemble, capture, provisional_cells
+from kestrel.serving.windows import Capture, Query, Top, assemble, capture, provisional_cells, provisional_minutes
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 
 if TYPE_CHECKING:
@@ -40,7 +41,7 @@ TOPS, EXPORTS = "tops", "exports"
 """Each gets half of the `scan` worker, so that a large advertiser's dashboard waits for one export at most."""
 TINY_ROWS = 500
 """With no block to read, an answer up to this size costs the loop less than a trip to a worker would."""
-REST_AFTER_COPY = 9
+REST_AFTER_COPY = 3
 """A large advertiser's provisional minutes are copied on the loop, which gets this many times as long to itself."""
 _KEPT_BYTES = 16 * limits.MIB
 
@@ -115,16 +116,37 @@ class DirectReads:
 
     async def _large(self, partition: Partition, read: ReadCounts, began: float) -> Counts:
         _check_size(_live_rows(partition, read.query), read.query)
-        copying, mark = time.monotonic(), source.watermark(partition, read)
-        captured = capture(partition.timeline, partition.fold, read.query, as_cells=True)
-        rested = copying + (1 + REST_AFTER_COPY) * (time.monotonic() - copying)
+        cells = await _copy_cells(partition, read.query)
+        waited_s, mark = time.monotonic() - began, source.watermark(partition, read)
+        captured = capture(partition.timeline, partition.fold, read.query, cells)
         job = write_large, captured, read.csv
         written, ranked = await read_files(self._node, partition, "scan", captured.blocks, *job)
-        if captured.cells and (pause := rested - time.monotonic()) > 0:
-            await asyncio.sleep(pause)
         first, *others = cast(list[bytes], written)
         rest = Rest(self._node.name, self._held.hold(read.query.advertiser, others), len(others)) if others else None
-        return Counts(mark, first, copying - began, ranked, rest)
+        return Counts(mark, first, waited_s, ranked, rest)
+
+
+async def _copy_cells(partition: Partition, query: Query) -> dict[int, Cells]:
+    """Copies large minutes one at a time. Any that change meanwhile are copied again, with the small ones."""
+    timeline, feed, cells = partition.timeline, partition.state.feed, dict[int, Cells]()
+    if not (minutes := provisional_minutes(timeline, query)):
+        return cells
+    since, subject = timeline.position, [query.advertiser]
+    feed.folded(since, timeline, source.fold_of(partition), 0, subject)
+    for minute in minutes if query.campaign is None else ():
+        if (fold := source.fold_of(partition)).size(query.advertiser, minute, minute + 1) > SMALL_ROWS:
+            began = time.monotonic()
+            cells |= fold.cells(query.advertiser, minute, minute + 1)
+            await asyncio.sleep(REST_AFTER_COPY * (time.monotonic() - began))
+    timeline, feed, fold = partition.timeline, partition.state.feed, source.fold_of(partition)
+    changed = feed.folded(since, timeline, fold, END_OF_TIME, subject)
+    current: dict[int, Cells] = {}
+    for minute in provisional_minutes(timeline, query):
+        is_kept = minute in cells and changed is not None and minute not in changed
+        current |= (
+            {minute: cells[minute]} if is_kept else fold.cells(query.advertiser, minute, minute + 1, query.campaign)
+        )
+    return current
 
 
 def _key_of(partition: Partition, read: ReadCounts) -> Hashable:

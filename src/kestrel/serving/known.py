@@ -17,6 +17,7 @@ from kestrel.http.head import Head
 from kestrel.http.messages import Request
 from kestrel.serving.poll import Poll, Question
 from kestrel.serving.reads import COUNTS, STREAM, Reads
+from kestrel.serving.rounds import CROWD
 from kestrel.serving.source import parse_cursor
 
 POLLS, STREAMS = f"GET {COUNTS}?".encode(), f"GET {STREAM}".encode()
@@ -25,8 +26,6 @@ _split_at_cursor = re.compile(rb"&after=(\d{1,18})(?=[& ])").split
 _KNOWN_BYTES = 48 * limits.MIB
 _ENTRY_BYTES = 1500
 _READ_BYTES = 2 * limits.MIB
-_CROWD = 8
-"""With so many polls in a round, the batch is read once in each tick, and its sockets no longer wake the process."""
 
 _Key = tuple[bytes, bytes]
 """A request before its cursor, and after it."""
@@ -76,9 +75,10 @@ class KnownPolls:
         self._arrived += self.batch.read_polls(self.find, _READ_BYTES)
 
     def _before_round(self, now: float) -> bool:
+        """A crowd is read once in each tick, and its sockets no longer wake the process."""
         self._read()
         arrived, self._arrived = self._arrived, 0
-        self._watch(arrived < (_CROWD if self._watching else 1))
+        self._watch(arrived < (CROWD if self._watching else 1))
         return not self._watching
 
     def _watch(self, watching: bool) -> None:

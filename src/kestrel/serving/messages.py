@@ -14,6 +14,13 @@ Range = tuple[int, int]
 
 LARGE_BYTES = 256 * limits.KIB
 """A window over this size is sent only to a stream that asks for it, and is never held for polls."""
+STREAMED_ROWS = 150_000
+"""The most counts of a campaign in a minute that one reply must hold for a stream. They take the loop about 45 ms."""
+STREAMED_BYTES = 192 * limits.MIB
+TOO_LARGE = (
+    f"a stream holds at most {STREAMED_BYTES >> 20} MiB, and {STREAMED_ROWS:,} campaigns in a minute or in the minutes "
+    "that change together; use top, one campaign or a later from"
+)
 
 
 class Selection(Struct, frozen=True, array_like=True, gc=False):
@@ -125,4 +132,4 @@ class Loaded(Struct, frozen=True):
     revised: int
     """The windows hold from this position until the one at which they were read."""
     ranges: list[list[Exact] | Refusal]
-    """A full reply leaves the last ones out."""
+    """A full reply leaves out the last ones, and the last minutes of a stream's."""

@@ -9,13 +9,13 @@ from collections.abc import Iterable
 from functools import cache, partial
 from typing import TYPE_CHECKING
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from kestrel import limits
 from kestrel.archive.query import CountsReader, TooMany
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
-from kestrel.errors import Invalid, NotLeader
+from kestrel.errors import NotLeader
 from kestrel.fastpath.state import State
 from kestrel.serving import source, top
 from kestrel.serving.answers import SHORTEST_ROW_BYTES, SMALL_ROWS, read_marks, scan_counts
@@ -24,6 +24,9 @@ from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.serving.messages import (
     LARGE_BYTES,
+    STREAMED_BYTES,
+    STREAMED_ROWS,
+    TOO_LARGE,
     Fetch,
     Fetched,
     Fetches,
@@ -54,16 +57,12 @@ REPLY_BYTES = 2 * limits.MIB
 """A reply takes no further subject past this, which bounds its memory and the time that the loop spends on it."""
 LARGE_REPLY_BYTES = 8 * limits.MIB
 """The same for large windows."""
-STREAMED_LIVE_BYTES = 64 * limits.MIB
-STREAMED_EXACT_BYTES = 128 * limits.MIB
 _LARGE_ROWS = LARGE_BYTES // SHORTEST_ROW_BYTES
-_STREAMED_ROWS = STREAMED_LIVE_BYTES // SHORTEST_ROW_BYTES
 _STRAGGLER_S = 0.05
 """How long a reply waits for its other partitions, once one has confirmed its leadership."""
 _AT_ONCE = 128
 _CROWD = 8
 """A load for this many streams starts their own worker. Until then they share the one for queries."""
-_ADVICE = "use top, one campaign or a later from"
 
 
 def install(node: Host) -> None:
@@ -179,20 +178,20 @@ class _Windows:
 
     def fill_large(self, gap: Gap) -> None:
         """Those that changed come together. The others stay valid in the cache, so they may take several fetches."""
-        if self.room <= 0:
-            return
-        changed, size = self._changed_in(gap), 0
+        subject, changed, size = gap.subject, self._changed_in(gap), 0
         others = [minute for minute in gap.minutes if minute >= self._exact_until and minute not in changed]
-        if isinstance(gap.subject, str) and self._fold.size(gap.subject, gap.start, END_OF_TIME) > _STREAMED_ROWS:
-            reason = f"the provisional counts would take over {STREAMED_LIVE_BYTES >> 20} MiB; {_ADVICE}"
-            self.refused.append((gap.subject, Refusal(reason)))
-            return
-        for index, minute in enumerate(changed + others):
-            if index > len(changed) and size > self.room:
-                break
-            size += len(self.by_minute[minute].setdefault(gap.subject, self._render(gap.subject, minute)))
-        self.room -= size
-        self.sizes.append((gap.subject, size))
+        rows = {minute: self._rows(subject, minute) for minute in changed + others}
+        needed = sum(map(rows.__getitem__, changed))
+        if max([needed, *rows.values()]) > STREAMED_ROWS or sum(rows.values()) * SHORTEST_ROW_BYTES > STREAMED_BYTES:
+            self.refused.append((subject, Refusal(TOO_LARGE)))
+        elif not self.sizes or (needed + sum(map(rows.__getitem__, others[:1]))) * SHORTEST_ROW_BYTES < self.room:
+            for index, minute in enumerate(rows):
+                if index <= len(changed) or rows[minute] * SHORTEST_ROW_BYTES < self.room:
+                    size += len(self.by_minute[minute].setdefault(subject, self._render(subject, minute)))
+            self.sizes.append((subject, size))
+
+    def _rows(self, subject: Subject, minute: int) -> int:
+        return self._fold.size(subject, minute, minute + 1) if isinstance(subject, str) else len(subject.top or "1")
 
     def _changed_in(self, gap: Gap) -> list[int]:
         advertiser = selection_of(gap.subject).advertiser
@@ -210,31 +209,24 @@ class _Windows:
                 self.by_minute[minute].update(zip(some, texts, strict=True))
 
     def _add_small(self, minute: int, subjects: Iterable[Subject]) -> None:
-        windows, size, render = self.by_minute[minute], self._fold.size, self._fold.render
+        windows = self.by_minute[minute]
         for subject in subjects:
-            if self.room <= 0:
-                return
-            if subject in windows:
+            if self.room <= 0 or subject in windows:
                 continue
-            if not isinstance(subject, str):
-                campaigns = self._render(subject, minute)
-            elif size(subject, minute, minute + 1) <= _LARGE_ROWS:
-                campaigns = render(subject, minute, None)
-            else:
-                self.large[subject] = None
-                continue
-            self.room -= len(campaigns)
-            if len(campaigns) > LARGE_BYTES:
+            if self._rows(subject, minute) > _LARGE_ROWS or len(text := self._render(subject, minute)) > LARGE_BYTES:
                 self.large[subject] = None
             else:
-                windows[subject] = campaigns
+                windows[subject] = text
 
     def _render(self, subject: Subject, minute: int) -> bytes:
-        if isinstance(subject, str):
-            return self._fold.render(subject, minute, None)
-        if subject.top is not None:
-            return top.live(self._fold, subject.advertiser, minute, subject.top, subject.campaign)
-        return self._fold.render(subject.advertiser, minute, subject.campaign)
+        """A top takes more room than its size, since it takes longer: it adds up all the advertiser's campaigns."""
+        advertiser, campaign, names = astuple(selection_of(subject))
+        if names is None:
+            self.room -= len(text := self._fold.render(advertiser, minute, campaign))
+        else:
+            text = top.live(self._fold, advertiser, minute, names, campaign)
+            self.room -= len(text) + 400 * len(names) + 2 * self._fold.size(advertiser, minute, minute + 1)
+        return text
 
 
 async def _load(node: Host, load: Load) -> Loaded:
@@ -276,22 +268,21 @@ def read_exact(
 ) -> list[list[Exact] | Refusal | None]:
     """Runs in a worker. One subject's refusal must not fail the others. None is for a top that needs `scan_exact`."""
     outcomes: list[list[Exact] | Refusal | None] = []
-    room, most = REPLY_BYTES, STREAMED_EXACT_BYTES if load.streamed else REPLY_BYTES
-    reader = cache(lambda start, end: CountsReader(store, blocks[start, end], schedule, range(start, end + 1)))
+    room = REPLY_BYTES
+    reader = cache(lambda start, end, stop: CountsReader(store, blocks[start, end], schedule, range(start, stop + 1)))
     for subject, start, end in load.ranges:
-        is_top = selection_of(subject).top is not None
-        try:
-            most_rows = SMALL_ROWS if is_top else most // SHORTEST_ROW_BYTES
-            windows = _read_range(reader(start, end), selection_of(subject), most_rows)
-            size = sum(len(window.campaigns) for window in windows)
-            if size > most:
-                raise Invalid(f"a message would take over {most >> 20} MiB; {_ADVICE}")
-            outcomes.append(windows)
-        except Invalid as error:
-            outcomes.append(None if is_top and isinstance(error, TooMany) else Refusal(str(error)))
-            break
-        if (room := room - size) <= 0:
-            break
+        chosen, stop = selection_of(subject), end
+        most_rows = SMALL_ROWS if chosen.top is not None or not load.streamed else STREAMED_ROWS
+        while room > 0:
+            try:
+                outcomes.append(windows := _read_range(reader(start, end, stop), chosen, most_rows))
+                room -= sum(len(window.campaigns) for window in windows)
+                break
+            except TooMany:
+                stop = start + (stop - start + 2) // 4
+                if chosen.top is not None or not load.streamed or stop == start:
+                    outcomes.append(None if chosen.top is not None else Refusal(TOO_LARGE))
+                    room = 0
     return outcomes
 
 
@@ -307,9 +298,11 @@ def scan_exact(
     store: FileStore, schedule: Schedule, blocks: list[FileRef], chosen: Selection, start: int, end: int
 ) -> list[Exact] | Refusal:
     """A large advertiser's top."""
+    minute_bytes = (1 + len(chosen.top or ())) * SHORTEST_ROW_BYTES
+    if minute_bytes * (end - start) > STREAMED_BYTES:
+        return Refusal(TOO_LARGE)
+    end = min(end, start + LARGE_REPLY_BYTES // minute_bytes)
     query = Query(chosen.advertiser, chosen.campaign, [*range(start, end + 1)], top=Top(0, names=chosen.top))
-    if len(chosen.top or ()) * (end - start) * SHORTEST_ROW_BYTES > STREAMED_EXACT_BYTES:
-        return Refusal(f"a message could take over {STREAMED_EXACT_BYTES >> 20} MiB; use a smaller top or a later from")
     counts, _ = scan_counts(store, blocks, schedule, query, end, {})
     marks = read_marks(store, blocks, schedule, chosen.advertiser, query.edges)
     return [

@@ -25,6 +25,8 @@ from kestrel.serving.rounds import Rounds
 from kestrel.serving.stream import LAST_HOUR, Stream
 from kestrel.serving.streaming import StreamChannel
 from kestrel.serving.tops import LARGEST_TOP, Tops
+from kestrel.settings import MINUTE_MS
+from kestrel.times import now_ms
 
 T = TypeVar("T")
 
@@ -37,10 +39,8 @@ _CACHED_IF = {"step": "minute", "format": "json", "tz": "UTC"}
 class _Ticket:
     """A handler's place in the queue of reads."""
 
-    cost = LONG_READ
-
-    def __init__(self, advertiser: str) -> None:
-        self.advertiser = advertiser
+    def __init__(self, advertiser: str, cost: int) -> None:
+        self.advertiser, self.cost = advertiser, cost
         self.outcome: asyncio.Future[KestrelError | None] = asyncio.get_running_loop().create_future()
 
     def begin(self) -> None:
@@ -114,7 +114,8 @@ class Reads:
         stream.takes_advice = request.flag("advice")
         if (top := counts.top_of(request)) is not None and top.count > LARGEST_TOP:
             raise Invalid(f"a stream's top may be {LARGEST_TOP:,} at most; leave it out to get every campaign")
-        await self._admit(advertiser)
+        hours = 0 if start == LAST_HOUR else min(now_ms() // MINUTE_MS - start, limits.WINDOWS_IN_ANSWER) // 60
+        await self._admit(advertiser, LONG_READ + max(0, hours))
         channel = self._stream_channel(partition := self._partition(advertiser), False)
         if after is not None and channel.is_stalled:
             channel = self._stream_channel(partition, True)
@@ -138,8 +139,8 @@ class Reads:
         for channel in self._streams.values():
             channel.end_all(error)
 
-    async def _admit(self, advertiser: str) -> None:
-        self.offer(ticket := _Ticket(advertiser))
+    async def _admit(self, advertiser: str, cost: int = LONG_READ) -> None:
+        self.offer(ticket := _Ticket(advertiser, cost))
         if error := await ticket.outcome:
             raise error
 

@@ -14,16 +14,23 @@ from kestrel.serving import source
 from kestrel.serving.channel import Channel
 from kestrel.serving.host import Asker
 from kestrel.serving.messages import Fetch, Fetched, Fetches, Update
-from kestrel.times import until_next
+from kestrel.times import AFTER_TURN_S, TICK_S, until_next
 
-TICK_S = 0.025
-"""The time between rounds while readers keep coming. Ticks follow the wall clock, so that all processes' fetches reach
-a leader together, and one check of its leadership serves them all."""
+CROWD = 8
+"""With so many readers in a round, the next comes after the gateways' turn in the next tick. Then all
+processes' fetches reach a leader together, and one check of its leadership serves them all."""
 UPDATE_S, SLOWEST_UPDATE_S = 0.15, 0.6
 """The time between a stream's messages: most of its delay, and of its cost. `journal/streams.md` has the trade-off."""
+_EARLY_S = 0.004
+"""A timer may fire this early."""
 DOUBT_S = 0.25
 """After this long without an answer, the replicas are asked who leads, and to stand in for readers with a cursor."""
 FETCH_TIMEOUT_S = 10.0
+
+
+def _until(period_s: float) -> float:
+    """About so long, until just after a turn."""
+    return period_s - TICK_S / 2 + until_next(TICK_S, AFTER_TURN_S - period_s + TICK_S / 2)
 
 
 class Rounds:
@@ -44,30 +51,34 @@ class Rounds:
         self._update_s, self._update_at, self._review_at = UPDATE_S, 0.0, 0.0
 
     async def run(self) -> None:
-        crowded = False
+        linger_s = 0.0
         while await self._woken.wait():
-            # A client that reads alone would gain nothing by waiting for others.
-            if crowded:
-                await asyncio.sleep(until_next(TICK_S))
+            if linger_s:
+                await asyncio.sleep(until_next(linger_s, AFTER_TURN_S))
             now = time.monotonic()
             more = any([prepare(now) for prepare in self.before])  # noqa: C419
             self._woken.set() if more else self._woken.clear()
-            crowded = more or sum(channel.waiting for channel in self.channels) > 1
-            if now > self._review_at - TICK_S / 2:
+            readers = CROWD if more else sum(channel.waiting for channel in self.channels)
+            # A client that reads alone would gain nothing by waiting for others.
+            linger_s = TICK_S if readers >= CROWD else TICK_S / 4 if readers > 1 else 0.0
+            if now > self._review_at - _EARLY_S:
                 self._review(now)
-            self._fetch(now, crowded)
+            stalled = self._fetch(now)
+            if self._review_at:
+                self._wake_in(min(TICK_S / 2 if stalled else UPDATE_S, self._review_at - now - linger_s / 2))
 
     def _review(self, now: float) -> None:
         """While reads are shed, the time between updates grows by a tick with each."""
-        self.overload.observe(now - self._review_at - TICK_S / 2 if self._review_at else 0.0, now)
+        self.overload.observe(now - self._review_at if self._review_at else 0.0, now)
         if update := now > self._update_at - TICK_S / 2:
             is_slowed = max(self.machine, self.overload.level) >= Level.READS
             self._update_s = min(self._update_s + TICK_S, SLOWEST_UPDATE_S) if is_slowed else UPDATE_S
-            self._update_at = now + self._update_s
+            self._update_at = now + _until(self._update_s)
         in_use = [channel for channel in self.channels if channel.review(now, update)]
-        self._review_at = min(self._update_at, now + UPDATE_S) if in_use else 0.0
+        self._review_at = min(self._update_at, now + _until(UPDATE_S)) if in_use else 0.0
 
-    def _fetch(self, now: float, crowded: bool) -> None:
+    def _fetch(self, now: float) -> bool:
+        """Returns whether a channel has waited since before this round."""
         batches: defaultdict[tuple[str, bool], dict[Channel, Fetch]] = defaultdict(dict)
         leaders, stalled = self._host.leaders, False
         for channel in self.channels:
@@ -90,8 +101,7 @@ class Rounds:
                     self._stand_ins[channel] = self._host.spawn(self._ask_replicas(channel, fetch, min(cursors)))
         for (leader, bulk), batch in batches.items():
             self._host.spawn(self._ask_leader(leader, batch, bulk))
-        if self._review_at:
-            self._wake_in(TICK_S if stalled else self._review_at - now - TICK_S / 2 * crowded)
+        return stalled
 
     def _wake_in(self, delay_s: float) -> None:
         if self._timer is not None:
@@ -120,7 +130,7 @@ class Rounds:
             if outcome is not None:
                 channel.refuse(outcome)
             self._host.leaders.doubt(channel.partition)
-            self._wake_in(TICK_S)
+            self._wake_in(TICK_S / 2)
 
     async def _ask_replicas(self, channel: Channel, fetch: Fetch, cursor: int) -> None:
         with contextlib.suppress(KestrelError):

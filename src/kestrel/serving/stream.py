@@ -6,7 +6,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from functools import lru_cache
-from itertools import compress, islice
+from itertools import compress
 from operator import ne
 
 from kestrel import limits
@@ -22,6 +22,9 @@ from kestrel.settings import END_OF_TIME, MINUTE_MS
 LAST_HOUR = -1
 """A `Stream.start` that log time resolves, because the gateway's clock may be wrong."""
 
+_PIECE_BYTES = 16 * limits.KIB
+_WINDOW_BYTES = 400
+"""Labelling a window takes as long as writing this much."""
 _CAMPAIGNS = b'"campaigns":'
 _BETWEEN = b'},"'
 _LOOKS_BETWEEN = b'},":{'
@@ -38,6 +41,7 @@ class Stream(Feed):
         """Its first message can be sent, or else why not. That is written, and given its age, on `attach`."""
         self.on_attach: Callable[[], None] | None = None
         self.attached = self.started = False
+        self.awaits_load = False
         self.plain = False
         """It lacks no event and takes whole windows, so an update's message can go straight to it."""
         self.owed: set[int] = set()
@@ -107,7 +111,7 @@ class Stream(Feed):
         if not self.attached:
             if not self.ready.done():
                 self.ready.set_result(None)
-            return sum(len(counts[minute]) for minute in ready)
+            return sum(_WINDOW_BYTES + len(counts[minute]) for minute in ready)
         present, pieces = present_end(cache.mark.time), list[bytes]()
         for minute in sorted(ready):
             if minute < present or counts[minute] != EMPTY:
@@ -157,11 +161,22 @@ def difference(before: bytes, after: bytes) -> bytes | None:
     """
     if before.startswith(EMPTY) or after.startswith(EMPTY) or _LOOKS_BETWEEN in after:
         return None
-    end = _end_of_cells(after)
-    new, old = after[2:end].split(_BETWEEN), before[2 : _end_of_cells(before)].split(_BETWEEN)
-    if len(new) < len(old):
+    end, old_end, changed = _end_of_cells(after), _end_of_cells(before), list[bytes]()
+    at = old_at = 2
+    while at < end:  # In pieces, which stay in the processor's cache. One that is unchanged isn't split.
+        cut = after.find(_BETWEEN, at + _PIECE_BYTES, end)
+        piece = after[at : end if cut < 0 else cut]
+        if before.startswith(piece + b"}", old_at):
+            old_at += len(piece) + len(_BETWEEN)
+        else:
+            new, reach = piece.split(_BETWEEN), old_at + len(piece) + _PIECE_BYTES
+            old = before[old_at : min(reach, old_end)].split(_BETWEEN) if old_at < old_end else []
+            old = old[: min(len(new), len(old) - (reach < old_end))]  # The last may be cut short.
+            changed += *compress(new, map(ne, new, old)), *new[len(old) :]
+            old_at += sum(map(len, old)) + len(_BETWEEN) * len(old)
+        at += len(piece) + len(_BETWEEN)
+    if old_at != old_end + len(_BETWEEN):
         return None
-    changed = [*compress(new, map(ne, new, old)), *islice(new, len(old), None)]
     return b'{"%b%b' % (_BETWEEN.join(changed), after[end:]) if changed else b"{" + after[end + 1 :]
 
 

@@ -18,7 +18,18 @@ from kestrel.serving import source
 from kestrel.serving.cache import Cache, Effects, View, present_end
 from kestrel.serving.channel import Channel, Memory
 from kestrel.serving.host import Asker
-from kestrel.serving.messages import LARGE_BYTES, Fetch, Gap, Interest, Subject, Update, interest_in, selection_of
+from kestrel.serving.messages import (
+    LARGE_BYTES,
+    STREAMED_BYTES,
+    TOO_LARGE,
+    Fetch,
+    Gap,
+    Interest,
+    Subject,
+    Update,
+    interest_in,
+    selection_of,
+)
 from kestrel.serving.render import MESSAGE_END
 from kestrel.serving.stream import Stream, difference
 from kestrel.settings import END_OF_TIME
@@ -96,7 +107,7 @@ class StreamChannel(Channel):
 
     @property
     def waiting(self) -> int:
-        return len(self._joining)
+        return len(self._joining) + len(self._owing) * self._behind
 
     def request(self) -> Fetch | None:
         if not (self._joining or (self._streams and (self._updates_due > self._updates_done or self._behind))):
@@ -112,10 +123,11 @@ class StreamChannel(Channel):
             self._followed = small, {view: None for view in views if view.large}
         (interest, large), updating, now = self._followed, self._updates_due > self._updates_done, time.monotonic()
         self._updates_asked = self._updates_due
+        provisional = set(range(cache.mark.exact_until, cache.outline.settings.first_unreached(cache.mark.time)))
         wanted: dict[View, set[int]] = {view: set() for view in large if updating}
         for stream in self._owing:
             if not stream.started or (updating and not stream.congested):
-                wanted.setdefault(stream.view, set()).update(stream.owed)
+                wanted.setdefault(stream.view, set()).update(stream.owed & provisional)
         fetch = Fetch(
             cache.mark.position,
             cache.outline.closed_until,
@@ -125,7 +137,7 @@ class StreamChannel(Channel):
             partition=self.partition,
         )
         for view in sorted(wanted, key=lambda view: view.due):
-            unknown = view.unknown(minute for minute in wanted[view] if minute >= cache.mark.exact_until)
+            unknown = view.unknown(wanted[view])
             if view.due <= now and (unknown or (view.large and not all(each.congested for each in view.streams))):
                 gap = Gap(view.subject, sorted(unknown), min(stream.start for stream in view.streams))
                 (fetch.large if view.large else fetch.gaps).append(gap)
@@ -218,7 +230,7 @@ class StreamChannel(Channel):
     def _deliver(self, streams: Iterable[Stream]) -> None:
         is_scheduled, room, unsent = bool(self._postponed), TURN_BYTES, dict[View, int]()
         for stream in streams:
-            if stream.closed or stream.congested or (cache := self._cache) is None:
+            if stream.closed or stream.congested or stream.awaits_load or (cache := self._cache) is None:
                 continue
             if (view := stream.view).large and (not stream.started or stream.sent_bytes > LARGE_BYTES):
                 if view not in unsent:
@@ -250,6 +262,7 @@ class StreamChannel(Channel):
         if exact := [minute for minute in unknown if minute < exact_until]:
             lacks_exact = min(stream.lacking, default=exact_until) < exact_until
             loader = self._for_new if not stream.started else self._for_events if lacks_exact else self._for_switch
+            stream.awaits_load = not stream.started
             if not view.loading:
                 loader.add(view, exact)
             if stream.started and not stream.lacking and max(stream.owed) < exact_until:
@@ -264,8 +277,11 @@ class StreamChannel(Channel):
                     stream.follow(view.subject, cache)
                     self._followed = None
             self._owing |= (owing := {stream: None for stream in view.streams if stream.owed})
+            for stream in view.streams:
+                stream.awaits_load = False
             if view.large:
                 self._followed = None
+            error = Invalid(TOO_LARGE) if view.size > STREAMED_BYTES else error
             if error is None:
                 self._deliver(owing)
                 continue

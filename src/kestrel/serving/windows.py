@@ -111,25 +111,26 @@ def check_kept(floor: int, start: int) -> None:
         raise Expired(f"the minutes before {format_minute(floor)} have expired; start at that time or later")
 
 
-def capture(timeline: Timeline, fold: Fold | None, query: Query, as_cells: bool = False) -> Capture:
+def capture(timeline: Timeline, fold: Fold | None, query: Query, cells: dict[int, Cells] | None = None) -> Capture:
+    """With `cells`, which must be current, it needn't copy the provisional minutes."""
     start, end = query.edges[0], query.edges[-1]
     check_kept(timeline.floor, start)
     timeline.check_counted(start, end)
-    live, cells = {}, {}
-    if as_cells or query.rollup or query.top is not None:
+    live = {}
+    if cells is None and (query.rollup or query.top is not None):
         cells = provisional_cells(timeline, fold, query)
-    elif minutes := _provisional(timeline, query):
+    elif cells is None and (minutes := provisional_minutes(timeline, query)):
         texts = (counting(fold).render(query.advertiser, minute, query.campaign) for minute in minutes)
         live = dict(zip(minutes, texts, strict=True))
-    return Capture(query, outline(timeline, start, end), visible_blocks(timeline, start, end), live, cells)
+    return Capture(query, outline(timeline, start, end), visible_blocks(timeline, start, end), live, cells or {})
 
 
 def provisional_cells(timeline: Timeline, fold: Fold | None, query: Query) -> dict[int, Cells]:
-    minutes = _provisional(timeline, query)
+    minutes = provisional_minutes(timeline, query)
     return counting(fold).cells(query.advertiser, minutes.start, minutes.stop, query.campaign) if minutes else {}
 
 
-def _provisional(timeline: Timeline, query: Query) -> range:
+def provisional_minutes(timeline: Timeline, query: Query) -> range:
     end = min(query.edges[-1], timeline.settings.first_unreached(timeline.time))
     return range(max(query.edges[0], timeline.exact_until), end)
 
