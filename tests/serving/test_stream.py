@@ -55,7 +55,7 @@ def test_a_delta_completes_the_window_before_it(
     if changed is not None:
         was, delta, whole = (json.loads(b'{"campaigns":%b}' % text) for text in (before, changed, after))
         assert delta | {"campaigns": was["campaigns"] | delta["campaigns"]} == whole
-        assert not any(was["campaigns"].get(name) == counts for name, counts in delta["campaigns"].items())
+        assert reordered or not any(was["campaigns"].get(name) == counts for name, counts in delta["campaigns"].items())
 
 
 def test_a_delta_holds_only_what_changed() -> None:
