@@ -175,6 +175,8 @@ class Feed:
     A reader that stops reading is dropped. `on_close` is called once, whoever closes the feed.
     """
 
+    __slots__ = ("_early", "_outlet", "closed", "congested", "content_type", "on_close", "takes_advice", "write_chunk")
+
     def __init__(self, on_close: Callable[[], None] | None = None, content_type: str = EVENT_STREAM) -> None:
         self.content_type = content_type
         self.on_close = on_close

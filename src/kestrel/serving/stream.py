@@ -23,6 +23,8 @@ LAST_HOUR = -1
 """A `Stream.start` that log time resolves, because the gateway's clock may be wrong."""
 
 _PIECE_BYTES = 16 * limits.KIB
+_CAMPAIGN_BYTES = limits.KIB
+"""No campaign's name and counts take more."""
 _WINDOW_BYTES = 400
 """Labelling a window takes as long as writing this much."""
 _CAMPAIGNS = b'"campaigns":'
@@ -32,6 +34,10 @@ _LOOKS_BETWEEN = b'},":{'
 
 
 class Stream(Feed):
+    __slots__ = (
+        "_held", "_shown", "after", "attached", "awaits_load", "lacking", "on_attach", "owed", "plain", "ready",
+        "sent_at", "sent_bytes", "start", "started", "subject", "view",
+    )  # fmt: skip
     view: View
 
     def __init__(self, subject: Subject, start: int, after: int | None, delta: bool = False) -> None:
@@ -169,7 +175,7 @@ def difference(before: bytes, after: bytes) -> bytes | None:
         if before.startswith(piece + b"}", old_at):
             old_at += len(piece) + len(_BETWEEN)
         else:
-            new, reach = piece.split(_BETWEEN), old_at + len(piece) + _PIECE_BYTES
+            new, reach = piece.split(_BETWEEN), old_at + len(piece) + _CAMPAIGN_BYTES
             old = before[old_at : min(reach, old_end)].split(_BETWEEN) if old_at < old_end else []
             old = old[: min(len(new), len(old) - (reach < old_end))]  # The last may be cut short.
             changed += *compress(new, map(ne, new, old)), *new[len(old) :]
