@@ -280,7 +280,7 @@ class Responder:
         self._server.streams += 1
         self._feed = feed
         feed.congested = self.congested
-        if self.chunked and not turn.head_only:
+        if self.chunked and not feed.closed:
             feed.write_chunk = self._transport.write
         if self.held:
             self.hold_input()

@@ -86,7 +86,7 @@ class Rounds:
             if fetch is None or asked != leader:  # A frozen node would hold the old fetch until its time-out.
                 self._asked.pop(channel, None)
                 if (fetch := channel.request()) is None:
-                    channel.unanswered_since = None
+                    self._stop_waiting(channel)
                     continue
                 if leader:
                     self._asked[channel] = leader, fetch
@@ -102,6 +102,11 @@ class Rounds:
         for (leader, bulk), batch in batches.items():
             self._host.spawn(self._ask_leader(leader, batch, bulk))
         return stalled
+
+    def _stop_waiting(self, channel: Channel) -> None:
+        channel.unanswered_since = None
+        if stand_in := self._stand_ins.pop(channel, None):
+            stand_in.cancel()
 
     def _wake_in(self, delay_s: float) -> None:
         if self._timer is not None:
@@ -122,9 +127,7 @@ class Rounds:
                 continue
             del self._asked[channel]
             if isinstance(outcome, Update):
-                if stand_in := self._stand_ins.pop(channel, None):
-                    stand_in.cancel()
-                channel.unanswered_since = None
+                self._stop_waiting(channel)
                 channel.take(fetch, outcome, sent)
                 continue
             if outcome is not None:
