@@ -7,13 +7,16 @@ children, and takes some minutes, so CI does not run it.
 import argparse
 import contextlib
 import itertools
+import shutil
 import subprocess
 import tempfile
 import time
+import traceback
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import psutil
 import pytest
 
 from tests.cluster import Cluster
@@ -36,6 +39,7 @@ CALLS = {
     "sync": "fsync,fdatasync",
 }
 MAY_STOP_A_NODE = ("write", "sync")
+NEED_NEW_CONNECTIONS = ("accept", "socket", "connect")
 
 
 @contextlib.contextmanager
@@ -49,6 +53,21 @@ def injected(processes, calls, error, when):
                 yield lambda: Path(trace.name).read_bytes().count(b"(INJECTED)")
             finally:
                 strace.terminate()
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    strace.wait(3)
+                strace.kill()  # It hangs if it is to leave a process in the middle of a vfork.
+
+
+def kill_children(cluster, nodes):
+    parents = {cluster.pid(node) for node in nodes}
+    for process in family(cluster, nodes):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.pid not in parents:
+                process.kill()
+
+
+def keep_logs(cluster):
+    return shutil.copytree(cluster.dir / "logs", tempfile.mkdtemp(prefix="syscall-faults-"), dirs_exist_ok=True)
 
 
 def run_kind(seconds, kind):
@@ -67,19 +86,24 @@ def run_kind(seconds, kind):
         try:
             for error, nodes, when in itertools.product(ERRORS, [(0,), (0, 1, 2)], ["1+", "2+3"]):
                 with injected(family(cluster, nodes), CALLS[kind], error, when) as count:
+                    time.sleep(seconds / 4)
+                    if kind in NEED_NEW_CONNECTIONS and len(nodes) == 1:
+                        cluster.restart(2)
+                    if kind in ("spawn", "socket", "open"):
+                        kill_children(cluster, nodes)
                     time.sleep(seconds)
                     failed_calls += count()
                 time.sleep(0.3)
                 if dead := [node for node in range(3) if not cluster.running(node)]:
                     deaths += len(dead)
                     if kind not in MAY_STOP_A_NODE:
-                        print(f"{kind} {error} {when} ended nodes {dead}\n{cluster.logs(25)}", flush=True)
+                        print(f"{kind} {error} {when} ended nodes {dead}; see {keep_logs(cluster)}", flush=True)
                     cluster.restart(*dead)
                 scene.traffic.goes_on()
             cluster.wait_healthy()
             scene.check_whole() if kind in MAY_STOP_A_NODE else scene.check_unharmed()
-        except (AssertionError, TimeoutError) as failure:
-            print(f"{kind}: FAILED after {error} on {nodes}: {failure!r}\n{cluster.logs(40)}", flush=True)
+        except (AssertionError, TimeoutError):
+            print(f"{kind}: FAILED; see {keep_logs(cluster)}\n{traceback.format_exc()}", flush=True)
             return False
         print(f"{kind}: {failed_calls} calls failed, {deaths} nodes stopped, and every event is there", flush=True)
         return kind in MAY_STOP_A_NODE or not deaths

@@ -62,7 +62,12 @@ class Traffic:
             assert logged == {sent["id"] for sent in own}
 
     def _read(self, path, query):
-        return wait_until(lambda: (reply := self.cluster.get(path, query)).status == 200 and reply, path).body
+        def answered():
+            reply = self.cluster.get(path, query)
+            assert reply.status == 200, reply.body
+            return reply
+
+        return wait_until(answered, path).body
 
     def _run(self):
         chance = random.Random(1)
