@@ -39,6 +39,11 @@ class Image:
         self.remnant = self.entries[intact + 1 :] if end_known else ()
         self.entries, self.damaged = self.entries[:intact], True
 
+    def set_aside(self, intact):
+        remnant = [*self.entries[intact:], *self.remnant]
+        self.damage(intact, end_known=True)
+        self.remnant = remnant
+
     def salvage(self):
         for entry in self.remnant:
             if entry.position == self.last + 1:
@@ -64,8 +69,8 @@ class Image:
 class Disk:
     """What outlives a process."""
 
-    def __init__(self):
-        self.images = {}
+    def __init__(self, calls):
+        self.images, self.calls = {}, calls
         self.slow = False
 
     def image(self, partition):
@@ -111,7 +116,13 @@ class Log:
         self.change("clear_damage")
 
     remnant = property(lambda self: self.memory.remnant)
-    salvage = Image.salvage
+
+    def salvage(self):
+        if not self.wal.disk.calls.error("read"):
+            Image.salvage(self)
+
+    def set_aside(self, intact):
+        self.change("set_aside", intact)
 
     def mark_damaged(self):
         self.change("mark_damaged")
@@ -133,6 +144,7 @@ class Log:
 
     def read(self, position, max_bytes):
         """A few at a time, so that catching up takes several messages."""
+        self.wal.disk.calls.read_log()
         entries = self.locate(position - 1, self.last)[:8]
         assert entries[0].position == position
         return entries
@@ -185,7 +197,9 @@ class Wal:
                 self.world.oracle.synced(self.process.name, log.partition, arguments[0])
 
     def _synced(self, goal):
-        if self.process.alive:
+        if self.process.alive and self.disk.calls.error("write"):
+            asyncio.get_running_loop().call_later(0.1, self._synced, goal)
+        elif self.process.alive:
             self.persist(max(0, goal - self._persisted))
             self._syncing = False
             self.on_synced()

@@ -23,7 +23,7 @@ from kestrel.serving import direct
 from kestrel.slowpath.step import forget_partition, run_step
 from kestrel.storage.store import FileStore, MissingFiles, Unfetchable
 from kestrel.timeline.records import Placed
-from tests.simulator import deferring
+from tests.simulator import deferring, failing_calls
 from tests.simulator.disk import Wal
 from tests.simulator.loop import OWNER
 
@@ -234,7 +234,8 @@ class Background:
 
     def __init__(self, world, process):
         self.world, self.process = world, process
-        self.store = FileStore(world.store_for(process.name))
+        self._calls, self._jobs_store = world.disks[process.name].calls, FileStore(world.store_for(process.name))
+        self.store = failing_calls.Store(self._jobs_store.root, self._calls)
         self.helpers = Counter()
         self._deaths = 0
 
@@ -247,8 +248,9 @@ class Background:
         await asyncio.sleep(self.world.random.expovariate(100))
         if function is run_step and self.world.defers:
             arguments = [deferring.hurried(self.world, *arguments)]
+        self._calls.run_job()
         try:
-            result, deaths = function(self.store, *arguments), self._deaths
+            result, deaths = function(self._jobs_store, *arguments), self._deaths
         except MissingFiles as error:
             await self.fetch(error.refs)
             raise
@@ -264,17 +266,19 @@ class Background:
         return contextlib.nullcontext()
 
     async def fetch(self, refs):
-        if lacking := tuple(ref.name for ref in refs if not self.store.has(ref)):
+        if lacking := tuple(ref.name for ref in refs if not self._jobs_store.has(ref)):
             raise Unfetchable(f"no node has {lacking}", lacking)
 
     def lost(self, partition):
         return [
-            name for name, ref in self.process.partitions[partition].timeline.files.items() if not self.store.has(ref)
+            name
+            for name, ref in self.process.partitions[partition].timeline.files.items()
+            if not self._jobs_store.has(ref)
         ]
 
     def notify(self, lane, function, *arguments):
         if self.process.alive:
-            function(self.store, *arguments)
+            function(self._jobs_store, *arguments)
 
     async def spend(self, size, essential):
         pass

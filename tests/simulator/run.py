@@ -11,7 +11,7 @@ from unittest.mock import patch
 from kestrel.counting.decode import partition_of
 from kestrel.partition.partition import Partition
 from kestrel.settings import Settings
-from tests.simulator import custom_rule, deferring, lost_files, settings
+from tests.simulator import custom_rule, deferring, failing_calls, lost_files, settings
 from tests.simulator import serving as dashboards
 from tests.simulator.billing import Biller
 from tests.simulator.clients import ADVERTISERS, Reader, Sender, operate
@@ -87,6 +87,7 @@ async def _supervise(seed, folder, tell, serving):
     world.loses_files = tell is _story and lost_files.is_injected(seed)
     world.changes_settings = tell is _story and settings.is_injected(seed)
     world.defers = tell is _story and deferring.is_injected(seed)
+    world.calls_fail = tell is _story and failing_calls.is_injected(seed)
     loop.set_exception_handler(lambda _, report: "handle" in report and world.fail(report["exception"]))
     story = asyncio.create_task(_beside_dashboards(world, tell) if serving else tell(world))
     try:
@@ -121,7 +122,8 @@ async def _story(world, operate=operate):
         operator = tasks.create_task(operate(world))
         losing = [lost_files.inject(world, FAULTS_S)] if world.loses_files else []
         changing = [settings.inject(world, FAULTS_S)] if world.changes_settings else []
-        await asyncio.gather(Faults(world).run(FAULTS_S), *losing, *changing)
+        failing = [failing_calls.inject(world, FAULTS_S)] if world.calls_fail else []
+        await asyncio.gather(Faults(world).run(FAULTS_S), *losing, *changing, *failing)
         epoch = await operator
         deadline = world.loop.time() + HEALED_S
         while not (sender.done() and _settled(world, epoch)):

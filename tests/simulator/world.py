@@ -6,6 +6,7 @@ import random
 from kestrel.log.route import Plan, Route, Voter, Witness
 from kestrel.settings import Settings
 from tests.simulator.disk import Disk
+from tests.simulator.failing_calls import Calls
 from tests.simulator.oracle import Oracle
 from tests.simulator.process import Process
 
@@ -34,7 +35,7 @@ class World:
         self.plans = {number: self.random_plan(number) for number in range(self.settings.partitions)}
         self.routes = {n: Route(n, tuple(map(Voter, plan.nodes))) for n, plan in self.plans.items()}
         self.witnesses = dict.fromkeys(self.routes, Witness())
-        self.disks = {name: Disk() for name in self.names}
+        self.disks = {name: Disk(Calls(self)) for name in self.names}
         self._outside = contextvars.Context()
         self.processes = {name: Process(self, name) for name in self.names}
 
@@ -76,6 +77,8 @@ class World:
         return self.random.uniform(0, 3) if delayed else 0.0002 + self.random.expovariate(500)
 
     def passes(self, sender, receiver):
+        if any(self.disks[name].calls.error("socket") for name in (sender, receiver) if name in self.disks):
+            return False
         return sender == receiver or ((sender, receiver) not in self.cuts and self.random.random() >= self.loss)
 
     def deliver(self, sender, receiver, action, may_repeat=False):
