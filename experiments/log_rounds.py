@@ -1,7 +1,8 @@
 """What a round of appends and one group commit costs a node: `python experiments/log_rounds.py FOLDER`.
 
 Run two checkouts at the same time to compare them. The loop also does some work after each flush, as a node's does,
-so that the threads compete for Python's lock. `journal/log-writer.md` has the results.
+so that the threads compete for Python's lock. With `--saturated` it is never idle for long, and only the waits
+mean anything. `journal/log-writer.md` has the results.
 """
 
 import asyncio
@@ -24,6 +25,15 @@ FILE_BYTES = 16 << 20
 space.READER_GRACE_S = 0.1
 
 
+def keep_busy(loop, null):
+    """Works for 4 ms in every 5, mostly without giving up the lock, like a saturated node."""
+    until = time.perf_counter() + 0.004
+    while time.perf_counter() < until:
+        sum(range(20_000))
+        os.write(null, b"x")
+    loop.call_later(0.001, keep_busy, loop, null)
+
+
 def other_work(null):
     """Returns its own CPU time. Like a loop that serves sockets, it gives up the lock at every system call."""
     began = time.thread_time()
@@ -37,6 +47,9 @@ async def measure(folder, entry_bytes):
     synced, payload, null = asyncio.Event(), os.urandom(entry_bytes), os.open(os.devnull, os.O_WRONLY)
     wal = Wal(folder, synced.set, FILE_BYTES)
     logs = [wal.log(number) for number in range(PARTITIONS)]
+    if "--saturated" in sys.argv:
+        sys.setswitchinterval(0.0005)
+        keep_busy(asyncio.get_running_loop(), null)
     for _ in "warming up", "measuring":
         waits, other_s, before = [], 0.0, resource.getrusage(resource.RUSAGE_SELF)
         for number in range(ROUNDS):
@@ -54,10 +67,8 @@ async def measure(folder, entry_bytes):
     after = resource.getrusage(resource.RUSAGE_SELF)
     wal.close()
     cpu_us = 1e6 * (after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime - other_s) / ROUNDS
-    switches, wait_us = (after.ru_nvcsw - before.ru_nvcsw) / ROUNDS, 1e6 * statistics.median(waits)
-    print(
-        f"{PARTITIONS * entry_bytes:7} bytes: CPU {cpu_us:.0f} us, median wait {wait_us:.0f} us, {switches:.1f} sleeps"
-    )
+    switches, wait_us = (after.ru_nvcsw - before.ru_nvcsw) / ROUNDS, 1e6 * statistics.mean(waits)
+    print(f"{PARTITIONS * entry_bytes:7} bytes: CPU {cpu_us:.0f} us, mean wait {wait_us:.0f} us, {switches:.1f} sleeps")
 
 
 for size in 500, 66_000:

@@ -116,6 +116,7 @@ class Log:
         self.change("clear_damage")
 
     remnant = property(lambda self: self.memory.remnant)
+    may_grow_back = property(lambda self: any(entry.position == self.last + 1 for entry in self.remnant))
 
     def salvage(self):
         if not self.wal.disk.calls.error("read"):

@@ -105,6 +105,7 @@ async def test_entries_that_stay_unreadable_are_set_aside_and_return_with_the_di
             stored.log.read(1, 1 << 20)
         assert stored.log.cut_damaged()
         stored.log.salvage()
+        assert stored.log.may_grow_back
         await settle(stored.wal)
     for _ in range(restarts):
         stored.reopen()
@@ -121,7 +122,9 @@ async def test_all_that_lies_beyond_a_hole_outlasts_restarts(stored, monkeypatch
     for _ in range(3):
         stored.reopen()
     assert (stored.log.last, stored.log.held) == (2, 40)
+    assert not stored.log.may_grow_back
     stored.log.append(ENTRIES[2])
+    assert stored.log.may_grow_back
     for _ in ENTRIES:
         stored.log.salvage()
     assert stored.is_whole()

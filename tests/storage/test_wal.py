@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -157,41 +158,34 @@ async def test_a_stuck_partition_pins_only_its_own_file(open_wal):
     assert [(wal.log(p).last, wal.log(p).damaged) for p in range(3)] == [(1, False), (9, False), (300, False)]
 
 
-async def test_old_files_are_written_again_and_their_frames_never_return(open_wal, monkeypatch, tmp_path_factory):
-    monkeypatch.setattr(space, "READER_GRACE_S", 0)
+async def test_space_taken_in_advance_is_never_taken_for_damage(open_wal, tmp_path_factory):
     wal = open_wal(file_bytes=2000)
-    log = wal.log(0)
-    fill(log, 100)
-    await settle(wal)
-    first = files(wal)[0].stat().st_ino
-    log.checkpoint(Snapshot(100, 0, b""))
-    await settle(wal)
-    await until(lambda: any(wal.directory.glob("*.spare")))
     for entries in 20, 1:
-        fill(log, entries)
+        fill(wal.log(0), entries)
         await settle(wal)
-    assert files(wal)[-1].stat().st_ino == first and b"0/100 " in files(wal)[-1].read_bytes()
-
+    assert files(wal)[-1].stat().st_size == 2000
     shutil.copytree(wal.directory, crashed := tmp_path_factory.mktemp("crashed") / "log")
-    with contextlib.closing(Wal(crashed, lambda: None)) as recovered:
-        assert not recovered.found_damage and recovered.log(0).read(101, 1 << 20) == log.read(101, 1 << 20)
-    for entries in 20, 1:
-        fill(log, entries)
-        await settle(wal)
-    wal = open_wal()
-    assert (wal.found_damage, wal.log(0).last) == (False, 142)
+    for _ in range(2):
+        with contextlib.closing(Wal(crashed, lambda: None)) as recovered:
+            assert (recovered.found_damage, recovered.log(0).last) == (False, 21)
 
 
-async def test_spare_files_go_when_the_disk_runs_low(open_wal, monkeypatch):
+async def test_a_file_that_cant_be_deleted_is_tried_again(open_wal, monkeypatch):
+    def refuse(path, missing_ok):
+        refused.append(path)
+        raise OSError(errno.EIO, "Input/output error")
+
     monkeypatch.setattr(space, "READER_GRACE_S", 0)
-    wal = open_wal(file_bytes=1000)
+    wal, refused = open_wal(file_bytes=1000), []
     fill(wal.log(0), 20)
     await settle(wal)
-    wal.log(0).checkpoint(Snapshot(20, 0, b""))
-    await settle(wal)
-    await until(lambda: any(wal.directory.glob("*.spare")))
-    monkeypatch.setattr(disk, "free_bytes", lambda path: limits.FREE_DISK_BYTES - 1)
-    await until(lambda: not any(wal.directory.glob("*.spare")), 30)
+    first = files(wal)[0]
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "unlink", refuse)
+        wal.log(0).checkpoint(Snapshot(20, 0, b""))
+        await settle(wal)
+        await until(lambda: first in refused)
+    await until(lambda: not first.exists())
 
 
 async def test_a_dropped_partition_stays_dropped(open_wal):

@@ -81,6 +81,13 @@ class PartitionLog:
         return self.head.held
 
     @property
+    def may_grow_back(self) -> bool:
+        try:
+            return self._read_remnant() is not None
+        except Unreadable:
+            return True
+
+    @property
     def ended(self) -> tuple[str, ...]:
         return self.head.ended
 
@@ -172,9 +179,10 @@ class PartitionLog:
 
     def salvage(self) -> None:
         room = _SALVAGE_BYTES
-        while room > 0 and (entry := self._read_remnant(self.last + 1)):
-            self.append(entry)
-            room -= HEADER_BYTES + len(entry.payload)
+        with contextlib.suppress(Unreadable):
+            while room > 0 and (entry := self._read_remnant()):
+                self.append(entry)
+                room -= HEADER_BYTES + len(entry.payload)
 
     def mark_damaged(self) -> None:
         self.head.damage(None)
@@ -219,9 +227,10 @@ class PartitionLog:
             slot.segment.entries -= 1
         self._remnant, self.head.remnant = {}, ()
 
-    def _read_remnant(self, position: int) -> Entry | None:
-        for slot in self._remnant.get(position, ()):
-            with contextlib.suppress(Damaged, Unreadable):
+    def _read_remnant(self) -> Entry | None:
+        """The entry after `last`, unless it is damaged or gone."""
+        for slot in self._remnant.get(self.last + 1, ()):
+            with contextlib.suppress(Damaged):
                 for entry in read_located(self._locate([slot])):
                     return entry
         return None

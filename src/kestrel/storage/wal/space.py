@@ -1,4 +1,4 @@
-"""Watches free disk space, holds some in reserve, and recycles or deletes obsolete log files, on its own thread."""
+"""Watches free disk space, holds some in reserve, and deletes obsolete log files, on a thread of its own."""
 
 import contextlib
 import logging
@@ -19,9 +19,6 @@ FASTEST_FILL_PER_S = 4 << 30
 """Between those pauses, free space is checked again when it could have run low at this rate."""
 READER_GRACE_S = 5.0
 """An obsolete file stays this long for readers that located entries in it, unless the disk is full."""
-SPARE_S = 60.0
-"""It then waits this long to be written again. Overwriting cached blocks costs half as much as appending."""
-SPARE_SUFFIX = ".spare"
 
 
 class Space:
@@ -30,9 +27,6 @@ class Space:
         self._directory = directory
         self._ballast = directory / "ballast"
         self._obsolete: deque[tuple[float, Path]] = deque()
-        self._spares = deque((0.0, path) for path in directory.glob(f"*{SPARE_SUFFIX}"))
-        """Both hold each file with the time at which its wait ends."""
-        self._spares_lock = threading.Lock()
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._run, name="wal-space", daemon=True)
         self._thread.start()
@@ -41,21 +35,13 @@ class Space:
     def low(self) -> bool:
         return self.free_bytes < limits.FREE_DISK_BYTES
 
-    def retire(self, path: Path) -> None:
+    def delete(self, path: Path) -> None:
         """For a file that a durable manifest has left out."""
         self._obsolete.append((time.monotonic() + READER_GRACE_S, path))
 
-    def recycle_as(self, path: Path) -> None:
-        """Gives the newest spare this name, if there is one. Its old frames are invalid under the new name's salt."""
-        with self._spares_lock, contextlib.suppress(OSError):
-            if self._spares:
-                self._spares[-1][1].replace(path)
-                self._spares.pop()
-
-    def release_reserve(self) -> None:
+    def release_ballast(self) -> None:
         with contextlib.suppress(OSError):
             self._ballast.unlink(missing_ok=True)
-            self._delete_spares(everything=True)
 
     def close(self) -> None:
         self._closing.set()
@@ -68,40 +54,18 @@ class Space:
             with contextlib.suppress(OSError):
                 self._check()
             with contextlib.suppress(OSError):
-                self._make_spares(everything=closing or self.low)
-            with contextlib.suppress(OSError):
-                self._delete_spares(everything=closing or self.low)
+                while self._obsolete and (closing or self.low or self._obsolete[0][0] < time.monotonic()):
+                    self._obsolete[0][1].unlink(missing_ok=True)
+                    self._obsolete.popleft()
             room_s = (self.free_bytes - limits.FREE_DISK_BYTES) / FASTEST_FILL_PER_S
             pause_s = max(SHORTEST_PAUSE_S, min(LONGEST_PAUSE_S, room_s))
-
-    def _make_spares(self, everything: bool) -> None:
-        while self._obsolete and (everything or self._obsolete[0][0] < time.monotonic()):
-            path = self._obsolete[0][1]
-            if everything:  # A full disk may have no room for a new name.
-                path.unlink(missing_ok=True)
-            else:
-                with contextlib.suppress(FileNotFoundError):
-                    self._spares.append((time.monotonic() + SPARE_S, path.replace(path.with_suffix(SPARE_SUFFIX))))
-            self._obsolete.popleft()
-
-    def _delete_spares(self, everything: bool) -> None:
-        while True:
-            with self._spares_lock:
-                if not (self._spares and (everything or self._spares[0][0] < time.monotonic())):
-                    return
-                spare = self._spares.popleft()
-            try:
-                spare[1].unlink(missing_ok=True)
-            except OSError:
-                self._spares.appendleft(spare)
-                raise
 
     def _check(self) -> None:
         was_low, self.free_bytes = self.low, disk.free_bytes(self._directory)
         if self.low != was_low:
             log.warning("the disk of %s %s", self._directory, "is nearly full" if self.low else "has room again")
         if self.free_bytes < BALLAST_BYTES:
-            self.release_reserve()
+            self.release_ballast()
         elif self.free_bytes > limits.FREE_DISK_BYTES + 2 * BALLAST_BYTES and not self._ballast.exists():
             with self._ballast.open("wb") as file:
                 os.posix_fallocate(file.fileno(), 0, BALLAST_BYTES)

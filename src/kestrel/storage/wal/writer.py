@@ -91,7 +91,7 @@ class Writer:
             with contextlib.suppress(OSError):
                 os.fsync(self._mark)
         for segment in batch.obsolete:
-            self._space.retire(self._directory / segment.name)
+            self._space.delete(self._directory / segment.name)
 
     def _retry(self, step: Callable[[], None], may_pass: Callable[[OSError], bool]) -> None:
         """Never for a sync: after one has failed, the kernel may have dropped the data, and the next would succeed."""
@@ -107,7 +107,7 @@ class Writer:
                     log.warning("the log in %s waits until it can be written: %s", self._directory, error)
                 self.obstacle = error
                 if disk.is_full(error):
-                    self._space.release_reserve()
+                    self._space.release_ballast()
                 time.sleep(RETRY_S)
             else:
                 self.obstacle = None
@@ -118,15 +118,12 @@ class Writer:
             self._folder = os.open(self._directory, os.O_RDONLY)
         if self._mark < 0:
             self._mark = os.open(self._directory / MARK_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
-        path = self._directory / segment.name
-        # A log that has filled a file gets its blocks in advance, so that a sync need not record any.
-        if is_busy := self._end >= self._file_bytes and not self._space.low:
-            self._space.recycle_as(path)
-        self._file = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
-        self._segment, self._end = segment, 0
-        if is_busy:
+        self._file = os.open(self._directory / segment.name, os.O_WRONLY | os.O_CREAT, 0o600)
+        # A log that has filled a file gets the next one's blocks in advance, so that no sync has to allocate any.
+        if self._end >= self._file_bytes and not self._space.low:
             with contextlib.suppress(OSError):
                 os.posix_fallocate(self._file, 0, self._file_bytes)
+        self._segment, self._end = segment, 0
 
     def _finish_file(self) -> None:
         """Cuts off the unused space, which recovery would take for damage in any file but the last."""
