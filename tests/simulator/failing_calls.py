@@ -68,6 +68,7 @@ async def inject(world, until):
             await asyncio.sleep(random.uniform(0, 4))
         for name in names:
             world.disks[name].calls.failing = {}
+        world.announce()  # A watch on the metadata store catches up once it has a socket again.
 
 
 def set_logs_aside(process):
