@@ -103,7 +103,7 @@ class Node:
         self.rejections = Rejections(config.dir / "rejections.json")
         self.api = Api() if Role.GATEWAY in config.roles else None
         loss_api.install(self.network, self.api, self.leaders, view.settings.partitions, self.leading, self.files.fetch)
-        self._spot_checks = SpotChecks(self.name, self.partitions, partial(self.workers.run, "compact"))
+        self._spot_checks = SpotChecks(self.name, self.partitions, partial(self.workers.run, "audit"))
         for area in source, direct, publish, rawlog, audit, advertisers, books, configure, configuring:
             area.install(self)
         if self.api is not None:

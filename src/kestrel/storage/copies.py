@@ -12,7 +12,7 @@ from kestrel.errors import NotFound, Unavailable
 from kestrel.limits import MIB
 from kestrel.python import Threads
 from kestrel.storage import disk
-from kestrel.storage.direct import write_direct
+from kestrel.storage.direct import read_direct, write_direct
 from kestrel.storage.store import Checksum, DamagedFile, FileStore, UnreadableFile, reading
 from kestrel.timeline.files import RUN_SUFFIX, FileRef
 
@@ -69,7 +69,7 @@ class Copies:
         digest = Checksum()
 
         def add(offset: int) -> None:
-            digest.update(self._read(ref, offset))
+            digest.update(self._read_with(read_direct, ref, offset) if ref.size > CHUNK_BYTES else self._read(ref, 0))
 
         try:
             for offset in range(0, max(1, ref.size), CHUNK_BYTES):
@@ -209,14 +209,20 @@ class Copies:
                 self.store.path(name).replace(self.store.path(name + DAMAGED))
 
     def _read(self, ref: FileRef, offset: int, size: int = CHUNK_BYTES) -> bytes:
+        def read(descriptor: int, offset: int) -> bytes:
+            chunk = os.pread(descriptor, size, offset)
+            if _is_cold(ref):
+                disk.uncache(descriptor, offset, size)
+            return chunk
+
+        return self._read_with(read, ref, offset)
+
+    def _read_with(self, read: Callable[[int, int], T], ref: FileRef, offset: int) -> T:
         try:
             with reading(ref.name), self.store.path(ref.name).open("rb", buffering=0) as file:
                 if os.fstat(file.fileno()).st_size != ref.size:
                     raise DamagedFile(ref.name)
-                chunk = os.pread(file.fileno(), size, offset)
-                if _is_cold(ref):
-                    disk.uncache(file.fileno(), offset, size)
-                return chunk
+                return read(file.fileno(), offset)
         except FileNotFoundError:
             raise NotFound(f"{ref.name} is not on that node") from None
 
