@@ -24,6 +24,10 @@ class Image:
     def last(self):
         return self.entries[-1].last if self.entries else self.base
 
+    @property
+    def may_grow_back(self):
+        return any(entry.position == self.last + 1 for entry in self.remnant)
+
     def append(self, entry):
         assert entry.position == self.last + 1
         self.entries.append(entry)
@@ -116,7 +120,7 @@ class Log:
         self.change("clear_damage")
 
     remnant = property(lambda self: self.memory.remnant)
-    may_grow_back = property(lambda self: any(entry.position == self.last + 1 for entry in self.remnant))
+    may_grow_back = property(lambda self: self.memory.may_grow_back)
 
     def salvage(self):
         if not self.wal.disk.calls.error("read"):
