@@ -15,6 +15,7 @@ from kestrel.cluster.view import ClusterView
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.keyring import Keyring, fingerprint
 from kestrel.meta import codec
+from kestrel.times import until_tick
 
 log = logging.getLogger(__name__)
 
@@ -49,7 +50,7 @@ class SecretKeeper:
 
     async def run(self) -> None:
         while self._path:
-            await asyncio.sleep(_READ_EVERY_S)
+            await asyncio.sleep(until_tick(_READ_EVERY_S))
             try:
                 self._on_disk, self._unreadable = await asyncio.to_thread(secret_files.read_secrets, self._path), ""
             except Invalid as error:

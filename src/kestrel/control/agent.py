@@ -41,6 +41,7 @@ from kestrel.control.status import Status
 from kestrel.errors import Unavailable
 from kestrel.log.route import Route
 from kestrel.net.rpc import Network
+from kestrel.times import until_tick
 from kestrel.troubles import Troubles
 
 log = logging.getLogger(__name__)
@@ -223,7 +224,7 @@ class Control:
                     await election.challenge(self._view, tenure)
                     rebuffs = min(rebuffs + 1, 10)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(interval_s * random.uniform(0.8, 1.0)):
+                async with asyncio.timeout(until_tick(interval_s * random.uniform(0.8, 1.0))):
                     await self._news.wait()
                 # A new coordinator must not hear from everyone in the same instant.
                 await asyncio.sleep(_SOON_S if self._voters else random.uniform(0, interval_s))
@@ -274,7 +275,7 @@ class Control:
         while True:
             with contextlib.suppress(OSError, psutil.Error):
                 self._usage = await asyncio.to_thread(measure)
-            await asyncio.sleep(max(_USAGE_EVERY_S, interval_for(self._size())))
+            await asyncio.sleep(until_tick(max(_USAGE_EVERY_S, interval_for(self._size()))))
 
     def _as_coordinator(self, answer: Callable[[Coordinator, Any], object]) -> Callable[[Any], Awaitable[object]]:
         async def handler(request: Any) -> object:

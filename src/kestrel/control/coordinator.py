@@ -34,6 +34,7 @@ from kestrel.errors import Damaged, Unavailable
 from kestrel.log.route import Plan, Route, Voter
 from kestrel.meta import codec
 from kestrel.meta.store import MAX_KEYS_IN_COMMIT, Changes, Quorum
+from kestrel.times import until_tick
 
 log = logging.getLogger(__name__)
 
@@ -178,7 +179,7 @@ class Coordinator:
         """Apart from `_act`, so that health stays current while a write to the store hangs."""
         while True:
             forming = len(self._view.plans) < self._view.settings.partitions
-            tick_s = max(0.05 if forming else 0.25, len(self.roster.records) / 3000)
+            tick_s = until_tick(max(0.05 if forming else 0.25, len(self.roster.records) / 3000))
             slept_at = time.monotonic()
             await asyncio.sleep(tick_s)
             now = time.monotonic()

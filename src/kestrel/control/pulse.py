@@ -14,6 +14,7 @@ from kestrel.cluster.view import ClusterView
 from kestrel.control.slowness import TICK_S, Comparison, Ping, Pong, Resource, Tick
 from kestrel.net.rpc import Network
 from kestrel.python import ChildrenTime
+from kestrel.times import until_tick
 
 log = logging.getLogger(__name__)
 
@@ -60,9 +61,9 @@ class Pulse:
             if began > chosen_at + _CHOOSE_EVERY_S:
                 chosen_at = began
                 self._comparison.compare_with(self._peers())
-            await asyncio.sleep(TICK_S)
+            await asyncio.sleep(pause_s := until_tick(TICK_S))
             now, computed_s = time.monotonic(), time.process_time() - computed + children.since_last()
-            self._tick(Tick(now, max(0.0, now - began - TICK_S), computed_s, self._sync_s()))
+            self._tick(Tick(now, max(0.0, now - began - pause_s), computed_s, self._sync_s()))
 
     def _tick(self, tick: Tick) -> None:
         was_slow, was_cut_off = self.slow, self.cut_off
