@@ -54,7 +54,7 @@ class Restoration:
             return False
         await for_each(self._partitions, restore, PARTITIONS_AT_ONCE)
         shared = self.manifest.shared
-        orders = [msgspec.Raw(msgspec.json.encode(order)) for order in (*shared.orders, *self.rebuilt_orders)]
+        orders = msgspec.json.Encoder().encode_lines([*shared.orders, *self.rebuilt_orders]).decode()
         finish = Finish(self.id, orders, shared.definition)
         await client.call("POST", "/v1/restore/finish", finish, silence=4 * ANSWER_S)
         return True

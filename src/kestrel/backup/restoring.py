@@ -132,7 +132,7 @@ async def _finish(node: Host, request: Request) -> Response:
         conditions = await node.leaders.each(AskCondition, Condition)
         if waiting := [number for number, condition in enumerate(conditions) if not condition.restored]:
             raise Conflict(f"partition {waiting[0]} is not restored yet; run `kestrel restore` again")
-        decoded = [await _decode_order(order) for order in finish.orders]
+        decoded = [await _decode_order(line[0].encode()) for line in re.finditer(".+", finish.orders)]
         if finish.definition is not None:
             await _take_definition(node.view, finish.definition)
         for order in decoded:
@@ -141,11 +141,11 @@ async def _finish(node: Host, request: Request) -> Response:
     return json_response({"done": True})
 
 
-async def _decode_order(order: msgspec.Raw) -> orders.Order:
+async def _decode_order(order: bytes) -> orders.Order:
     if len(order) > _ORDER_BYTES:
         raise Invalid(f"an epoch takes over {_ORDER_BYTES // MIB} MiB, which no backup holds; use `kestrel restore`")
     await asyncio.sleep(0)
-    return decode_json(bytes(order), orders.Order)
+    return decode_json(order, orders.Order)
 
 
 async def _take_definition(view: ClusterView, definition: int) -> None:

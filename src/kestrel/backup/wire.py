@@ -44,8 +44,8 @@ class Begin(Struct, frozen=True):
 
 class Finish(Struct, frozen=True):
     backup: BackupId
-    orders: list[msgspec.Raw]
-    """Each is decoded by itself, so that many don't hold the loop."""
+    orders: str
+    """One JSON document on each line, so that they can be decoded a few at a time."""
     definition: Annotated[int, Meta(ge=1, lt=2**31)] | None = None
 
 

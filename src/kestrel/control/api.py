@@ -22,7 +22,7 @@ from kestrel.control.status import Problem, Status
 from kestrel.errors import Conflict, NotFound, Unavailable
 from kestrel.files.slices import in_slices
 from kestrel.http.messages import Request, Response, json_response
-from kestrel.limits import MIB
+from kestrel.limits import KIB
 from kestrel.log.route import Plan
 from kestrel.meta import codec
 from kestrel.metrics import REGISTRY
@@ -41,7 +41,7 @@ def install(node: "Host") -> None:
     if api := node.api:
         api.route("GET", "/v1/status", partial(_status, node))
         api.route("POST", "/v1/census", partial(_census, node))
-        api.route("POST", "/v1/drain-check", partial(_check_drain, node), body_bytes=MIB)
+        api.route("POST", "/v1/drain-check", partial(_check_drain, node), body_bytes=256 * KIB)
         api.route("POST", "/v1/nodes/{name}/drain", partial(_set_draining, node, True))
         api.route("POST", "/v1/nodes/{name}/undrain", partial(_set_draining, node, False))
         api.route("DELETE", "/v1/nodes/{name}", partial(_remove, node))
