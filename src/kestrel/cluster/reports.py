@@ -101,6 +101,8 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     partitions: tuple[PartitionReport, ...] = ()
     cpu: float = 0.0
     """The share of one core that the node's main process used lately."""
+    work_us: int = 0
+    """What a fixed piece of work takes on its machine. 0 if not yet known."""
     memory_bytes: int = 0
     disk_free_bytes: int = 0
     disk_total_bytes: int = 0

@@ -37,6 +37,7 @@ from kestrel.control.messages import (
     Homes,
 )
 from kestrel.control.roster import SHORTEST_INTERVAL_S, Roster, interval_for
+from kestrel.control.speed import Speedometer
 from kestrel.control.status import Status
 from kestrel.errors import Unavailable
 from kestrel.log.route import Route
@@ -93,6 +94,7 @@ class Control:
         self._leaving = False
         self._untold: frozenset[str] = frozenset()
         self._usage = NodeReport()
+        self._speed = Speedometer()
         self._coordinator_term = 0
         self._missed = 0
         self._voters: list[object] = []
@@ -249,6 +251,7 @@ class Control:
         report = replace(
             self._node.report(),
             cpu=self._usage.cpu,
+            work_us=self._speed.work_us,
             memory_bytes=self._usage.memory_bytes,
             disk_free_bytes=self._usage.disk_free_bytes,
             disk_total_bytes=self._usage.disk_total_bytes,
@@ -276,6 +279,7 @@ class Control:
             with contextlib.suppress(OSError, psutil.Error):
                 self._usage = await asyncio.to_thread(measure)
             await asyncio.sleep(until_tick(max(_USAGE_EVERY_S, interval_for(self._size()))))
+            self._speed.sample()
 
     def _as_coordinator(self, answer: Callable[[Coordinator, Any], object]) -> Callable[[Any], Awaitable[object]]:
         async def handler(request: Any) -> object:

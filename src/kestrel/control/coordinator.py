@@ -24,7 +24,7 @@ from kestrel.cluster.records import (
     Member,
 )
 from kestrel.cluster.view import ClusterView
-from kestrel.control import placement
+from kestrel.control import placement, speed
 from kestrel.control.executors import choose_executors
 from kestrel.control.homes import HomeFinder, Room
 from kestrel.control.messages import AskExecutors, AskHealth, AskHomes, CheckedIn, CheckIn, Executors, Healths, Homes
@@ -222,9 +222,19 @@ class Coordinator:
                 self._loads[partition] = load + weight * (report.events_per_s - load)
 
     def _hosts(self, now: float) -> list[Host]:
-        hosts = self.roster.hosts(now)
-        burden = _BURDEN_OF_A_NODE * len(hosts)
-        return [host._replace(burden=burden) if host.name == self._config.name else host for host in hosts]
+        records = self.roster.records
+        stores = (record for record in records.values() if Role.STORE in record.member.roles)
+        slower = speed.handicaps((record.member.machine, record.report.work_us) for record in stores)
+        # Speed counts in proportion to traffic, so that a quiet cluster moves nothing.
+        traffic = sum(self._loads.values())
+        weight = traffic / (traffic + placement.IDLE_LOAD * self._view.settings.partitions)
+        burdens = {self._config.name: _BURDEN_OF_A_NODE * len(records)}
+        return [
+            host._replace(burden=burdens.get(host.name, 0.0), handicap=slower.get(host.machine, 1.0) ** weight)
+            if host.name in burdens or host.machine in slower
+            else host
+            for host in self.roster.hosts(now)
+        ]
 
     async def _act(self) -> None:
         if self._challenge and self.roster.hears_most:

@@ -45,6 +45,8 @@ class Host(NamedTuple):
     """It must give up its replicas: it is gone, draining or no longer a store."""
     burden: float = 0.0
     """Other work, in events a second."""
+    handicap: float = 1.0
+    """How many times as long work takes on its machine as on most. Requests wait for leaders, so it weighs on those."""
 
 
 class Standing(NamedTuple):
@@ -103,7 +105,7 @@ class Layout:
         return self._hosts.get(name) or Host(name, name, condition=Condition.DOWN, retired=True)
 
     def move(self, old: Nodes, new: Nodes, load: float) -> None:
-        self._charge(_difference(old, new, load))
+        self._charge(self._difference(old, new, load))
 
     def zones(self, nodes: Nodes) -> int:
         return len({self.host(name).zone for name in nodes})
@@ -137,7 +139,8 @@ class Layout:
         """A few fit nodes of each zone, each on another machine: all that a move needs to consider."""
         of_machine: dict[str, tuple[float, str, str]] = {}
         for host in self._takers:
-            if host.condition == Condition.FIT:
+            # A slower machine looks idle once it leads less, but is no better a place for replicas.
+            if host.condition == Condition.FIT and host.handicap == 1:
                 entry = self._busyness(host), host.name, host.zone
                 of_machine[host.machine] = min(entry, of_machine.get(host.machine, entry))
         of_zone = defaultdict(list)
@@ -148,7 +151,7 @@ class Layout:
 
     def gain(self, old: Nodes, new: Nodes, load: float) -> float:
         """How far a move lowers the sum of squared loads of nodes and machines, beyond what makes it worthwhile."""
-        on_nodes = _difference(old, new, load)
+        on_nodes = self._difference(old, new, load)
         on_machines: dict[str, float] = defaultdict(float)
         for name, change in on_nodes.items():
             on_machines[self.host(name).machine] += change
@@ -165,13 +168,12 @@ class Layout:
             self._on_node[name] += change
             self._on_machine[self.host(name).machine] += change
 
-
-def _difference(old: Nodes, new: Nodes, load: float) -> dict[str, float]:
-    changes: dict[str, float] = defaultdict(float)
-    for sign, nodes in (-1, old), (1, new):
-        for name, share in zip(nodes, SHARES, strict=False):
-            changes[name] += sign * share * load
-    return changes
+    def _difference(self, old: Nodes, new: Nodes, load: float) -> dict[str, float]:
+        changes: dict[str, float] = defaultdict(float)
+        for sign, nodes in (-1, old), (1, new):
+            for name, share in zip(nodes, SHARES, strict=False):
+                changes[name] += sign * share * load * (self.host(name).handicap if name == nodes[0] else 1.0)
+        return changes
 
 
 def _gain(had: float, change: float) -> float:

@@ -1,0 +1,54 @@
+"""Slower machines lead less."""
+
+import random
+
+import pytest
+
+from kestrel.control import speed
+from kestrel.control.speed import MOST_HANDICAP, SAMPLES, Speedometer, handicaps
+from tests.control.test_placement import changed, cluster, placed, ranks, settle
+
+
+def test_only_a_machine_well_behind_the_median_is_handicapped():
+    measured = [("a", 100), ("b", 115), ("c", 50), ("d", 100), ("e", 240), ("f", 9000), ("new", 0), ("g", 100)]
+    measured += [("a", 100), ("a", 900)]
+    assert handicaps(measured) == {"e": pytest.approx(2), "f": MOST_HANDICAP}
+    assert handicaps([("new", 0)]) == {}
+
+
+def test_waits_for_a_core_count_and_the_nodes_own_work_does_not(monkeypatch):
+    def measure(own_work_s: float, waits_for_each_s: float) -> int:
+        clock = [0.0]
+
+        def thread_time() -> float:
+            clock[0] += 0.0005
+            return clock[0]
+
+        monkeypatch.setattr(speed.time, "thread_time", thread_time)
+        monkeypatch.setattr(speed.resources, "waited_s", lambda: waits_for_each_s * clock[0])
+        meter = Speedometer()
+        for _ in range(SAMPLES):
+            assert meter.work_us == 0
+            clock[0] += own_work_s
+            meter.sample()
+        return meter.work_us
+
+    assert (measure(0.01, 0), measure(1.9, 0), measure(0.5, 2)) == (500, 500, 1500)
+
+
+@pytest.mark.parametrize(("machines", "partitions"), [(3, 6), (4, 8), (12, 24)])
+def test_a_slower_machine_gives_up_leaders_and_gets_no_replicas_for_them(machines, partitions):
+    hosts = cluster(machines)
+    before = placed(hosts, [50_000] * partitions)
+    after, _ = settle(changed(hosts, "m1-0", handicap=2.5), before)
+    assert ranks(after, 0)["m1-0"] < ranks(before, 0)["m1-0"]
+    held = [sum("m1-0" in standing.plan.nodes for standing in standings) for standings in (before, after)]
+    assert held[1] <= held[0]
+
+
+def test_noise_in_the_measurements_moves_nothing():
+    rng, hosts = random.Random(1), cluster(6)
+    standings = placed(hosts, [50_000] * 12)
+    for _ in range(50):
+        slower = handicaps((host.machine, round(rng.uniform(850, 1150))) for host in hosts)
+        assert settle([host._replace(handicap=slower.get(host.machine, 1.0)) for host in hosts], standings)[1] == 0
