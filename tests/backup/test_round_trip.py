@@ -199,3 +199,13 @@ def test_damage_is_named_and_mended(old, start_cluster, tmp_path):
     assert "damaged" in refusal(cluster, "restore", folder, "--check")
     (folder / "manifest.json").write_text(text.replace('"format":2', '"format":3', 1))
     assert "newer Kestrel" in refusal(cluster, "restore", folder, "--check")
+
+
+def test_restore_requests_are_bounded_and_checked_before_a_working_cluster_is_touched(old):
+    cluster, settings = old.cluster, old.cluster.status()["settings"]
+    counts = story.counts(cluster, old.start, old.end)
+    for revoked, status in (["0" * 16] * 200_000, 409), (["0" * 16] * 250_000, 413), (["../cluster"], 422):
+        reply = cluster.post("/v1/restore", {"backup": "0" * 32, "settings": settings, "revoked": revoked})
+        assert reply.status == status, reply.body
+    assert cluster.post("/v1/restore/finish", {"backup": "0" * 32, "orders": "0\n" * 100}).status == 409
+    assert story.counts(cluster, old.start, old.end) == counts

@@ -148,14 +148,15 @@ def test_a_node_is_not_slow_for_being_crowded_by_its_own_workers(childrens_share
         loop = runner.get_loop()
         clock = SimpleNamespace(monotonic=loop.time, process_time=lambda: loop.time() / 5)
         monkeypatch.setattr("kestrel.control.pulse.time", clock)
+        monkeypatch.setattr("kestrel.control.pulse.until_tick", lambda about_s: about_s)
         monkeypatch.setattr("kestrel.control.pulse.asyncio", SimpleNamespace(sleep=lambda s: asyncio.sleep(4 * s)))
-        monkeypatch.setattr("kestrel.python._children", {1})
+        monkeypatch.setattr("kestrel.python.children", {1})
         monkeypatch.setattr("kestrel.python.cpu_s", lambda _: childrens_share * loop.time())
         assert runner.run(run()) == slow
 
 
 def test_a_childs_cpu_time_is_counted_once(monkeypatch):
-    monkeypatch.setattr("kestrel.python._children", set())
+    monkeypatch.setattr("kestrel.python.children", set())
     program = "import time\nwhile time.process_time() < 0.2: pass\nprint(flush=True)\ninput()"
     children, (ours, theirs) = ChildrenTime(), socket.socketpair()
     children.since_last()

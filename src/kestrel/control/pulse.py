@@ -63,7 +63,7 @@ class Pulse:
                 self._comparison.compare_with(self._peers())
             await asyncio.sleep(pause_s := until_tick(TICK_S))
             now, computed_s = time.monotonic(), time.process_time() - computed + children.since_last()
-            self._tick(Tick(now, max(0.0, now - began - pause_s), computed_s, self._sync_s()))
+            self._tick(Tick(now, max(0.0, now - began - pause_s), computed_s, self._sync_s(), pause_s))
 
     def _tick(self, tick: Tick) -> None:
         was_slow, was_cut_off = self.slow, self.cut_off

@@ -76,6 +76,8 @@ class Tick(NamedTuple):
     """The CPU time of the node since the last, with that of its workers and serving processes."""
     sync_s: float | None
     """What a sync of the log takes, if the node holds one."""
+    planned_s: float = TICK_S
+    """The pause that was planned before it."""
 
 
 class Symptom(NamedTuple):
@@ -125,7 +127,7 @@ class Comparison:
         heard = [(peer.trip_s, peer.pong) for peer in known if peer.pong and peer.missed < _MISSED]
         self.cut_off = 2 * len(heard) < len(known)
         self._lates.append(tick.late_s)
-        starved = tick.computed_s < _FED * (TICK_S + tick.late_s)
+        starved = tick.computed_s < _FED * (tick.planned_s + tick.late_s)
         waits = {Resource.PROCESSOR: max(0.0, tick.late_s - tick.computed_s) if starved else 0.0}
         if heard:
             waits[Resource.NETWORK] = max(0.0, median_low(trip_s for trip_s, _ in heard) - max(self._lates))

@@ -6,7 +6,6 @@ import asyncio
 import os
 import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from datetime import timedelta
@@ -18,6 +17,7 @@ from xxhash import xxh3_128
 
 from kestrel.errors import Conflict, Damaged, Invalid, NotFound, Unavailable
 from kestrel.limits import MIB
+from kestrel.python import Threads
 from kestrel.timeline.files import FileRef
 
 if TYPE_CHECKING:
@@ -42,8 +42,6 @@ _KEY_SOURCES = (
     "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
     "AWS_CONTAINER_CREDENTIALS_FULL_URI",
 )
-_THREADS = ThreadPoolExecutor(32, "bucket")
-"""The library's own coroutines finish on threads that outlive the interpreter, and can abort a process as it exits."""
 
 
 class BucketTrouble(Unavailable):
@@ -74,6 +72,12 @@ def bucket_url(text: str) -> str:
             "digits and . _ - = /; give the server in AWS_ENDPOINT_URL"
         )
     return text.removesuffix("/")
+
+
+@cache
+def _threads() -> Threads:
+    """The library's coroutines finish on threads that outlive the interpreter, and can abort a process as it exits."""
+    return Threads(32, "bucket")
 
 
 @cache
@@ -131,7 +135,7 @@ class Bucket:
 
     async def read(self, ref: FileRef, offset: int, size: int) -> memoryview:
         """A range within the file, not verified."""
-        return await asyncio.wrap_future(_THREADS.submit(self.read_now, ref, offset, size))
+        return await asyncio.wrap_future(_threads().submit(self.read_now, ref, offset, size))
 
     async def verify(self, ref: FileRef, pace: Callable[[int], Awaitable[None]] | None = None) -> None:
         """Reads the whole object, and raises `Damaged` unless it is the file."""
@@ -228,7 +232,7 @@ class Bucket:
             with self._request(name) as client:
                 return request(client)
 
-        return await asyncio.wrap_future(_THREADS.submit(run))
+        return await asyncio.wrap_future(_threads().submit(run))
 
     def _received(self, ref: FileRef, whole: int, size: int, data: memoryview) -> memoryview:
         TRAFFIC.bytes_read += len(data)
