@@ -1,6 +1,6 @@
 """How long each machine takes for the same work, so that slower ones lead less. See `journal/machine-speed.md`.
 
-It leaves out the time that a node spends on its own load. Otherwise a hot partition would mark each of its leaders slow.
+A node's own load is left out. Otherwise a hot partition would mark each of its leaders slow in turn.
 """
 
 import time
@@ -31,7 +31,7 @@ class Speedometer:
 
     def sample(self) -> None:
         began_s = time.thread_time()
-        {str(number): [number] for number in range(_PROBE_ITEMS)}  # noqa: B018
+        {str(number): [number] for number in range(_PROBE_ITEMS)}
         ran_s, waited_s = time.thread_time(), resources.waited_s()
         stretch = 1 + max(0.0, waited_s - self._waited_s) / max(1e-6, ran_s - self._ran_s)
         self._samples.append((ran_s - began_s) * stretch)
