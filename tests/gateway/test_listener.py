@@ -1,9 +1,13 @@
 import asyncio
+import os
+import resource
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
+import pytest
 import uvloop
 
+from kestrel.http import listener
 from kestrel.http.listener import Listener
 
 
@@ -16,10 +20,10 @@ def test_a_crowd_of_clients_is_accepted_within_a_few_turns_of_the_loop():
             transport.abort()
 
     async def turns_for(clients):
-        listener, turns = Listener(Noting, None, str.encode), 0
-        port = await listener.listen("127.0.0.1", 0)
+        door, turns = Listener(Noting, None, str.encode), 0
+        port = await door.listen("127.0.0.1", 0)
         with ExitStack() as cleanup:
-            cleanup.callback(listener.close)
+            cleanup.callback(door.close)
             for _ in range(clients):
                 cleanup.enter_context(socket.create_connection(("127.0.0.1", port)))
             while len(accepted) < clients:
@@ -29,3 +33,79 @@ def test_a_crowd_of_clients_is_accepted_within_a_few_turns_of_the_loop():
         return turns
 
     assert uvloop.run(turns_for(120)) < 30
+
+
+class Door:
+    """A listener whose clients all connect before it has a turn. It notes the first bytes of those that it opens."""
+
+    def __init__(self, cleanup):
+        self.cleanup, self.opened = cleanup, []
+        door = self
+
+        class Noting(asyncio.Protocol):
+            def connection_made(self, transport):
+                self.transport = transport
+
+            def data_received(self, data):
+                door.opened.append(int(data))
+                self.transport.abort()
+
+        self.listener = Listener(Noting, None, str.encode)
+        cleanup.callback(self.listener.close)
+
+    async def connect(self, count, hang_up=()):
+        port = await self.listener.listen("127.0.0.1", 0)
+        clients = [self.cleanup.enter_context(socket.create_connection(("127.0.0.1", port))) for _ in range(count)]
+        for number, client in enumerate(clients):
+            client.sendall(b"%d" % number)
+            if number in hang_up:
+                client.shutdown(socket.SHUT_WR)
+        return clients
+
+    async def refusal_of(self, client):
+        client.setblocking(False)
+        return await asyncio.wait_for(asyncio.get_running_loop().sock_recv(client, 100), 20)
+
+    async def until_opened(self, count):
+        async with asyncio.timeout(20):
+            while len(self.opened) < count:
+                await asyncio.sleep(0.01)
+
+
+@pytest.fixture
+async def door():
+    with ExitStack() as cleanup:
+        yield Door(cleanup)
+
+
+async def test_the_newest_are_opened_first_and_those_that_hung_up_are_refused_unread(door, monkeypatch):
+    monkeypatch.setattr(listener, "REFUSE_AFTER_S", 3600)
+    clients = await door.connect(400, hang_up=range(390, 400))
+    await door.until_opened(390)
+    assert door.opened[0] > 200 and sorted(door.opened) == list(range(390))
+    assert await door.refusal_of(clients[-1]) == b"crowd"
+
+
+async def test_a_connection_that_has_waited_too_long_is_refused(door, monkeypatch):
+    monkeypatch.setattr(listener, "REFUSE_AFTER_S", 0.0)
+    clients = await door.connect(400)
+    assert await door.refusal_of(clients[0]) == b"crowd"
+    assert 0 not in door.opened
+
+
+async def test_clients_leave_the_node_a_reserve_of_descriptors(door, monkeypatch):
+    [client] = await door.connect(1)
+    monkeypatch.setattr(listener.resource, "getrlimit", lambda _: (client.fileno() // 2, 0))
+    assert await door.refusal_of(client) == b"descriptors" and not door.opened
+
+
+async def test_a_client_is_refused_even_when_no_descriptor_is_left(door):
+    [client] = await door.connect(1)
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with ExitStack() as taken:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (client.fileno() + 20, limit[1]))
+        taken.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limit)
+        with suppress(OSError):
+            while True:
+                taken.callback(os.close, os.dup(client.fileno()))
+        assert await door.refusal_of(client) == b"descriptors"

@@ -121,8 +121,11 @@ class World:
         self.receive = handler
 
     def respond_ok(self, exchanges, answers):
-        for exchange, answer in zip(exchanges, answers, strict=True):
-            exchange.respond(Response(answer))
+        self.respond(exchanges, map(Response, answers))
+
+    def respond(self, exchanges, responses):
+        for exchange, response in zip(exchanges, responses, strict=True):
+            exchange.respond(response)
 
     def read(self, *_):
         return False
@@ -200,18 +203,18 @@ def simulate_front(seed, kind):
 
 
 async def _run(seed, kind, descriptor):
-    add, refusal = Router.add, bodies.refusal
+    add, refusal = Router.add, bodies.refusals
 
     def slow_add(router, body, document):
         world.work(len(body) * CPU_S_PER_BYTE)
         return add(router, body, document)
 
-    def slow_refusal(exchange, body):
-        world.work(REFUSAL_CPU_S)
-        return refusal(exchange, body)
+    def slow_refusal(requests):
+        world.work(REFUSAL_CPU_S * len(requests))
+        return refusal(requests)
 
     wall = SimpleNamespace(time=asyncio.get_running_loop().time)
-    with patch.object(Router, "add", slow_add), patch.object(bodies, "refusal", slow_refusal):
+    with patch.object(Router, "add", slow_add), patch.object(bodies, "refusals", slow_refusal):
         world = World(seed, descriptor)
         with patch("kestrel.ingest.endpoint.time", wall):
             async with asyncio.TaskGroup() as group:

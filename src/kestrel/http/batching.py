@@ -122,12 +122,20 @@ class SocketBatch:
 
     def respond_ok(self, exchanges: list[Exchange], bodies: list[bytes]) -> None:
         """Answers each with status 200 and this JSON. The exchanges need not be batched."""
-        answers = list(map(self.server.wire.ok, bodies))
+        self._write(exchanges, list(map(self.server.wire.ok, bodies)), lambda index: Response(bodies[index]))
+
+    def respond(self, exchanges: list[Exchange], responses: list[Response]) -> None:
+        """For short responses, many of which are the same object."""
+        distinct = {id(response): response for response in responses}
+        written = {key: self.server.wire.whole(response, True, False, False) for key, response in distinct.items()}
+        self._write(exchanges, [written[id(response)] for response in responses], responses.__getitem__)
+
+    def _write(self, exchanges: list[Exchange], answers: list[bytes], response_at: Callable[[int], Response]) -> None:
         for index, sent in _sockets.write_answers(exchanges, answers):
             if sent and isinstance(exchange := exchanges[index], BatchedSocket):
                 exchange.finish_writing(answers[index][sent:])
             else:
-                exchanges[index].respond(Response(bodies[index]))
+                exchanges[index].respond(response_at(index))
 
     def close(self) -> None:
         self._poller.close()

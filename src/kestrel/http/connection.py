@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import io
 import itertools
 import logging
 import time
@@ -77,8 +78,8 @@ class Connection(asyncio.Protocol):
         """Headers that a later one of the same name has pushed out of `_fields`."""
         self._pieces: list[bytes] = []
         """The body in the current read. Most bodies are one piece, which is passed on without a copy."""
-        self._body: list[bytes] = []
-        """The body in earlier reads."""
+        self._body = io.BytesIO()
+        """The body in earlier reads. `getvalue` makes no copy, which for the largest would take over 100 ms."""
         self.on_url = self._target.extend
         self.on_body = self._pieces.append
         self._parser = httptools.HttpRequestParser(self)
@@ -262,7 +263,9 @@ class Connection(asyncio.Protocol):
     def on_message_complete(self) -> None:
         head = self._head
         if head is not None:
-            body = b"".join(self._body + self._pieces)
+            if self._body.tell():
+                self._body.writelines(self._pieces)
+            body = self._body.getvalue() or b"".join(self._pieces)
             keep_alive = self._welcome and self._parser.should_keep_alive()
             if head.endpoint.access is Access.INGEST:
                 self._reads_to_stay = READS_BEFORE_MOVING
@@ -349,13 +352,10 @@ class Connection(asyncio.Protocol):
             self._repeatable = self._head
 
     def _check_unfinished(self) -> None:
-        piece = b"".join(self._pieces)
-        self._pieces.clear()
-        received = self._received_bytes + len(piece)
+        received = self._received_bytes + sum(map(len, self._pieces))
         if self._head is not None:
-            # Tiny pieces are joined, so that a body takes little more memory than its size.
-            is_tiny = self._body and len(self._body[-1]) < 4 * limits.KIB
-            self._body.append(self._body.pop() + piece if is_tiny else piece)
+            self._body.writelines(self._pieces)
+        self._pieces.clear()
         if received > self._received_bytes:
             self._received_bytes, self._grew_at = received, self._server.now
             self._framing_bytes = 0
@@ -410,7 +410,8 @@ class Connection(asyncio.Protocol):
     def _drop_body(self) -> None:
         self._head = None
         self._pieces.clear()
-        self._body.clear()
+        if self._body.tell():
+            self._body = io.BytesIO()
         if self._reserved_bytes:
             self._server.incoming_bytes -= self._reserved_bytes
             self._reserved_bytes = 0

@@ -1,6 +1,7 @@
 """Compressed bodies, inflated within a limit."""
 
 import asyncio
+import io
 import zlib
 from collections.abc import Iterator
 
@@ -64,8 +65,8 @@ def unzip_small(data: bytes, coding: Coding, limit: int) -> bytes | None:
 
 async def unzip(data: bytes, coding: Coding, limit: int) -> bytes:
     """Inflates without holding up the event loop."""
-    pieces = []
+    content = io.BytesIO()  # Its `getvalue` makes no copy.
     for piece in inflate(data, coding, limit):
-        pieces.append(piece)
+        content.write(piece)
         await asyncio.sleep(0)
-    return b"".join(pieces)
+    return content.getvalue()

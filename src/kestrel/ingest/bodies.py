@@ -43,15 +43,20 @@ def is_junk(body: bytes, document: bool) -> bool:
     return (document and 8 * body.count(b",") > len(body)) or (10 if document else 48) * count_lines(body) > len(body)
 
 
-def refusal(exchange: Exchange, body: bytes) -> Response:
+def refusals(requests: list[tuple[Exchange, bytes]]) -> list[Response]:
     """Plain lines get the usual answer, with every index refused."""
-    metrics.SHED_REQUESTS.labels("busy").inc()
-    is_countable = exchange.form is not Form.ZIPPED and not is_document(exchange, body)
-    if not is_countable or (events := count_lines(body)) > _MOST_LISTED:
-        return problem(Overloaded(_BUSY))
-    metrics.REFUSALS.labels("busy").inc(events)
-    metrics.EVENTS.labels("refused").inc(events)
-    return _all_refused(events)
+    responses, refused = [], 0
+    for exchange, body in requests:
+        is_lines = exchange.form is Form.LINES or (exchange.form is Form.UNSTATED and not is_document(exchange, body))
+        if is_lines and (events := count_lines(body)) <= _MOST_LISTED:
+            responses.append(_all_refused(events))
+            refused += events
+        else:
+            responses.append(problem(Overloaded(_BUSY)))
+    metrics.SHED_REQUESTS.labels("busy").inc(len(requests))
+    metrics.REFUSALS.labels("busy").inc(refused)
+    metrics.EVENTS.labels("refused").inc(refused)
+    return responses
 
 
 @lru_cache(maxsize=256)

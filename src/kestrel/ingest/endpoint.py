@@ -142,7 +142,7 @@ class Ingest:
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
         is_dear = len(self._awaited_by) >= MANY_LEADERS or self._window.round_trip_s > TICK_S
         offered = sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
-        self._linger.update(len(arrived), offered, self._connections(), is_dear, now)
+        self._linger.update(exchanges, offered, self._connections(), is_dear, now)
         self._review(now)
         allowances, arrivals = self.dispatcher.allowances(now), zip(exchanges, arrived, strict=True)
         work, refused = self._admission.turn(arrivals, self._window.room, self._overload.level, bool(allowances), now)
@@ -155,12 +155,13 @@ class Ingest:
             self._window.inflight += work
             self.dispatcher.offer(self._start_group(group, now), now)
         self._send_turn(now)
-        for exchange, body in refused:
-            exchange.respond(bodies.refusal(exchange, body))
+        if refused:
+            self.batch.respond([exchange for exchange, _ in refused], bodies.refusals(refused))
         self._answer()
-        is_lingering = self._linger.period_s >= _REVIEW_S or (self._linger.period_s and arrived)
-        if (more := more or (self._admission.has_waiting and self._window.room > 0)) or is_lingering:
-            self._plan_turn(at_once=more)
+        period_s, has_waiting = self._linger.period_s, self._admission.has_waiting
+        is_behind = more or (has_waiting and (work >= MOST_IN_A_TURN or self._clock() > now + period_s) and work > 0)
+        if is_behind or period_s >= _REVIEW_S or (period_s and arrived):
+            self._plan_turn(at_once=is_behind)
         else:
             self._watch(True)
             self._plan_review()
@@ -229,8 +230,8 @@ class Ingest:
         """Answers the groups that have all their results, and what can be answered of those that began before then."""
         for group in [group for group in self._inflight if group.is_mostly_settled]:
             self._window.finish(self._inflight.pop(group), self._clock() - self._groups[group])
-            if self._admission.has_waiting:  # Under overload the answers clock the turns.
-                self._plan_turn(at_once=True)
+            if self._admission.has_waiting:
+                self._plan_turn(at_once=not self._inflight)
         for group in [group for group, began in self._groups.items() if not group.unsettled or began < partly_before]:
             if group not in self._groups:  # An answer can let a pipelined request in, which may have come here first.
                 continue

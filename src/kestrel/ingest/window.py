@@ -7,11 +7,13 @@ come from disks or the network, and the window opens. See `journal/front-overloa
 
 import math
 
-from kestrel.limits import KIB, MIB
+from kestrel.limits import MIB
 
-TARGET_S = 0.1
-LEAST_WORK, MOST_IN_A_TURN = 256 * KIB, 8 * MIB
-_OPENING = 4
+TARGET_S = 0.15
+LEAST_WORK = 3 * MIB
+"""With less, the fixed cost of turns would take the CPU, and the window would shrink without end."""
+MOST_IN_A_TURN = 8 * MIB
+_OPENING = 8
 """The window is divided by this power of the share of its time in which the node has work."""
 MEMORY_S = 0.5
 

@@ -1,6 +1,6 @@
 """The protocol's pace, in seconds. Only progress depends on these; safety never does."""
 
-from typing import NamedTuple
+from msgspec import Struct
 
 HEARTBEAT = 0.09
 """A little under the period at which replicas are polled, so that each poll of an idle leader sends one."""
@@ -21,7 +21,7 @@ HANDOVER = 1.0
 HANDOVER_RETRY = 10.0
 
 
-class Now(NamedTuple):
+class Now(Struct, frozen=True, gc=False):
     monotonic: float
     wall_ms: int
     asleep: float = 0.0

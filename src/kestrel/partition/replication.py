@@ -24,7 +24,7 @@ from kestrel.times import AFTER_TURN_S, TICK_S, until_next
 
 logger = logging.getLogger(__name__)
 
-GATHER_SHARE = 0.25
+GATHER_SHARE = 0.4
 """A write waits for the other gateways of a turn for at most this share of their linger."""
 SYNC_GATHER_S = 0.003
 """Leaders write at nearly the same moment, since they all wait for the same last gateway. One sync then serves all."""

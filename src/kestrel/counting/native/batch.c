@@ -44,9 +44,11 @@ static ALWAYS_INLINE uint8_t *put_value(uint8_t *out, Slice value, const uint8_t
 
 /* Adds the texts' lengths to `weight`. A slot keeps only its latest value, so no input can make this slow. */
 static bool pack_column(Buffer *body, const Text text, bool repeats, size_t *weight) {
-    struct { Key key; const uint8_t *at; uint32_t size, number; } slots[1 << SLOT_BITS];
+    /* Only the small table of slots is cleared. Each names one of `seen`, counting from 1. */
+    struct { Key key; const uint8_t *at; uint32_t size, number; } seen[1 << SLOT_BITS];
+    uint16_t slots[1 << SLOT_BITS], used = 0;
     unsigned bits = Py_MIN(SLOT_BITS, 65 - __builtin_clzll(text.records | 1));
-    if (repeats) memset(slots, 255, sizeof *slots << bits);
+    if (repeats) memset(slots, 0, sizeof *slots << bits);
     size_t total = 0;
     uint8_t *out = body->at + body->size, *end = body->at + body->capacity;
     const uint8_t *readable = text.data.at + text.data.size;
@@ -66,7 +68,9 @@ static bool pack_column(Buffer *body, const Text text, bool repeats, size_t *wei
         }
         if (repeats && value.size) {
             Key key = key_for(value, readable);
-            __auto_type slot = slots + place_of(key, bits);
+            uint16_t *place = slots + place_of(key, bits);
+            if (!*place) seen[used].key = (Key){-1, -1}, seen[used].size = 0, *place = ++used;
+            __auto_type slot = seen + *place - 1;
             /* A long text's key is a hash, and the log must hold exactly what was sent. */
             if (keys_equal(slot->key, key) && (value.size < 16 || slices_equal(value, (Slice){slot->at, slot->size}))) {
                 out = put_varint(out, FIRST_REPEAT + 2 * (uint64_t)slot->number);

@@ -1,0 +1,80 @@
+"""When a gateway takes its turns, how much it keeps in flight, and whom a leader waits for."""
+
+from itertools import cycle, islice
+from types import SimpleNamespace
+
+import pytest
+
+from kestrel import limits
+from kestrel.http.api import Sender
+from kestrel.ingest.linger import Linger
+from kestrel.ingest.window import MOST_IN_A_TURN, TARGET_S, Window
+from kestrel.partition.credits import Credits
+from kestrel.partition.gathering import Gathering
+from kestrel.times import TICK_S
+
+
+@pytest.mark.parametrize(
+    ("requests_per_s", "senders", "is_dear", "period_s"),
+    [
+        pytest.param(2000, 500, False, TICK_S, id="busy"),
+        pytest.param(2000, 500, True, 2 * TICK_S, id="many leaders"),
+        pytest.param(40, 10, False, TICK_S, id="a trickle"),
+        pytest.param(20, 10, False, 0.0, id="quiet"),
+        pytest.param(40, 2, False, 0.0, id="senders that wait for each answer, beside idle sockets"),
+    ],
+)
+def test_a_gateway_lingers_unless_it_is_quiet_or_would_hold_a_sender_back(requests_per_s, senders, is_dear, period_s):
+    linger, requests = (
+        Linger(),
+        cycle(SimpleNamespace(head=SimpleNamespace(sender=Sender("", n))) for n in range(senders)),
+    )
+    for turn in range(300):
+        linger.update(list(islice(requests, requests_per_s // 20)), requests_per_s * 500, 500, is_dear, turn / 20)
+    assert linger.period_s == period_s
+
+
+def test_gateways_whose_clocks_differ_take_their_turns_together():
+    leaders, moments = {"b": 0.017, "a": -0.004}, []
+    for own_s in 0.0, 0.023, -0.011:
+        linger = Linger()
+        linger.period_s = TICK_S
+        for number in range(40):
+            for name, ahead_s in leaders.items():
+                linger.hear(name, ahead_s - own_s - [0.0005, 0.02][number % 2], number / 20)
+        moments.append((1000.01 + linger.wait_s(1000.01 + own_s)) % TICK_S)
+    assert max(moments) - min(moments) < 0.001
+
+
+@pytest.mark.parametrize(("busy", "room"), [(1.0, 40e6 * TARGET_S), (0.2, MOST_IN_A_TURN)])
+def test_the_window_closes_only_while_the_node_is_short_of_cpu(busy, room):
+    window = Window()
+    for turn in range(200):
+        window.inflight += 2_000_000
+        window.finish(2_000_000, 0.3)
+        window.update(busy * turn / 20, turn / 20)
+    assert window.room == pytest.approx(room, rel=0.01)
+
+
+def test_a_leader_waits_only_for_the_gateways_that_are_due():
+    gathering, complete = Gathering(), []
+    for tick, gateways in enumerate(["ab", "a", "ab", "a", "a", "a"]):
+        for gateway in gateways:
+            gathering.arrive(gateway, TICK_S * (1 + (gateway == "b")), tick * TICK_S)
+            complete.append(gathering.is_complete)
+        gathering.end()
+    assert complete == [True, True, True, False, True, True, False, True]
+
+
+def test_credit_is_cut_by_a_standing_queue_shared_out_and_given_back():
+    credits, most = Credits(), limits.QUEUED_BYTES_PER_PARTITION
+
+    def run(start, seconds, wait_s):
+        for step in range(seconds * 100):
+            credits.saved("heavy", 90_000, wait_s, start + step / 100)
+            credits.saved("light", 10_000, wait_s, start + step / 100)
+        return credits.of("heavy"), credits.of("light")
+
+    assert run(0, 2, 0.2) == (most, most)
+    assert run(2, 3, 0.6) == pytest.approx((3.5e6, 1.5e6), rel=0.05)
+    assert run(5, 4, 0.01) == (most, most)
