@@ -5,6 +5,7 @@ import errno
 import os
 import threading
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -13,7 +14,7 @@ from kestrel.log.entry import Entry, Snapshot
 from kestrel.python import Threads
 from kestrel.storage import disk
 from kestrel.storage.copies import Copies
-from kestrel.storage.store import FileStore, UnreadableFile
+from kestrel.storage.store import FileStore, UnreadableFile, with_files
 from kestrel.storage.wal import Wal, read_located, space, tail
 from kestrel.storage.wal import log as partition_log
 from tests.storage.waiting import flip, settle, until
@@ -204,6 +205,14 @@ async def test_a_copy_that_cant_be_read_is_neither_intact_nor_damaged(sealed, ca
         await copies.intact(ref, unpaced)
     assert isinstance(raised.value, UnreadableFile) == (number in FILE_FAULTS)
     assert await copies.intact(ref, unpaced)
+
+
+async def test_a_job_has_an_unreadable_copy_replaced_once():
+    files, error = AsyncMock(), UnreadableFile("0/a.block", "Input/output error")
+    assert await with_files(files, AsyncMock(side_effect=[error, "done"])) == "done"
+    with pytest.raises(UnreadableFile):
+        await with_files(files, AsyncMock(side_effect=error))
+    assert (files.replace.await_count, files.discard.await_count) == (2, 0)
 
 
 def test_a_folder_that_cant_be_listed_is_not_empty(sealed):
