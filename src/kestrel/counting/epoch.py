@@ -11,7 +11,7 @@ BUILT_IN = range(1_000_000, 1_001_000)
 NEWEST = 1_000_002
 
 
-class Rules(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class Rules(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, gc=False):
     block_publishers: tuple[str, ...] = ()
     block_servers: tuple[str, ...] = ()
     block_ips: tuple[str, ...] = ()
@@ -61,7 +61,7 @@ class Exemption(Struct, frozen=True, array_like=True):
         return rule == self.rule and self.first <= position <= self.last and self.start <= minute < self.end
 
 
-class Epoch(Struct, frozen=True):
+class Epoch(Struct, frozen=True, gc=False):
     number: int
     rules: Rules = Rules()
     definition: int = 1

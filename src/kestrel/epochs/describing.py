@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import Any
 
 import msgspec
@@ -22,8 +22,7 @@ from kestrel.errors import KestrelError, NotFound, Unavailable
 from kestrel.files.slices import in_slices
 
 ASK_TIMEOUT_S = 3.0
-ORDERS_AT_ONCE = 128
-"""A cluster that is fed a list every few minutes has tens of thousands."""
+ASKED_AT_ONCE = 2048
 
 
 async def find_order(view: ClusterView, number: str) -> tuple[Order, int]:
@@ -48,27 +47,33 @@ async def all_orders(view: ClusterView, to_describe: bool = False) -> list[Order
             except NotFound:
                 return found
         found.append(order)
-        if number % ORDERS_AT_ONCE == 0:
+        if number % orders.AT_ONCE == 0:
             await asyncio.sleep(0)
 
 
 async def describe(node: Host, some: Sequence[Order], authors: bool = False) -> list[dict[str, Any]]:
-    asked = [(order.epoch.number, order.replay_from is not None) for order in some if not order.cancelled]
+    return [each async for each in describe_each(node, some, authors)]
 
-    async def ask(partition: int) -> list[Progress]:
+
+async def describe_each(node: Host, some: Sequence[Order], authors: bool) -> AsyncIterator[dict[str, Any]]:
+    silent: dict[int, Progress] = {}
+
+    async def ask(partition: int, asked: list[tuple[int, bool]]) -> list[Progress]:
         try:
-            return await node.leaders.call(partition, AskProgress(partition, asked), list[Progress], ASK_TIMEOUT_S)
+            if partition not in silent:
+                return await node.leaders.call(partition, AskProgress(partition, asked), list[Progress], ASK_TIMEOUT_S)
         except Unavailable as error:
-            return [Progress(waiting=str(error))] * len(asked)
+            silent[partition] = Progress(waiting=str(error))
+        return [silent[partition]] * len(asked)
 
-    answers = await asyncio.gather(*map(ask, range(node.view.settings.partitions) if asked else ()))
-    parts = zip(*answers, strict=True)
-    return [
-        await _describe(node.view, order, () if order.cancelled else next(parts))
-        | ({"by": order.by, "activated_by": order.activated_by} if authors else {})
-        async for few in in_slices(some, ORDERS_AT_ONCE)
-        for order in few
-    ]
+    async for many in in_slices(some, ASKED_AT_ONCE):
+        asked = [(order.epoch.number, order.replay_from is not None) for order in many if not order.cancelled]
+        partitions = range(node.view.settings.partitions) if asked else ()
+        parts = zip(*await asyncio.gather(*(ask(partition, asked) for partition in partitions)), strict=True)
+        async for few in in_slices(many, orders.AT_ONCE):
+            for order in few:
+                each = await _describe(node.view, order, () if order.cancelled else next(parts))
+                yield each | {"by": order.by, "activated_by": order.activated_by} if authors else each
 
 
 async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) -> dict[str, Any]:

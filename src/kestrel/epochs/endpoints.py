@@ -16,7 +16,7 @@ from kestrel.cluster.issued import author_of, sees_authors
 from kestrel.counting.epoch import Exemption
 from kestrel.epochs import lists, notices, orders, previews, progress
 from kestrel.epochs.creating import create
-from kestrel.epochs.describing import all_orders, describe, find_order
+from kestrel.epochs.describing import all_orders, describe, describe_each, find_order
 from kestrel.epochs.host import Host
 from kestrel.epochs.ordering import Activation, activate, in_force_among
 from kestrel.epochs.orders import Order
@@ -51,10 +51,12 @@ def install(node: Host) -> None:
 
 async def _list(node: Host, request: Request) -> Download:
     everything = await all_orders(node.view, to_describe=True)
-    described, in_force = await describe(node, everything, sees_authors(request)), in_force_among(everything).epoch
-    if 0 < sum(stored.values for stored in in_force.lists.values()) <= LISTED_VALUES:
-        described[in_force.number - 1]["rules"] = msgspec.Raw(b"".join(await lists.whole_rules(node, in_force)))
-    return _download(_array("epochs", map(msgspec.json.encode, described)))
+    in_force, rendered = in_force_among(everything).epoch, []
+    async for each in describe_each(node, everything, sees_authors(request)):
+        if each["epoch"] == in_force.number and 0 < sum(one.values for one in in_force.lists.values()) <= LISTED_VALUES:
+            each["rules"] = msgspec.Raw(b"".join(await lists.whole_rules(node, in_force)))
+        rendered.append(msgspec.json.encode(each))
+    return _download(_array("epochs", rendered))
 
 
 async def _show(node: Host, request: Request) -> Response | Download:

@@ -14,12 +14,14 @@ from kestrel.counting.definition import COUNT_NAMES
 from kestrel.counting.epoch import Epoch
 from kestrel.epochs import orders, staging
 from kestrel.epochs.host import Host
+from kestrel.epochs.orders import Order
 from kestrel.epochs.restating import restate
+from kestrel.files.slices import in_slices
 from kestrel.partition.partition import RECOUNTING, Partition
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.replay import screen_range
 from kestrel.timeline.epochs import Replay
-from kestrel.timeline.records import Cancel, Enforce, Prepare, Screened, Switch
+from kestrel.timeline.records import BeginEpoch, Cancel, Enforce, Prepare, Screened, Switch
 
 ENFORCING = "putting rules in force"
 _LOOK_EVERY_S = 0.05
@@ -31,7 +33,7 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
     if pending is None or partition.trouble.keys() & {RECOUNTING, ENFORCING}:
         order = orders.in_force_after(node.view, (pending.epoch if pending else timeline.in_force).number)
         if order is not None:
-            return await partition.propose(Prepare(orders.opening(node.view, order, partition.number).epoch))
+            return await partition.propose(Prepare((await _opening(node, partition, order)).epoch))
     if pending is None:
         return False
     number = pending.epoch.number
@@ -46,6 +48,14 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
         tables = state.fold.table(timeline.closed_until), state.recount.counter.table(timeline.closed_until)
         changed = await asyncio.to_thread(_differing, *tables)
     return await partition.propose(Enforce(number, changed))
+
+
+async def _opening(node: Host, partition: Partition, order: Order) -> BeginEpoch:
+    """It may draw on thousands of other orders, so those are first decoded a few at a time."""
+    async for some in in_slices(order.past[partition.number].sources if order.past else (), orders.AT_ONCE):
+        for source in some:
+            orders.known(node.view, source[1])
+    return orders.opening(node.view, order, partition.number)
 
 
 async def _screen(node: Host, partition: Partition, epoch: Epoch) -> bool:
@@ -80,8 +90,10 @@ class ReplayFollower:
             return await _advance(node, partition, replay)
         for order in orders.after(node.view, max(self._passed, partition.timeline.last_replay)):
             if order.replay_from is not None:
-                return await partition.propose(orders.opening(node.view, order, partition.number))
+                return await partition.propose(await _opening(node, partition, order))
             self._passed = order.epoch.number
+            if self._passed % orders.AT_ONCE == 0:
+                await asyncio.sleep(0)
         return False
 
 

@@ -47,7 +47,9 @@ async def _get(node: Host, request: Request) -> Response:
     campaign = check_name(request.query["campaign"], "campaign") if "campaign" in request.query else None
     partition = partition_of(request.advertiser, node.view.settings.partitions)
     changed = await node.leaders.call(partition, AskChanged(partition, request.advertiser, campaign), Changed)
-    known = [orders.known(node.view, number) async for some in in_slices(changed.noticed, 256) for number in some]
+    known = [
+        orders.known(node.view, number) async for some in in_slices(changed.noticed, orders.AT_ONCE) for number in some
+    ]
     notes = {order.epoch.number: order.notice for order in known if order}
     return json_response({"notes": notes, "replays": changed.replays})
 

@@ -24,6 +24,8 @@ if TYPE_CHECKING:
 PREFIX = "epochs/"
 TURN = "epoch-turn"
 """Written with each new order and each activation, so that none of them is decided on an outdated view of the rest."""
+AT_ONCE = 128
+"""Orders to handle in one turn of the loop. A cluster that is fed a list every few minutes has tens of thousands."""
 DECODED = 16_384
 CANCELLED_RULES_BYTES = 4 * limits.KIB
 
@@ -43,7 +45,9 @@ class Past(Struct, frozen=True, array_like=True):
         return Past(self.start, tuple((*each, number) for each in self.sources))
 
 
-class Order(Struct, frozen=True):
+class Order(Struct, frozen=True, gc=False):
+    """A node may hold tens of thousands, none in a cycle, so the garbage collector is spared them."""
+
     epoch: Epoch
     replay_from: int | None = None
     activated: bool = False

@@ -79,11 +79,10 @@ async def _progress(node: Host, request: AskProgress) -> list[Progress]:
     began, found = partition.timeline.beginnings(), []
     numbers = sorted(began)
     earliest = [*accumulate((began[number] for number in reversed(numbers)), min)][::-1]
-    async for some in in_slices(request.epochs):
-        for number, replays in some:
-            found.append(progress := _progress_of(partition, number, replays))
-            progress.start = began.get(number)
-            progress.until = earliest[newer] if (newer := bisect_right(numbers, number)) < len(numbers) else None
+    for number, replays in request.epochs:
+        found.append(progress := _progress_of(partition, number, replays))
+        progress.start = began.get(number)
+        progress.until = earliest[newer] if (newer := bisect_right(numbers, number)) < len(numbers) else None
     return found
 
 
