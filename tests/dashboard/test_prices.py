@@ -47,3 +47,10 @@ def test_an_invoice_shows_prices_and_causes_and_currencies_are_never_added(clust
     expect(column(board.page, "invoice-adjustments", 5)).to_have_text(["new prices"])
     board.page.locator("#invoice-list tbody button").last.click()
     expect(column(board.page, "invoice-lines", 5)).to_have_text(["$2.00", "$1.00"])
+
+
+def test_traffic_before_the_first_rates_is_free(cluster, dashboard):
+    start = minutes_ago(20)
+    set_rates(cluster, "newcomer", cpc="1", **{"from": start + MINUTE})
+    save(cluster, [each for at in (start, start + MINUTE) for each in events(1, "newcomer", type="click", time=at)])
+    dashboard(cluster, "newcomer", range="1h").expect_tiles(clicks="2", spend="$1.00")

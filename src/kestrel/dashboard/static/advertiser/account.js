@@ -21,6 +21,7 @@ export class Account {
   static admit(api, claims, named) {
     const advertiser = named ?? claims.advertiser;
     if (claims.kind === "ingest") throw new Error("this token can only send events; use an advertiser's token");
+    if (claims.kind === "pacing") throw new Error("this token can only read spend; use an advertiser's token");
     if (!advertiser) throw new Error("this token can read any advertiser; say which one");
     if (claims.kind === "advertiser" && advertiser !== claims.advertiser) {
       throw new Error(`this token can only read the advertiser ${claims.advertiser}`);
@@ -85,7 +86,10 @@ export class Account {
 
   /** Whether some minute since `start` was priced in another currency, which the estimate leaves out. */
   changedCurrencySince(start) {
-    const since = this.#history.findLastIndex(({ from }) => from <= start);
+    const since = Math.max(
+      0,
+      this.#history.findLastIndex(({ from }) => from <= start),
+    );
     const until = this.#history.findIndex(({ rates }) => rates === this.rates);
     return this.#history.slice(since, until).some(({ rates }) => rates.currency !== this.rates.currency);
   }
@@ -93,8 +97,8 @@ export class Account {
   /** Gives `price(campaign, counts)` at the rates of that time, unrounded. It gives null if there are no rates. */
   pricesAt = (time) => {
     if (!this.rates) return () => null;
-    const { rates, own } = this.#history.findLast(({ from }) => from <= time);
-    if (rates.currency !== this.rates.currency) return () => 0;
+    const { rates, own } = this.#history.findLast(({ from }) => from <= time) ?? {};
+    if (rates?.currency !== this.rates.currency) return () => 0;
     return (campaign, { impressions, clicks }) =>
       (impressions * (own.get(campaign)?.cpm ?? rates.cpm)) / 1000 + clicks * (own.get(campaign)?.cpc ?? rates.cpc);
   };

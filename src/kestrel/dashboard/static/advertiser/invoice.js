@@ -15,8 +15,9 @@ const digitsOf = (amount) => amount.split(".")[1]?.length ?? 0;
 const causesOf = ({ causes = [] }) => causes.map((cause) => CAUSES[cause]).join(", ");
 const noticesOf = ({ notices }, line) => (line.causes?.includes("epoch") && notices?.get(line.invoice)) || [];
 
-/** The lines of an invoice from before rates had dates carry no prices. */
-const priceOf = ({ rates }, line, name) => line[name] ?? rates.campaigns[line.campaign]?.[name] ?? rates[name];
+/** The lines of an invoice from before rates had dates carry no prices. Traffic before the first rates is free. */
+const priceOf = ({ rates }, line, name) =>
+  line.unpriced ? "0" : (line[name] ?? rates.campaigns[line.campaign]?.[name] ?? rates[name]);
 
 export const isCredit = ({ total }) => Number(total) < 0;
 
@@ -55,6 +56,7 @@ export function showInvoice(invoice, times, whole) {
     fact(`Period (${times.zone})`, period(times, invoice)),
     fact("Issued", times.full(invoice.issued_at)),
     ...others,
+    ...(invoice.recountable === false ? [fact("Raw records", "Expired before issue, so it can't be recounted")] : []),
   );
   fill(byId("lines-subtotal"), `Subtotal of lines: ${money(subtotal(invoice, lines))}`);
   fill(byId("adjustments-subtotal"), `Subtotal of adjustments: ${money(subtotal(invoice, adjustments))}`);
