@@ -1,6 +1,6 @@
 """Whether requests about epochs hold up a node at their limits: `python -m benchmarks.epoch_limits [EPOCHS]`.
 
-While each request runs, another process asks every node for a static file without a pause, and reports its longest wait.
+While each request runs, another process keeps asking every node for a static file, and reports its longest wait.
 """
 
 import asyncio

@@ -34,10 +34,11 @@ def post(cluster, sender, body, target="/v1/events", headers=NDJSON, **options):
 def test_a_sample_says_who_sent_what_and_why(shared_cluster, good):
     cluster, token = shared_cluster, shared_cluster.token("ingest")
     invalid, ahead = event("bad", type="hover"), event("ahead", time=now_ms() + 86_400_000)
-    body = lines([event("first"), invalid, *(event(f"e{good}-{n}") for n in range(good)), ahead])
+    seconds = event("seconds", time=1767225600)
+    body = lines([event("first"), invalid, seconds, *(event(f"e{good}-{n}") for n in range(good)), ahead])
     reasons = [each["reason"] for each in post(cluster, f"s{good}", body, token=token).json()["rejected"]]
     found = samples(cluster, f"s{good}")
-    assert [found[cause]["reason"] for cause in ("type", "too_new")] == reasons
+    assert [found[cause]["reason"] for cause in ("type", "time", "too_new")] == reasons
     assert json.loads(found["type"]["text"]) == invalid and json.loads(found["too_new"]["text"]) == ahead
     senders = {(each["address"], each["token"], each["rejected"]) for each in found.values()}
     assert senders == {("127.0.0.1", token.split(".")[2], 1)}
