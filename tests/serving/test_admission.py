@@ -7,7 +7,7 @@ import pytest
 
 from kestrel.errors import Overloaded
 from kestrel.overload import REFUSE_AFTER_S
-from kestrel.serving.admission import QUANTUM, SHEDDING_QUANTUM, Admission
+from kestrel.serving.admission import QUANTUM, SHEDDING_PER_S, Admission
 from kestrel.times import TICK_S
 
 
@@ -26,7 +26,7 @@ class Read:
         self.outcomes.append((self, "refused"))
 
 
-@pytest.mark.parametrize(("shedding", "quantum"), [(False, QUANTUM), (True, SHEDDING_QUANTUM)])
+@pytest.mark.parametrize(("shedding", "quantum"), [(False, QUANTUM), (True, int(SHEDDING_PER_S * TICK_S))])
 def test_a_flood_delays_only_itself_and_is_refused_in_time_and_the_overload_ends(shedding, quantum):
     admission, outcomes, totals, slowest = Admission(), [], Counter(), Counter()
     admission.round(shedding, 0)
@@ -39,7 +39,8 @@ def test_a_flood_delays_only_itself_and_is_refused_in_time_and_the_overload_ends
             totals[key := (read.advertiser[:5], outcome)] += 1
             slowest[key] = max(slowest[key], now - read.offered)
         outcomes.clear()
-    assert (totals["light", "begun"], slowest["light", "begun"], waits) == (100, 0, False)
+    assert (totals["light", "begun"], waits) == (100, False)
+    assert slowest["light", "begun"] < 1.5 * TICK_S
     assert totals["flood", "begun"] + totals["flood", "refused"] == 300 * quantum
     assert 99 * quantum < totals["flood", "begun"] < 130 * quantum
     assert slowest["flood", "refused"] < REFUSE_AFTER_S + 2 * TICK_S

@@ -16,6 +16,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from kestrel.errors import Overloaded
+from kestrel.overload import Level
 from kestrel.serving import calendar, direct, publish, stream, tops
 from kestrel.serving.reads import FEW_STREAMS
 from kestrel.serving.windows import Query
@@ -24,6 +25,7 @@ from kestrel.timeline import records
 from kestrel.times import parse_minute
 from tests.serving.site import Reader, Site, clicks, request, running_site
 from tests.serving.world import START, World
+from tests.simulator.loop import VirtualLoop
 
 
 @pytest.fixture
@@ -252,3 +254,24 @@ async def test_a_large_answer_is_one_snapshot_although_its_minutes_are_copied_in
         await asyncio.sleep(0)
     answer = json.loads(read.result().body)
     assert clicks(answer) == clicks_at[answer["cursor"]] > 3
+
+
+def test_streams_slow_gradually_while_reads_are_shed_and_are_back_to_normal_within_seconds(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story() -> list[int]:
+        with running_site(tmp_path) as site:
+            await site.open_stream()
+            updates = []
+            for level, seconds in (Level.NONE, 3), (Level.READS, 3), (Level.READS, 9), (Level.READS, 3), (0, 5), (0, 3):
+                site.reads.rounds.machine, before = level, site.fetches
+                await asyncio.sleep(seconds)
+                updates.append(site.fetches - before)
+            assert len(site.messages()) > 26
+            return updates
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        for clock in "time.monotonic", "time.time":
+            monkeypatch.setattr(clock, runner.get_loop().time)
+        normal, slowing, _, slowest, _, recovered = runner.run(story())
+    assert (19 <= normal <= 21, 11 < slowing < 18, slowest, recovered) == (True, True, 5, 20)

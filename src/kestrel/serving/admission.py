@@ -4,6 +4,7 @@ Each round starts a fixed quantum of work, and the loop does all other work befo
 the process is given, and there is no rate to estimate. See `journal/reads-under-overload.md`.
 """
 
+import math
 from typing import Protocol
 
 from kestrel import metrics
@@ -11,8 +12,10 @@ from kestrel.errors import KestrelError, Overloaded
 from kestrel.fair import FairQueue
 from kestrel.overload import REFUSE_AFTER_S
 
-QUANTUM, SHEDDING_QUANTUM = 2048, 256
-"""In small polls. The first takes a core for about a tick, and the second an eighth of one."""
+QUANTUM = 2048
+"""In small polls. It takes a core for about a tick."""
+SHEDDING_PER_S = 5000
+"""While the machine sheds reads, they keep this many: about an eighth of a core."""
 LONG_READ = 16
 """What opening a stream costs, or a read that needs a replica's worker."""
 UNIT_BYTES = 16 * 1024
@@ -31,7 +34,8 @@ class Read(Protocol):
 class Admission:
     def __init__(self) -> None:
         self._waiting = FairQueue[Read]()
-        self._room = QUANTUM
+        self._room: float = QUANTUM
+        self._filled_at = -math.inf
 
     def wait_s(self, now: float) -> float:
         return max(0.0, now - self._waiting.oldest_arrival())
@@ -47,7 +51,8 @@ class Admission:
 
     def round(self, shedding: bool, now: float) -> bool:
         """Begins the reads of the lightest advertisers, and refuses those that are overdue. Returns if any wait."""
-        self._room, waiting = SHEDDING_QUANTUM if shedding else QUANTUM, self._waiting
+        earned = self._room + SHEDDING_PER_S * (now - self._filled_at) if shedding else QUANTUM
+        self._room, self._filled_at, waiting = min(earned, QUANTUM), now, self._waiting
         while waiting and self._room > 0:
             self._room -= (read := waiting.take()).cost
             read.begin()

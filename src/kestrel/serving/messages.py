@@ -86,6 +86,8 @@ class Fetches(Struct, frozen=True):
     """One round's, for the partitions that one node leads."""
 
     fetches: list[Fetch]
+    on_tick: bool = False
+    """Other busy processes are fetching at this moment too."""
 
 
 class Refusal(Struct, frozen=True):

@@ -21,6 +21,8 @@ CROWD = 8
 processes' fetches reach a leader together, and one check of its leadership serves them all."""
 UPDATE_S, SLOWEST_UPDATE_S = 0.15, 0.6
 """The time between a stream's messages: most of its delay, and of its cost. `journal/streams.md` has the trade-off."""
+_UPDATE_CHANGE = {Level.NONE: -0.1, Level.BACKGROUND: 0.0, Level.READS: 0.05, Level.EVENTS: 0.15}
+"""What a second at each level adds to that time, so that it settles at the least that the machine can afford."""
 _EARLY_S = 0.004
 """A timer may fire this early."""
 DOUBT_S = 0.25
@@ -48,32 +50,30 @@ class Rounds:
         self._asked: dict[Channel, tuple[str, Fetch]] = {}
         """The node whose reply each channel waits for, and the fetch."""
         self._stand_ins: dict[Channel, asyncio.Task[None]] = {}
-        self._update_s, self._update_at, self._review_at = UPDATE_S, 0.0, 0.0
+        self._update_s, self._update_at, self._review_at, self._linger_s = UPDATE_S, 0.0, 0.0, 0.0
 
     async def run(self) -> None:
-        linger_s = 0.0
         while await self._woken.wait():
-            if linger_s:
-                await asyncio.sleep(until_next(linger_s, AFTER_TURN_S))
+            if self._linger_s:
+                await asyncio.sleep(until_next(self._linger_s, AFTER_TURN_S))
             now = time.monotonic()
             more = any([prepare(now) for prepare in self.before])  # noqa: C419
             self._woken.set() if more else self._woken.clear()
             readers = CROWD if more else sum(channel.waiting for channel in self.channels)
             # A client that reads alone would gain nothing by waiting for others.
-            linger_s = TICK_S if readers >= CROWD else TICK_S / 4 if readers > 1 else 0.0
+            self._linger_s = TICK_S if readers >= CROWD else TICK_S / 4 if readers > 1 else 0.0
             if now > self._review_at - _EARLY_S:
                 self._review(now)
             stalled = self._fetch(now)
             if self._review_at:
-                self._wake_in(min(TICK_S / 2 if stalled else UPDATE_S, self._review_at - now - linger_s / 2))
+                self._wake_in(min(TICK_S / 2 if stalled else UPDATE_S, self._review_at - now - self._linger_s / 2))
 
     def _review(self, now: float) -> None:
-        """While reads are shed, the time between updates grows by a tick with each."""
         self.overload.observe(now - self._review_at if self._review_at else 0.0, now)
         if update := now > self._update_at - TICK_S / 2:
-            is_slowed = max(self.machine, self.overload.level) >= Level.READS
-            self._update_s = min(self._update_s + TICK_S, SLOWEST_UPDATE_S) if is_slowed else UPDATE_S
-            self._update_at = now + _until(self._update_s)
+            change = _UPDATE_CHANGE[max(self.machine, self.overload.level)] * self._update_s
+            self._update_s = min(max(self._update_s + change, UPDATE_S), SLOWEST_UPDATE_S)
+            self._update_at = now + _until(round(self._update_s / TICK_S) * TICK_S)
         in_use = [channel for channel in self.channels if channel.review(now, update)]
         self._review_at = min(self._update_at, now + _until(UPDATE_S)) if in_use else 0.0
 
@@ -114,7 +114,7 @@ class Rounds:
         self._timer = asyncio.get_running_loop().call_later(delay_s, self.wake)
 
     async def _ask_leader(self, leader: str, batch: dict[Channel, Fetch], bulk: bool) -> None:
-        sent, request = time.monotonic(), Fetches([*batch.values()])
+        sent, request = time.monotonic(), Fetches([*batch.values()], self._linger_s == TICK_S)
         outcomes: list[Update | KestrelError | None] = [None] * len(batch)
         try:
             outcomes = [*(await self._host.network.call(leader, request, Fetched, FETCH_TIMEOUT_S, bulk)).updates]
