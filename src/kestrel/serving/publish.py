@@ -58,6 +58,8 @@ REPLY_BYTES = 2 * limits.MIB
 LARGE_REPLY_BYTES = 8 * limits.MIB
 """The same for large windows."""
 _LARGE_ROWS = LARGE_BYTES // SHORTEST_ROW_BYTES
+_GATHER_S = 0.003
+"""The fetches of one tick wait this long for each other, and then share one round of heartbeats."""
 _STRAGGLER_S = 0.05
 """How long a reply waits for its other partitions, once one has confirmed its leadership."""
 _AT_ONCE = 128
@@ -66,14 +68,19 @@ _CROWD = 8
 
 
 def install(node: Host) -> None:
-    node.network.handle(Fetches, partial(_fetch_all, node))
+    node.network.handle(Fetches, partial(_fetch_all, node, []))
     node.network.handle(Fetch, partial(_stand_in, node))
     node.network.handle(Load, partial(_load, node))
 
 
-async def _fetch_all(node: Host, request: Fetches) -> Fetched:
+async def _fetch_all(node: Host, gathering: list[asyncio.Event], request: Fetches) -> Fetched:
     source.check_open(node)
-    confirmed = await _confirm(node, {fetch.partition for fetch in request.fetches if fetch.confirm})
+    if (checked := {fetch.partition for fetch in request.fetches if fetch.confirm}) and request.on_tick:
+        if not gathering:
+            gathering.append(asyncio.Event())
+            asyncio.get_running_loop().call_later(_GATHER_S, lambda: gathering.pop().set())
+        await gathering[0].wait()
+    confirmed = await _confirm(node, checked)
     updates: list[Update | None] = []
     for fetch in request.fetches:
         if updates:
