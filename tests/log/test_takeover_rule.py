@@ -33,3 +33,11 @@ def test_every_pair_that_could_have_committed_is_accounted_for(voting, states, e
     route = Route(0, tuple(Voter(node, node if node in voting else "") for node in "abc"), term=5)
     replies = {n: reply(route, n, state) for n, state in zip("abc", states.split(), strict=True) if state != "-"}
     assert covers(route, replies) is enough
+
+
+@pytest.mark.parametrize(("may_grow_back", "held", "covered"), [(True, 12, False), (True, 10, True), (False, 12, True)])
+def test_a_takeover_waits_for_records_that_only_an_unreadable_disk_may_hold(may_grow_back, held, covered):
+    route = Route(0, tuple(Voter(node, node) for node in "abc"))
+    replies = {node: Fenced(route, "another run", 10, intact=True) for node in "ab"}
+    replies["c"] = Fenced(route, "another run", 4, intact=True, held=held, may_grow_back=may_grow_back)
+    assert covers(route, replies) == covered

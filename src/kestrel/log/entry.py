@@ -66,6 +66,10 @@ class Log(Protocol):
         """Where a damaged log ended before the damage, if that is known."""
 
     @property
+    def may_grow_back(self) -> bool:
+        """Whether the entry after `last` has been set aside, and is not known to be damaged."""
+
+    @property
     def ended(self) -> tuple[str, ...]:
         """The runs last given to `note_ended`."""
 

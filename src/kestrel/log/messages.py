@@ -79,6 +79,8 @@ class Fenced(_Message, frozen=True):
     """Damage cut its log, which had reached this position. The reply vouches only for a log that is as long."""
     ended: tuple[str, ...] = ()
     """Earlier runs that stopped cleanly on this disk, which therefore holds all that they acknowledged."""
+    may_grow_back: bool = False
+    """The records after `last` are not known to be lost: they can't be read at present, or are being joined up."""
 
 
 class Pull(_Message, frozen=True):

@@ -206,7 +206,9 @@ class Replica:
     def fence(self) -> Fenced:
         self.fenced, self.leader = True, None
         log, intact = self.log, self._intact()
-        return Fenced(self.route, self.incarnation, log.last, intact, log.held or 0, log.ended if intact else ())
+        log.salvage()
+        ended = log.ended if intact else ()
+        return Fenced(self.route, self.incarnation, log.last, intact, log.held or 0, ended, log.may_grow_back)
 
     def fill_hole_from(self, node: str) -> None:
         """What lies beyond the damage in this log may be on no other disk, so a takeover may need it joined up."""
