@@ -1,4 +1,4 @@
-"""Prints the figures in docs/storage.md and docs/network.md: `python -m tests.storage.measure`."""
+"""Times calls between nodes, and the log's commits and recovery: `python -m tests.storage.measure`."""
 
 import asyncio
 import tempfile
