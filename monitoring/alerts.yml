@@ -137,6 +137,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }}, or its authority's, ends within 14 days"
+      - alert: KestrelTrafficUninvoiced
+        expr: sum(kestrel_uninvoiced_advertisers) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Traffic of {{ $value }} advertisers has no invoice, and expires within 14 days or has expired"
       - alert: KestrelUploadsWaiting
         expr: max by (partition) (kestrel_partition_upload_lag_seconds) > 900
         for: 5m
