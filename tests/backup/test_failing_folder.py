@@ -13,7 +13,7 @@ from kestrel.backup.destination import Manifest
 from kestrel.backup.folder import Folder
 from kestrel.backup.wire import Shared
 from kestrel.settings import Settings
-from kestrel.storage.store import Checksum
+from kestrel.storage.store import Checksum, UnreadableFile
 from kestrel.timeline.files import FileRef
 
 CALLS = [(os, name) for name in ("fsync", "open", "stat", "replace", "unlink", "mkdir")] + [(io, "open")]
@@ -46,7 +46,7 @@ def test_no_failing_call_harms_the_last_backup(tmp_path, monkeypatch, code):
     for failing_at in itertools.count():
         folder, calls = Folder(tmp_path / str(failing_at)), itertools.count()
         back_up(folder, "old")
-        with monkeypatch.context() as patches, contextlib.suppress(OSError):
+        with monkeypatch.context() as patches, contextlib.suppress(OSError, UnreadableFile):
             for module, name in CALLS:
                 patches.setattr(module, name, failing(getattr(module, name)))
             back_up(folder, "new")
