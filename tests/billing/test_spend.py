@@ -12,11 +12,11 @@ import pytest
 from kestrel.billing.books import View
 from kestrel.billing.money import CampaignRates, Rates
 from kestrel.billing.spend import sheet
-from kestrel.billing.spend.leader import snapshot_of
+from kestrel.billing.spend.leader import copy_live, snapshot_of
 from kestrel.billing.spend.messages import FRESHNESS, Place, ReadSpend
 from kestrel.billing.tariff import read_tariff
 from kestrel.counting.decode import partition_of
-from kestrel.settings import MINUTE_MS
+from kestrel.settings import END_OF_TIME, MINUTE_MS
 from tests.billing.accountant import Accountant
 from tests.cluster import event, wait_until
 from tests.serving.reading import MINUTE, ok, save, this_minute
@@ -40,7 +40,8 @@ class Poller:
     def poll(self) -> tuple[dict, dict]:
         """The whole answer, and the changes."""
         timeline, fold = self.world.timeline, self.world.fold
-        live = {minute: fold.table(minute, minute + 1, dictionaries=True) for minute, _, _ in fold.changed()}
+        changed = self.world.state.feed.folded(self._position, timeline, fold, END_OF_TIME, None)
+        live = list(copy_live(fold, changed if self._version else None))
         snapshot = snapshot_of(timeline, timeline.time // MINUTE_MS, live, self._version, self._position)
         whole = sheet.write_spend(self.world.store, ReadSpend(0, None, None), snapshot)
         changes = sheet.write_spend(self.world.store, ReadSpend(0, None, self._place), whole.version)
@@ -126,7 +127,7 @@ def test_an_advertiser_whose_day_has_partly_expired_is_unknown(tmp_path: Path) -
         Accountant(world, "a1"),
         Accountant(world, "a10", Rates("USD", "America/Los_Angeles", campaigns={"c": CampaignRates()})),
     )
-    snapshot = snapshot_of(world.timeline, START, {}, None, 0)
+    snapshot = snapshot_of(world.timeline, START, [], None, 0)
     written = sheet.write_spend(world.store, ReadSpend(0, None, None), snapshot)
     assert (written.unknown, figures(written)) == (["a1"], {("a10", "c"): ZERO})
 

@@ -1,15 +1,17 @@
 """Numbers the advertisers and campaigns of one partition, so that their counts and prices can be arrays."""
 
 from collections.abc import Iterable
+from itertools import repeat
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from kestrel.archive.series import SEPARATOR, split_key
+from kestrel.archive.series import key_range, split_key
+from kestrel.billing.spend.messages import Live
+from kestrel.counting.definition import COUNT_NAMES
 
 Numbers = NDArray[np.int64]
 
@@ -30,6 +32,9 @@ class Entries(NamedTuple):
     def where(self, chosen: NDArray[np.bool_]) -> "Entries":
         return Entries(*(column[chosen] for column in self))
 
+    def negated(self) -> "Entries":
+        return self._replace(impressions=-self.impressions, clicks=-self.clicks)
+
 
 class Campaigns:
     """Numbers are never taken back. The arrays cover new campaigns after the next `extend`."""
@@ -40,7 +45,6 @@ class Campaigns:
         self.by_owner: Numbers = self.owner
         self.names = pa.array([], pa.binary())
         """As JSON."""
-        self._keys = self.names
         self._numbers: dict[bytes, int] = {}
         self._new: list[bytes] = []
 
@@ -53,20 +57,19 @@ class Campaigns:
     def numbers(self, keys: list[bytes]) -> Numbers:
         """`keys` are those of blocks."""
         numbers = self._numbers
-        new = [key for key in dict.fromkeys(keys) if key not in numbers]
-        numbers.update(zip(new, range(len(numbers), len(numbers) + len(new)), strict=True))
-        self._new += new
-        return np.fromiter(map(numbers.__getitem__, keys), np.int64, len(keys))
+        found = np.fromiter(map(numbers.get, keys, repeat(-1)), np.int64, len(keys))
+        for place in np.flatnonzero(found < 0).tolist():
+            if (key := keys[place]) not in numbers:
+                numbers[key] = len(numbers)
+                self._new.append(key)
+            found[place] = numbers[key]
+        return found
 
-    def entries_of(self, minute: pa.Table) -> Entries:
-        """From a table of the fold."""
-        self.extend()
-        names = (minute[name].cast(pa.string()).cast(pa.binary()) for name in ("advertiser", "campaign"))
-        keys = pc.binary_join_element_wise(*names, SEPARATOR)
-        numbers = pc.index_in(keys, self._keys).fill_null(-1).to_numpy().astype(np.int64)
-        numbers[numbers < 0] = self.numbers(keys.filter(numbers < 0).to_pylist())
-        counts = (minute[name].to_numpy().astype(np.int64) for name in ("minute", "impressions", "clicks"))
-        return Entries(numbers, *counts)
+    def entries_of(self, live: Live) -> Entries:
+        prefixes = np.array([key_range(name)[0] for name in live.advertisers], object).repeat(live.sizes)
+        numbers = self.numbers([*map(bytes.__add__, prefixes, live.cells.keys())])
+        counts = np.frombuffer(live.cells.counts, np.uint32).reshape(-1, len(COUNT_NAMES)).astype(np.int64)
+        return Entries(numbers, np.full(len(numbers), live.minute), counts[:, 0], counts[:, 1])
 
     def extend(self) -> None:
         if not self._new:
@@ -75,4 +78,4 @@ class Campaigns:
         self.owner = np.concatenate([self.owner, np.fromiter(map(self.advertiser, owners), np.int64)])
         self.by_owner = np.argsort(self.owner, kind="stable")
         self.names = pa.concat_arrays([self.names, pa.array(map(msgspec.json.encode, names), pa.binary())])
-        self._keys, self._new = pa.concat_arrays([self._keys, pa.array(self._new, pa.binary())]), []
+        self._new = []

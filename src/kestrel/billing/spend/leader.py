@@ -5,29 +5,44 @@ from __future__ import annotations
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
-import pyarrow as pa
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel.billing.advertisers import with_rates
 from kestrel.billing.books import View
 from kestrel.billing.money import RATES_KEY
 from kestrel.billing.relay import Outbox
-from kestrel.billing.spend.messages import CURSOR_MINUTES, KNOWN_MINUTES, ListRated, Place, ReadSpend, Snapshot, Spend
+from kestrel.billing.spend.messages import (
+    CURSOR_MINUTES,
+    KNOWN_MINUTES,
+    ListRated,
+    Live,
+    Place,
+    ReadSpend,
+    Snapshot,
+    Spend,
+)
 from kestrel.billing.spend.sheet import Written, write_spend
+from kestrel.counting.cells import Cells
+from kestrel.counting.fold import Fold
 from kestrel.errors import Expired, Unavailable
 from kestrel.serving import source
 from kestrel.serving.direct import REST_AFTER_COPY
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.serving.render import Watermark
-from kestrel.settings import MINUTE_MS
+from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.timeline.files import visible
 from kestrel.timeline.timeline import Timeline
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
+
+_ADVERTISERS_IN_TURN = 1000
+_NO_CELLS, _CELL_BYTES = Cells(b"", b""), 16
 
 
 def install(node: Host, outbox: Outbox) -> None:
@@ -53,8 +68,7 @@ class Sent(Struct):
     began: float
     mark: Watermark
     position: int
-    digests: dict[int, int]
-    """Of each provisional minute."""
+    """That of the books and blocks, which are taken last."""
     version: tuple[int, int] = (0, 0)
 
 
@@ -104,29 +118,43 @@ class Tracker:
         raise Unavailable(f"the totals of partition {request.partition} were lost while they were being added up")
 
     async def _take_snapshot(self, number: int, before: Sent | None) -> tuple[Partition, Sent, Snapshot]:
-        """One minute is copied in each turn of the loop. What changes meanwhile only makes the snapshot newer."""
+        """It is copied over several turns of the loop. What changes meanwhile only makes it newer."""
         await asyncio.sleep(self._rest_until - time.monotonic())
         began, partition = time.monotonic(), await source.confirmed(self._node, number)
-        mark, copying_s = source.watermark(partition), 0.0
+        mark, fold, live, copying_s = source.watermark(partition), source.fold_of(partition), [], 0.0
         before = before if before and before.mark.lost == mark.lost else None
-        live: dict[int, pa.Table | None] = {}
-        digests = {}
-        for minute, _, _ in source.fold_of(partition).changed(among=[]):
-            fold, copying = source.fold_of(partition), time.monotonic()
-            digests[minute] = fold.digest(minute, minute + 1)
-            is_known = before and before.digests.get(minute) == digests[minute]
-            live[minute] = None if is_known else fold.table(minute, minute + 1, dictionaries=True)
+        changed = partition.state.feed.folded(
+            before.mark.position if before else 0, partition.timeline, fold, END_OF_TIME, None
+        )
+        changed, copying = changed if before else None, time.monotonic()
+        for copy in copy_live(fold, changed):
+            live.append(copy)
             copying_s += time.monotonic() - copying
             await asyncio.sleep(0)
-        self._rest_until = began + (1 + REST_AFTER_COPY) * copying_s
+            copying = time.monotonic()
+        self._rest_until = began + (1 + REST_AFTER_COPY) * copying_s if before else began
 
         timeline, follows = partition.timeline, (before.version, before.position) if before else (None, 0)
         snapshot = snapshot_of(timeline, mark.time // MINUTE_MS, live, *follows)
-        return partition, Sent(began, mark, timeline.position, digests), snapshot
+        if changed is None:  # After a recount or a rebuild, nothing of the fold's last counts need hold.
+            snapshot = replace(snapshot, live_from=END_OF_TIME)
+        return partition, Sent(began, mark, timeline.position), snapshot
+
+
+def copy_live(fold: Fold, changed: dict[int, list[str]] | None) -> Iterator[Live]:
+    """The provisional counts of those advertisers in each minute, or else of all, in pieces."""
+    if changed is None:
+        changed = {minute: names for minute, _, names in fold.changed()}
+    for minute, names in changed.items():
+        for at in range(0, len(names), _ADVERTISERS_IN_TURN):
+            some = names[at : at + _ADVERTISERS_IN_TURN]
+            found = [fold.cells(name, minute, minute + 1).get(minute, _NO_CELLS) for name in some]
+            cells = Cells(b"".join(each.names for each in found), b"".join(each.counts for each in found))
+            yield Live(minute, some, [len(each.counts) // _CELL_BYTES for each in found], cells)
 
 
 def snapshot_of(
-    timeline: Timeline, now: int, live: dict[int, pa.Table | None], follows: tuple[int, int] | None, position: int
+    timeline: Timeline, now: int, live: list[Live], follows: tuple[int, int] | None, position: int
 ) -> Snapshot:
     """With the books that have changed since the position."""
     start, end = max(timeline.floor, now - KNOWN_MINUTES), timeline.exact_until
@@ -139,5 +167,6 @@ def snapshot_of(
         books=[View(name, 0, dict(timeline.books[name].entries), []) for name in _rated(timeline, position)],
         volumes=timeline.select("books"),
         blocks=[(block, (max(low, block.start), min(high, block.end))) for block, (low, high) in shown],
-        live={minute: table for minute, table in live.items() if minute >= end},
+        live=[each for each in live if each.minute >= end],
+        live_from=end,
     )

@@ -1,10 +1,10 @@
 """What a gateway, a leader and its worker say to each other about spend."""
 
-import pyarrow as pa
 from msgspec import Struct
 
 from kestrel.billing.books import View
 from kestrel.billing.relay import Document
+from kestrel.counting.cells import Cells
 from kestrel.serving.render import Watermark
 from kestrel.timeline.absences import Range
 from kestrel.timeline.files import FileRef
@@ -47,8 +47,18 @@ class ListRated(Struct, frozen=True):
     partition: int
 
 
+class Live(Struct, frozen=True):
+    """One provisional minute of some advertisers."""
+
+    minute: int
+    advertisers: list[str]
+    sizes: list[int]
+    """How many of the cells each has."""
+    cells: Cells
+
+
 class Snapshot(Struct, frozen=True):
-    """It holds only the books and the provisional minutes that differ from those of the snapshot before."""
+    """It holds only the books and the provisional counts that may have changed since the snapshot before."""
 
     follows: tuple[int, int] | None
     """The sheet and its update that the snapshot before gave."""
@@ -58,4 +68,6 @@ class Snapshot(Struct, frozen=True):
     volumes: list[FileRef]
     blocks: list[tuple[FileRef, Range]]
     """Each with minutes in which it is visible."""
-    live: dict[int, pa.Table | None]
+    live: list[Live]
+    live_from: int
+    """The sheet forgets the provisional counts before this minute."""

@@ -128,9 +128,7 @@ class PriceList:
         when = owner.take(entries.campaign) << _SHIFT | entries.minute
         part = self._starts.searchsorted(when, "right") - 1
         today = when < self._ends.take(part)
-        return add_lines(
-            Lines((part << _SHIFT | entries.campaign)[today], entries.impressions[today], entries.clicks[today])
-        )
+        return Lines((part << _SHIFT | entries.campaign)[today], entries.impressions[today], entries.clicks[today])
 
     def totals(self, lines: Lines, campaigns: int) -> Totals:
         part, campaign = lines.key >> _SHIFT, lines.key & (1 << _SHIFT) - 1

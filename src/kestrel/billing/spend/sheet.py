@@ -6,7 +6,9 @@ All of it can be computed again from the timeline and the fold, so a lost sheet 
 import secrets
 import time
 from collections import defaultdict
-from itertools import zip_longest
+from collections.abc import Iterator
+from itertools import groupby, zip_longest
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -50,8 +52,8 @@ class Sheet:
         self._blocks: dict[tuple[str, Range], Entries] = {}
         self._live: dict[int, Entries] = {}
         self._prices = PriceList({})
-        self._exact = self._prices.lines(Entries.joined([]), self._campaigns.owner)
-        self._totals = self._prices.totals(self._exact, 0)
+        self._lines = self._prices.lines(Entries.joined([]), self._campaigns.owner)
+        self._totals = self._prices.totals(self._lines, 0)
         self._openings = pa.array([], pa.binary())
         self._digits: Numbers = np.empty(0, np.int64)
         """Of each advertiser's minor unit. -1 for one that has no rates, or is unknown."""
@@ -63,20 +65,13 @@ class Sheet:
         self.updates += 1
         campaigns = self._campaigns
         repriced = self._review_accounts(store, snapshot)
-        reread = self._read_blocks(store, snapshot)
-        self._live = {
-            minute: self._live[minute] if table is None else campaigns.entries_of(table)
-            for minute, table in snapshot.live.items()
-        }
+        changes = [*self._read_blocks(store, snapshot), *self._read_live(snapshot)]
         campaigns.extend()
-        if repriced or reread:
-            exact = Entries.joined(self._blocks.values())
-            self._exact = self._prices.lines(exact, campaigns.owner)
-        live = self._prices.lines(Entries.joined(self._live.values()), campaigns.owner)
-        before, self._totals = self._totals, self._prices.totals(add_lines(self._exact, live), len(campaigns))
-        if reread:
-            active = np.count_nonzero(np.bincount(exact.campaign)) + np.count_nonzero(self._totals.is_listed)
-            self.is_bloated = len(campaigns) > 2 * int(active) + SPARE_CAMPAIGNS
+        if repriced:
+            self._lines = add_lines(self._prices.lines(self._all_entries(), campaigns.owner))
+        else:
+            self._lines = add_lines(self._lines, self._prices.lines(Entries.joined(changes), campaigns.owner))
+        before, self._totals = self._totals, self._prices.totals(self._lines, len(campaigns))
 
         known, now = len(before.clicks), self._totals
         changed = now.is_listed.copy()
@@ -86,6 +81,9 @@ class Sheet:
         changed |= self._review_listing(snapshot.unreadable, repriced).take(campaigns.owner)
         self._changed = np.where(changed, self.updates, _padded(self._changed, len(campaigns)))
         self._written.clear()
+        if repriced:  # At each midnight, at least.
+            active = np.count_nonzero(np.bincount(self._all_entries().campaign)) + np.count_nonzero(now.is_listed)
+            self.is_bloated = len(campaigns) > 2 * int(active) + SPARE_CAMPAIGNS
 
     def write(self, request: ReadSpend) -> Written:
         after = None
@@ -127,14 +125,32 @@ class Sheet:
                 self._cuts[cut].append(name)
         return True
 
-    def _read_blocks(self, store: FileStore, snapshot: Snapshot) -> bool:
-        """Returns whether the visible ones have changed."""
+    def _read_blocks(self, store: FileStore, snapshot: Snapshot) -> Iterator[Entries]:
+        """Yields what is added, and the negative of what is taken away."""
         before, self._blocks = self._blocks, {}
         for block, minutes in snapshot.blocks:
-            if (entries := before.get((block.name, minutes))) is None:
-                entries = read_block(store.need([block])[0], block, minutes, self._cuts, self._campaigns)
+            if (entries := before.pop((block.name, minutes), None)) is None:
+                yield (entries := read_block(store.need([block])[0], block, minutes, self._cuts, self._campaigns))
             self._blocks[block.name, minutes] = entries
-        return before.keys() != self._blocks.keys()
+        yield from map(Entries.negated, before.values())
+
+    def _read_live(self, snapshot: Snapshot) -> Iterator[Entries]:
+        """The same. Each minute's entries are kept by themselves, as few of the older minutes' change."""
+        campaigns = self._campaigns
+        for minute in [minute for minute in self._live if minute < snapshot.live_from]:
+            yield self._live.pop(minute).negated()
+        for minute, pieces in groupby(snapshot.live, attrgetter("minute")):
+            before, added, replaced = self._live.get(minute, Entries.joined([])), [], list[int]()
+            for live in pieces:
+                added.append(campaigns.entries_of(live))
+                replaced += map(campaigns.advertiser, live.advertisers)
+            campaigns.extend()
+            outdated = np.isin(campaigns.owner.take(before.campaign), replaced)
+            self._live[minute] = Entries.joined([before.where(~outdated), *added])
+            yield from (before.where(outdated).negated(), *added)
+
+    def _all_entries(self) -> Entries:
+        return Entries.joined([*self._blocks.values(), *self._live.values()])
 
     def _review_listing(self, unreadable: list[Range], repriced: bool) -> np.typing.NDArray[np.bool_]:
         """Returns, by advertiser, whether it is new, has a new day or currency, or can be read again."""
