@@ -241,7 +241,7 @@ OPERATIONS = {
     "PUT /v1/restore/file": Operation("Upload a piece of a file, as the body", record(received=COUNT), required=_PIECE),
     "POST /v1/restore/timeline": Operation("Restore one partition", record(restored=FLAG), required={"file": TEXT}),
     "POST /v1/restore/finish": Operation(
-        "End a restore, and open the cluster", record(done=FLAG), body=record(backup=TEXT, shared=record())
+        "End a restore, and open the cluster", record(done=FLAG), body=record(backup=TEXT, orders=TEXT)
     ),
     "GET /healthz": Operation("Ask whether this node holds all that it should", record(ready=FLAG)),
     "GET /readyz": Operation("Ask whether this gateway is a good place to send requests", record(ready=FLAG)),
