@@ -16,6 +16,10 @@ from kestrel.meta import codec
 TOKENS_IN_TURN = 500
 STORE_PATIENCE_S = 2.0
 """Tokens work without the store, so nothing waits longer than this for their list."""
+_REMEMBERED = 1024
+
+_authors: dict[str, Author] = {}
+"""A token's name never changes, and a billing run makes thousands of changes with one token."""
 
 
 class Issued(Struct, frozen=True, gc=False):
@@ -41,12 +45,16 @@ async def author_of(view: ClusterView, request: Request) -> Author | None:
     """The request's token, to be stored with the change that it makes."""
     if request.token is None:
         return None
-    try:
-        async with asyncio.timeout(STORE_PATIENCE_S):
-            item = await view.meta.get(TOKENS + request.token.id)
-    except (Unavailable, TimeoutError):
-        item = None
-    return Author(request.token.id, codec.decode(item.value, Issued, item.key).name if item else "")
+    if (author := _authors.get(token_id := request.token.id)) is None:
+        try:
+            async with asyncio.timeout(STORE_PATIENCE_S):
+                item = await view.meta.get(TOKENS + token_id)
+        except (Unavailable, TimeoutError):
+            return Author(token_id)
+        if len(_authors) >= _REMEMBERED:
+            _authors.clear()
+        author = _authors[token_id] = Author(token_id, codec.decode(item.value, Issued, item.key).name if item else "")
+    return author
 
 
 def sees_authors(request: Request) -> bool:
