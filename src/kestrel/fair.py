@@ -45,11 +45,16 @@ class FairQueue(Generic[T]):
         self._by_age.append(entry)
         self._waiting += 1
 
-    def take(self) -> T:
+    def peek(self) -> T:
         """The item of the lightest client. The queue must not be empty."""
-        while (entry := heapq.heappop(self._by_rank))[_ITEM] is None:
-            pass
-        return self._remove(entry)
+        while self._by_rank[0][_ITEM] is None:
+            heapq.heappop(self._by_rank)
+        item: T = self._by_rank[0][_ITEM]
+        return item
+
+    def take(self) -> T:
+        self.peek()
+        return self._remove(heapq.heappop(self._by_rank))
 
     def oldest_arrival(self) -> float:
         """Infinite if nothing waits."""

@@ -9,12 +9,13 @@ from collections.abc import Callable, Iterator
 from kestrel import limits
 from kestrel.fair import FairQueue
 from kestrel.http.api import Exchange
+from kestrel.ingest.window import BULK_BYTES, Room
 from kestrel.overload import REFUSE_AFTER_S, Level
 
 REQUEST_WORK = 2 * limits.KIB
 """Work is counted in bytes of JSON. A request costs this much besides its body."""
 OVERDUE_S = 0.1
-"""Once events are being shed, a request that is passed over after this long is served only when no newer one waits.
+"""Once events are being shed, a request that is passed over after this long gets only what is left of a short turn.
 Otherwise senders that wait for each answer would all be slowed, and none would be told."""
 
 Arrival = tuple[Exchange, bytes]
@@ -38,49 +39,52 @@ class Admission:
         return max(0.0, now - (self._overdue[0][1] if self._overdue else self._fresh.oldest_arrival()))
 
     def turn(
-        self, arrivals: Iterator[Arrival], room: float, level: Level, in_fair_order: bool, now: float
+        self, arrivals: Iterator[Arrival], room: Room, level: Level, in_fair_order: bool, now: float
     ) -> tuple[int, list[Arrival]]:
         """Decodes requests until their work reaches `room`. Returns that work, and the requests to refuse."""
         decode, work = self._decode, 0
+        ordinary, bulk = room
         if not (in_fair_order or self.has_waiting):
-            while work < room and (arrival := next(arrivals, None)):
+            for arrival in arrivals:
+                if work >= (bulk if len(arrival[1]) > BULK_BYTES else ordinary):
+                    self._add(arrival, now)
+                    break
                 work += REQUEST_WORK + decode(*arrival)
         for arrival in arrivals:
-            origin, connection = arrival[0].head.sender
-            self._fresh.add(arrival, REQUEST_WORK + len(arrival[1]), now, connection, origin)
-            self._waiting_bytes += len(arrival[1])
-        while work < room and (arrival := self._take_fresh() or self._take_overdue()):
-            self._waiting_bytes -= len(arrival[1])
-            work += REQUEST_WORK + decode(*arrival)
+            self._add(arrival, now)
+        while self._fresh and work < (bulk if len(self._fresh.peek()[1]) > BULK_BYTES else ordinary):
+            arrival = self._fresh.take()
+            if self._overdue and arrival[0].head.sender.connection in self._overdue_by_connection:
+                self._put_off(arrival, self._overdue[-1][1])  # It must not pass an earlier request of its connection.
+            else:
+                self._waiting_bytes -= len(arrival[1])
+                work += REQUEST_WORK + decode(*arrival)
+        while self._overdue and work < (bulk if level is not Level.EVENTS else bulk / 4):
+            work += REQUEST_WORK + decode(*self._take_overdue())
         patience_s = -1 if self._is_full else OVERDUE_S if work and level is Level.EVENTS else REFUSE_AFTER_S
         for arrival, arrived in self._fresh.older_than(now - patience_s):
             self._put_off(arrival, arrived)
         refused = []
-        while (self._is_full or self.wait_s(now) > REFUSE_AFTER_S) and (arrival := self._take_overdue()):
-            self._waiting_bytes -= len(arrival[1])
-            refused.append(arrival)
+        while self._overdue and (self._is_full or self.wait_s(now) > REFUSE_AFTER_S):
+            refused.append(self._take_overdue())
         return work, refused
 
     @property
     def _is_full(self) -> bool:
         return self._waiting_bytes > limits.WAITING_BODY_BYTES
 
-    def _take_fresh(self) -> Arrival | None:
-        while self._fresh:
-            arrival = self._fresh.take()
-            if not self._overdue or arrival[0].head.sender.connection not in self._overdue_by_connection:
-                return arrival
-            self._put_off(arrival, self._overdue[-1][1])  # It must not pass an earlier request of its connection.
-        return None
+    def _add(self, arrival: Arrival, now: float) -> None:
+        origin, connection = arrival[0].head.sender
+        self._fresh.add(arrival, REQUEST_WORK + len(arrival[1]), now, connection, origin)
+        self._waiting_bytes += len(arrival[1])
 
     def _put_off(self, arrival: Arrival, arrived: float) -> None:
         self._overdue.append((arrival, arrived))
         self._overdue_by_connection[arrival[0].head.sender.connection] += 1
 
-    def _take_overdue(self) -> Arrival | None:
-        if not self._overdue:
-            return None
+    def _take_overdue(self) -> Arrival:
         arrival, _ = self._overdue.popleft()
+        self._waiting_bytes -= len(arrival[1])
         connection = arrival[0].head.sender.connection
         self._overdue_by_connection[connection] -= 1
         if not self._overdue_by_connection[connection]:

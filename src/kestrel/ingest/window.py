@@ -6,16 +6,26 @@ come from disks or the network, and the window opens. See `journal/front-overloa
 """
 
 import math
+from typing import NamedTuple
 
-from kestrel.limits import MIB
+from kestrel.limits import KIB, MIB
 
 TARGET_S = 0.15
 LEAST_WORK = 3 * MIB
 """With less, the fixed cost of turns would take the CPU, and the window would shrink without end."""
+BULK_BYTES = 64 * KIB
+"""A larger body is a backlog or an import. It has no claim to `LEAST_WORK`, which would slow live events."""
 MOST_IN_A_TURN = 8 * MIB
 _OPENING = 8
 """The window is divided by this power of the share of its time in which the node has work."""
 MEMORY_S = 0.5
+
+
+class Room(NamedTuple):
+    """The work that a turn may take."""
+
+    ordinary: float
+    bulk: float
 
 
 class Window:
@@ -41,6 +51,8 @@ class Window:
         self._finished, self._runnable_s, self._updated_at = 0, runnable_s, now
 
     @property
-    def room(self) -> float:
-        size = max(LEAST_WORK, self._rate * TARGET_S) / max(0.1, self._busy) ** _OPENING
-        return min(MOST_IN_A_TURN, size - self.inflight)
+    def room(self) -> Room:
+        opening = max(0.1, self._busy) ** -_OPENING
+        size = max(BULK_BYTES, self._rate * TARGET_S) * opening
+        ordinary, bulk = (min(MOST_IN_A_TURN, each - self.inflight) for each in (max(LEAST_WORK, size), size))
+        return Room(ordinary, bulk)
