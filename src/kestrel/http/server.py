@@ -82,7 +82,8 @@ class Server:
             for connection in connections[start : start + _SWEEP_SLICE]:
                 if connection in self.connections:
                     connection.check_time(self.now)
-                    connection.advise(self.avoided)
+                    if self.avoided:
+                        connection.advise(True)
             await asyncio.sleep(0)
         behind = sorted((c.out for c in self.connections if c.out.congested), key=lambda out: out.unsent_bytes)
         room = limits.OUTGOING_BYTES

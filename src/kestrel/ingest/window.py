@@ -13,8 +13,8 @@ from kestrel.limits import KIB, MIB
 TARGET_S = 0.15
 LEAST_WORK = 3 * MIB
 """With less, the fixed cost of turns would take the CPU, and the window would shrink without end."""
-BULK_BYTES = 64 * KIB
-"""A larger body is a backlog or an import. It has no claim to `LEAST_WORK`, which would slow live events."""
+BULK_BYTES, BULK_SHARE = 64 * KIB, 1 / 3
+"""A larger body is a backlog or an import. It gets in only below this share of the window, and has no minimum."""
 MOST_IN_A_TURN = 8 * MIB
 _OPENING = 8
 """The window is divided by this power of the share of its time in which the node has work."""
@@ -54,5 +54,7 @@ class Window:
     def room(self) -> Room:
         opening = max(0.1, self._busy) ** -_OPENING
         size = max(BULK_BYTES, self._rate * TARGET_S) * opening
-        ordinary, bulk = (min(MOST_IN_A_TURN, each - self.inflight) for each in (max(LEAST_WORK, size), size))
+        ordinary, bulk = (
+            min(MOST_IN_A_TURN, each - self.inflight) for each in (max(LEAST_WORK, size), BULK_SHARE * size)
+        )
         return Room(ordinary, bulk)
