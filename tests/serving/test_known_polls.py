@@ -109,10 +109,12 @@ def test_compressed_parts_fit_any_later_version(parts: list[bytes], positions: l
 
 
 async def test_a_repeated_poll_is_refused_the_moment_its_token_expires(gateway: Gateway, monkeypatch: Any) -> None:
-    gateway.token = gateway.api.tokens.mint(Kind.ADMIN, expires=(expires := times.now_ms() + 10**6))
-    assert [(await gateway.get()).status for _ in range(3)] == [200] * 3
-    monkeypatch.setattr(times, "now_ms", lambda: expires)
-    assert (await gateway.get()).status == 401
+    expiries = times.now_ms() + 10**6, times.now_ms() + 10**7
+    tokens = [gateway.api.tokens.mint(Kind.ADMIN, expires=expires) for expires in expiries]
+    for now_ms, statuses in (0, [200, 200]), (0, [200, 200]), (expiries[0], [401, 200]), (expiries[1], [401, 401]):
+        monkeypatch.setattr(times, "now_ms", lambda now_ms=now_ms: now_ms)
+        for gateway.token, status in zip(tokens, statuses, strict=True):
+            assert (await gateway.get()).status == status
 
 
 async def test_a_stream_that_opens_while_its_secret_is_retired_is_refused(gateway: Gateway) -> None:

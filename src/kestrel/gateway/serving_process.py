@@ -105,7 +105,7 @@ class ServingProcess:
             server.enforce_revocations()
         self._answered = (POLLS if briefing.takes_polls else STREAMS), STREAMS
         if not briefing.takes_polls:
-            self._polls.clear()
+            self._polls.keep(lambda _: False)
         samples = running_totals() if briefing.with_metrics else []
         held = len(server.connections), server.streams, len(server.tasks), self._reads.cached_bytes
         return Report(self._handover.adopted, *held, samples)

@@ -87,8 +87,8 @@ class Polls(Protocol):
     def find(self, data: bytes) -> Callable[[Waiter], None] | None:
         """What answers `data`, if it is a poll that was accepted."""
 
-    def clear(self) -> None:
-        """A token may no longer be valid."""
+    def keep(self, is_valid: Callable[[Token | None], bool]) -> None:
+        """Forgets the polls of other tokens."""
 
 
 Handler = Callable[[Request], Awaitable[Reply]]
@@ -210,6 +210,14 @@ class Api:
         if token.expires is not None and token.has_expired(times.now_ms()):
             raise Unauthorized(f"token {token.id} expired at {times.format_time(token.expires)}; ask for a new one")
         self.next_expiry = min(self.next_expiry, token.expires or math.inf)
+
+    def is_valid(self, token: Token | None) -> bool:
+        try:
+            if token is not None:
+                self.check(token)
+        except Unauthorized:
+            return False
+        return True
 
     def _check_names(self, endpoint: Endpoint, query: Mapping[str, str]) -> None:
         """A parameter that was ignored would look like a filter that had been applied."""

@@ -309,10 +309,13 @@ class Connection(asyncio.Protocol):
         if leave:
             self._leave_batch()
 
-    def forget_head(self) -> None:
-        """Makes the next request prove its token again."""
-        self._repeatable = None
-        self._leave_batch()
+    def review_token(self) -> None:
+        """A repeated head and an open stream rest on a check that was made earlier."""
+        if not self._server.api.is_valid(self.out.stream_token):
+            self.out.abort("revoked")
+        elif self._repeatable is not None and not self._server.api.is_valid(self._repeatable.request.token):
+            self._repeatable = None
+            self._leave_batch()
 
     def check_time(self, now: float) -> None:
         if (batched := self._batched) is not None and (batched.used or batched.waiting):

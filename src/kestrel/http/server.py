@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
 from kestrel import limits, times
-from kestrel.errors import KestrelError, Overloaded
+from kestrel.errors import Overloaded
 from kestrel.http.api import Api, Polls
 from kestrel.http.connection import Connection, Mover
 from kestrel.http.listener import Listener, usable_descriptors
@@ -115,14 +115,9 @@ class Server:
         """Checks again every token that a connection or a stream relies on."""
         self.api.next_expiry = math.inf
         if self.polls is not None:
-            self.polls.clear()
+            self.polls.keep(self.api.is_valid)
         for connection in list(self.connections):
-            connection.forget_head()
-            if (token := connection.out.stream_token) is not None:
-                try:
-                    self.api.check(token)
-                except KestrelError:
-                    connection.out.abort("revoked")
+            connection.review_token()
 
     def has_room(self, descriptor: int) -> bool:
         return len(self.connections) <= limits.CONNECTIONS and descriptor < usable_descriptors()

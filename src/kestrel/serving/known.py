@@ -15,6 +15,7 @@ from kestrel.http.api import Endpoint, Waiter
 from kestrel.http.batching import SocketBatch
 from kestrel.http.head import Head
 from kestrel.http.messages import Request
+from kestrel.http.tokens import Token
 from kestrel.serving.poll import Poll, Question
 from kestrel.serving.reads import COUNTS, STREAM, Reads
 from kestrel.serving.rounds import CROWD
@@ -60,8 +61,8 @@ class KnownPolls:
         key, after = _key_of(data)
         return None if (known := self._known.get(key)) is None else partial(self._start, *known, after)
 
-    def clear(self) -> None:
-        self._known = {}
+    def keep(self, is_valid: Callable[[Token | None], bool]) -> None:
+        self._known = {key: known for key, known in self._known.items() if is_valid(known[2].token)}
 
     def _start(
         self, question: Question, endpoint: Endpoint, request: Request, after: int | None, waiter: Waiter
