@@ -31,11 +31,12 @@ def write_archive(
     definition: int,
     filter_bits: int,
     level: int = 0,
+    last_use: bool = False,
 ) -> tuple[FileRef, FileRef]:
-    """Writes some of the records, given as indexes in log order."""
+    """Writes some of the records, given as indexes in log order. After their `last_use`, they are in disorder."""
     name, path = store.new(partition, ".parquet")
     order, cuts = _arrange(records, rows)
-    records, filters, tables = records.take(order), [], []
+    records, filters, tables = records.take(order, in_place=last_use), [], []
     record_bytes = records.size // len(records)
     with open_writer(path, record_bytes) as writer, FrameWriter(store.path(index.index_name(name))) as index_file:
         for members in starmap(slice, pairwise(cuts)):

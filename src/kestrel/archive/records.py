@@ -103,11 +103,16 @@ class Records:
         """Their names in byte order, and each record's place among them."""
         return rank_texts(self._column("advertiser", slice(None)))
 
-    def take(self, rows: Integers) -> "Records":
-        numbers = _allocate(len(rows))
+    def take(self, rows: Integers, in_place: bool = False) -> "Records":
+        """`in_place` spares a second copy of them all, and leaves this object useless."""
+        numbers = (
+            {name: each[: len(rows)] for name, each in self._numbers.items()} if in_place else _allocate(len(rows))
+        )
         for name, values in self._numbers.items():
             if values.dtype == np.bool_ and values.all():
                 numbers[name].fill(True)
+            elif in_place:
+                numbers[name][:] = values.take(rows, axis=0, mode="clip")
             else:
                 values.take(rows, axis=0, out=numbers[name], mode="clip")  # The default mode copies twice.
         texts = {name: array.take(rows) for name, array in self._texts.items()}

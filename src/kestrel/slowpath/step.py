@@ -187,11 +187,12 @@ def run_step(store: FileStore, step: Step) -> Cutover:
             marks = amendment.marks(through)
             files += write_blocks(store, step.partition, step.schedule, {"counts": counts, "marks": marks}, step_edges)
         held = _held(step, records, late)
-        files += _archive(store, step, records, late & ~postponed, ~late)
+        state.waiting = {}
         if postponed.any():
             files += write_archive(store, step.partition, records, postponed.nonzero()[0], 0, index.RICH_BITS)
             copies = _near_duplicates(step, records, files[-2].start, files[-2].end)
             deferred = {files[-2].name: _waiting(step, records, postponed | copies)}
+        files += _archive(store, step, records, late & ~postponed, ~late)
     state.waiting = {}
     close_until, digest = step.close_until if through == step.through else step.closed_until, 0
     if close_until > step.closed_until:
@@ -336,14 +337,16 @@ def _gap(step: Step) -> Damaged:
 
 
 def _archive(store: FileStore, step: Step, records: Records, late: Mask, on_time: Mask) -> list[FileRef]:
+    """The records can't be used afterwards."""
     files: list[FileRef] = []
-    for rows, bits in _files(records.minute, late, on_time):
+    shares = list(_files(records.minute, late, on_time))
+    for rows, bits in shares:
         minutes = records.minute.take(rows)
         span = int(minutes.min()), int(minutes.max()) + 1
         versions = {duplicates_version(epoch.definition) for *_, epoch in epoch_ranges(step.schedule, *span)}
         judged = len(versions) == 1 and not any(each.overlaps(*span) for each in step.absent)
         definition = versions.pop() if judged else 0
-        files += write_archive(store, step.partition, records, rows, definition, bits)
+        files += write_archive(store, step.partition, records, rows, definition, bits, last_use=rows is shares[-1][0])
     return files
 
 
