@@ -24,7 +24,7 @@ from kestrel.files.slices import summaries
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
 from kestrel.slowpath.duties import longest_hold
 from kestrel.slowpath.patience import await_deferred
-from kestrel.slowpath.replay import Extents, count_range, each_task, joined_tasks, screen_range, survey
+from kestrel.slowpath.replay import Extents, count_range, each_task, screen_range, survey
 from kestrel.timeline.absences import Range
 from kestrel.timeline.epochs import Replay
 from kestrel.timeline.files import FileRef
@@ -225,7 +225,7 @@ class _Round:
             (anywhere if in_bucket(read) else held).append(minutes)
             if number % PLANNED_AT_ONCE == 0:
                 await asyncio.sleep(0)
-        return joined_tasks(extents, held, self.after, self.through)[::-1], anywhere
+        return held[::-1], anywhere
 
     def _is_ordered(self) -> bool:
         return self._order == orders.known(self.node.view, self.replay.epoch.number)

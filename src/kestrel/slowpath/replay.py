@@ -39,8 +39,6 @@ LONG_TASK_RECORDS = 6_000_000
 """The most for a task of over an hour. Its counts are held in memory, and quiet minutes have nearly one per record."""
 FEW_RECORDS = 500_000
 """A task ends with its day, whose files lie together, unless it has fewer records than this or days share files."""
-SMALL_TASK_RECORDS = 2_000_000
-"""Neighbouring tasks are joined up to this size. Handing one out and publishing it costs the nodes 3 ms."""
 FAILED_CALLS = 120
 """A task gives up a custom rule that fails more calls than this."""
 _PLANNED_AT_ONCE = 32
@@ -113,22 +111,6 @@ def each_task(extents: Extents, gaps: Iterable[Range], after: int, through: int,
             end = gap_end if end >= minutes[-1] else min(gap_end, max(start + 1, end))
             yield start, end
             start = end
-
-
-def joined_tasks(extents: Extents, tasks: Sequence[Range], after: int, through: int) -> list[Range]:
-    """Small tasks that follow each other, as one."""
-    if not tasks or not len(archives := extents[(extents[:, 4] > after) & (extents[:, 3] <= through)]):
-        return list(tasks)
-    joined: list[Range] = []
-    records = 0.0
-    sizes = np.diff(np.interp(tasks, *records_until(archives, after, through))).ravel().tolist()
-    for (start, end), size in zip(tasks, sizes, strict=True):
-        if joined and joined[-1][1] == start and (records := records + size) <= SMALL_TASK_RECORDS:
-            joined[-1] = joined[-1][0], end
-        else:
-            joined.append((start, end))
-            records = size
-    return joined
 
 
 def _next_multiple(minute: int, period: int) -> int:
