@@ -247,17 +247,18 @@ def wait_for(store, flag):
         time.sleep(0.01)
 
 
-@pytest.mark.parametrize(("lane", "pauses"), [("replay", True), ("audit", True), ("compact", False), ("step", False)])
-async def test_under_overload_replays_and_audits_pause_and_the_others_go_on(pool, tmp_path, lane, pauses):
+@pytest.mark.parametrize("level", [Level.BACKGROUND, Level.EVENTS])
+@pytest.mark.parametrize("lane", ["replay", "audit", "compact", "step"])
+async def test_under_overload_replays_and_audits_yield_and_stop_once_events_are_refused(pool, tmp_path, lane, level):
     node, flag = pool.node, tmp_path / "go"
     pid = await pool.run(lane, compute, 0)
     job = asyncio.ensure_future(pool.run(lane, wait_for, flag))
     await until(flag.with_suffix(".begun").exists)
-    node.overload.level = Level.BACKGROUND
-    if pauses:
+    node.overload.level = level
+    if lane != "step":
         await until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED)
     flag.touch()
-    if pauses:
+    if lane in ("replay", "audit") and level == Level.EVENTS:
         assert not (await asyncio.wait([job], timeout=0.5))[0]
         node.overload.level = Level.NONE
     await asyncio.wait_for(job, 120)

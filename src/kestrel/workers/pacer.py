@@ -1,5 +1,8 @@
 """Holds background work back. It pauses while the node is overloaded, and otherwise keeps to a budget of bytes.
 
+Until events are refused, the pause leaves it one tick in four. A machine near its limit is at the first levels of
+overload most of the time, and a replay there would otherwise never end. See `journal/pacing-by-one-signal.md`.
+
 The budget is for the disk and the network, which know no priorities. It follows how long commits and syncs take.
 """
 
@@ -57,10 +60,10 @@ class Strain(Struct, frozen=True):
     """The worst that a node's live work has lately seen."""
 
     delay_s: float = 0.0
-    overloaded: bool = False
+    level: Level = Level.NONE
 
     def worst_with(self, other: Strain) -> Strain:
-        return Strain(max(self.delay_s, other.delay_s), self.overloaded or other.overloaded)
+        return Strain(max(self.delay_s, other.delay_s), max(self.level, other.level))
 
 
 class _Paced:
@@ -133,18 +136,20 @@ class Pacer:
                     paced.allow(True)
 
     async def run(self) -> None:
+        worst = Strain()
         while True:
-            await asyncio.sleep(until_tick(2 * TICK_S if self.budget.available else TICK_S))
+            await asyncio.sleep(until_tick(2 * TICK_S if self.budget.available and not worst.level else TICK_S))
             now, heard = self.node.now(), self._heard
             commits = (partition.intake.waited(now) for partition in self.node.partitions.values())
-            own = Strain(max((self.node.wal.sync_seconds, *commits)), self.node.overload.level >= Level.BACKGROUND)
-            self._heard = Strain(0.0, heard.overloaded and now.monotonic < self._heard_until)
+            own = Strain(max((self.node.wal.sync_seconds, *commits)), self.node.overload.level)
+            self._heard = Strain(0.0, heard.level if now.monotonic < self._heard_until else Level.NONE)
             self._own, worst = self._own.worst_with(own), own.worst_with(heard)
-            self.budget.observe(now.wall_ms / 1000, worst.delay_s, worst.overloaded)
+            is_guaranteed = round(now.wall_ms / 1000 / TICK_S - 0.4) % GUARANTEED_EVERY == 0
+            pauses_from = Level.EVENTS if is_guaranteed else Level.BACKGROUND
+            self.budget.observe(now.wall_ms / 1000, worst.delay_s, worst.level >= pauses_from)
             if now.monotonic >= self._warned_at + WARN_EVERY_S:
                 self._warn_helpers(now.monotonic)
-                metrics.REPLAY_BUDGET.set(0 if self.budget.paused else self.budget.rate)
-            is_guaranteed = round(now.wall_ms / 1000 / TICK_S - 0.4) % GUARANTEED_EVERY == 0
+                metrics.REPLAY_BUDGET.set(0 if worst.level else self.budget.rate)
             for paced in self._paced:
                 with contextlib.suppress(OSError):
                     self.budget.spend(paced.newly_moved())
@@ -156,11 +161,11 @@ class Pacer:
     def _warn_helpers(self, now: float) -> None:
         strain, self._own, self._warned_at = self._own, Strain(), now
         self.helpers, self.spare_helpers = +self.helpers, +self.spare_helpers
-        if strain.overloaded or strain.delay_s > HARMLESS_DELAY_S:
-            for helper in {*self.helpers, *(self.spare_helpers if strain.overloaded else ())} - {self.node.name}:
+        if strain.level or strain.delay_s > HARMLESS_DELAY_S:
+            for helper in {*self.helpers, *(self.spare_helpers if strain.level else ())} - {self.node.name}:
                 self.node.network.send(helper, strain)
 
     def _hear(self, sender: str, strain: Strain) -> None:
         self._heard = self._heard.worst_with(strain)
-        if strain.overloaded:
+        if strain.level >= self._heard.level:
             self._heard_until = self.node.now().monotonic + 3 * WARN_EVERY_S
