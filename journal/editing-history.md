@@ -66,5 +66,5 @@ a load average of 28 to 53 on 32 cores. With nothing going on it was 9 to 16 ms.
 The guess that the leaders' replies were the rest of the wait was wrong: that change is within the noise, and stays only
 because it bounds a message. `gc.callbacks` showed collections of 64 to 123 ms, over the orders and their descriptions.
 
-Two waits were still over 100 ms, and neither came again: 122 ms in one of seven replays over 20,000 epochs (the others 27
+Two waits were still over 100 ms, and neither came again: 122 ms in one of six replays over 20,000 epochs (the others 27
 to 54), and 154 ms in one of sixteen orders of 128 MiB. The machine was overloaded, so the cause is not known.
