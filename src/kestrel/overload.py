@@ -22,7 +22,7 @@ class Level(IntEnum):
 
     NONE = 0
     BACKGROUND = 1
-    """Replays, audits and moves pause. Compaction and repair slow."""
+    """Replays, audits, moves, compaction and repair slow. The first three pause once events are shed."""
     READS = 2
     """Reads above a fair share are refused, and streams slow."""
     EVENTS = 3

@@ -47,17 +47,17 @@ class Door:
                 self.transport = transport
 
             def data_received(self, data):
-                door.opened.append(int(data))
+                door.opened.append(int(data.removeprefix(b"GET ")))
                 self.transport.abort()
 
         self.listener = Listener(Noting, None, str.encode)
         cleanup.callback(self.listener.close)
 
-    async def connect(self, count, hang_up=()):
+    async def connect(self, count, hang_up=(), readers=()):
         port = await self.listener.listen("127.0.0.1", 0)
         clients = [self.cleanup.enter_context(socket.create_connection(("127.0.0.1", port))) for _ in range(count)]
         for number, client in enumerate(clients):
-            client.sendall(b"%d" % number)
+            client.sendall(b"GET " * (number in readers) + b"%d" % number)
             if number in hang_up:
                 client.shutdown(socket.SHUT_WR)
         return clients
@@ -84,6 +84,14 @@ async def test_the_newest_are_opened_first_and_those_that_hung_up_are_refused_un
     await door.until_opened(390)
     assert door.opened[0] > 200 and sorted(door.opened) == list(range(390))
     assert await door.refusal_of(clients[-1]) == b"crowd"
+
+
+@pytest.mark.parametrize("readers", [range(30, 400), range(20, 30)], ids=["of readers", "of senders"])
+async def test_the_few_of_another_kind_pass_a_newer_crowd(door, monkeypatch, readers):
+    monkeypatch.setattr(listener, "REFUSE_AFTER_S", 3600)
+    await door.connect(400, readers=readers)
+    await door.until_opened(400)
+    assert set(range(20, 30)) <= set(door.opened[:200])
 
 
 async def test_a_connection_that_has_waited_too_long_is_refused(door, monkeypatch):

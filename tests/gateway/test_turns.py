@@ -76,5 +76,5 @@ def test_credit_is_cut_by_a_standing_queue_shared_out_and_given_back():
         return credits.of("heavy"), credits.of("light")
 
     assert run(0, 2, 0.2) == (most, most)
-    assert run(2, 3, 0.6) == pytest.approx((3.5e6, 1.5e6), rel=0.05)
+    assert run(2, 3, 0.6) == pytest.approx((2.8e6, 1.2e6), rel=0.05)
     assert run(5, 4, 0.01) == (most, most)

@@ -36,7 +36,8 @@ CPU_S_PER_BYTE, REFUSAL_CPU_S = 20e-9, 30e-6
 HEAVY_BYTES, LIGHT_BYTES = 60_000, 1000
 CAPACITY = 1 / (CPU_S_PER_BYTE * HEAVY_BYTES)
 """In heavy requests a second."""
-LEADER_BYTES_PER_S = 500e6
+LEADER_BYTES_PER_S, SLOW_BYTES_PER_S = 500e6, 4e6
+SHORT_QUEUE_S = 0.6
 CALM_S, TROUBLE_S, RECOVERY_S = 1.0, 4.0, 2.0
 TROUBLES = "flood", "pipelines", "time-outs", "slow leader", "stall", "takeover"
 _EVENT = '{"id":"%d","type":"click","advertiser":"%s","campaign":"c","time":%d,"pad":"%s"}\n'
@@ -104,7 +105,7 @@ class World:
     def __init__(self, seed, descriptor):
         self.random, self.loop = random.Random(seed), asyncio.get_running_loop()
         self.leaders = self.network = self
-        self.worked_s = 0.0
+        self.worked_s = self.longest_lag_s = 0.0
         self.overload, self.fileno = Overload(), lambda: descriptor
         self.routes = [Leader(self, f"leader {number}") for number in range(PARTITIONS)]
         self.exchanges, self.written, self.connections = [], {}, itertools.count()
@@ -151,7 +152,8 @@ class World:
         while True:
             due = self.loop.time() + 0.1
             await asyncio.sleep(0.1)
-            self.overload.observe(self.loop.time() - due, self.loop.time())
+            self.overload.observe(lag_s := self.loop.time() - due, self.loop.time())
+            self.longest_lag_s = max(self.longest_lag_s, lag_s)
 
     async def send_lightly(self, origin):
         sender = self.connect(origin)
@@ -177,7 +179,7 @@ class World:
             origin = "elsewhere" if patience_s else origin
             floods = [(origin, depth, patience_s, None)] * (self.random.randint(400, 700) // depth)
         elif kind == "slow leader":
-            self.routes[0].rate, floods = 4e6, [(origin, 1, 0.25, 0)] * 30
+            self.routes[0].rate, floods = SLOW_BYTES_PER_S, [(origin, 1, 0.25, 0)] * 30
         elif kind == "stall":
             self.work(self.random.uniform(0.3, 2))
         else:
@@ -239,6 +241,8 @@ def _check(world, kind):
     refused = [each for each in everyone if each.status == 429]
     require(not any(each.number in world.written for each in refused), "P5: a refused event was written")
     require(all(each.wait_s < 1 for each in refused), "P5: a refusal came after more than a second")
+    require(not any(each.sent_at > ended + 1 for each in refused), "refusals outlasted the overload")
+    require(kind == "stall" or world.longest_lag_s < 0.25, "a turn held the loop", world.longest_lag_s)
     later = [each for each in everyone if each.sent_at > ended + RECOVERY_S]
     is_normal = all(each.status == 200 and each.wait_s < 0.1 for each in later) and world.overload.level is Level.NONE
     require(later and is_normal, "the overload did not end")
@@ -256,8 +260,15 @@ def _check(world, kind):
     light, heavy = ([each for each in settled if each.is_light == wanted] for wanted in (True, False))
     served = sum(each.status == 200 and each.wait_s < 1 for each in light)
     require(served >= 0.99 * len(light), "P5: light senders were not served", served, len(light))
+    require(not any(each.status == 429 for each in light), "P5: a light sender was refused")
     require(any(each.status == 429 for each in heavy), "P5: a flood was slowed, and never refused")
-    if kind != "slow leader":
+    if kind == "slow leader":
+        done = [each for each in everyone if each.status == 200 and each.partition == 0 and not each.is_light]
+        saved = sum(CALM_S + 1 < each.answered_at < ended for each in done)
+        require(saved * HEAVY_BYTES > 0.9 * SLOW_BYTES_PER_S * (TROUBLE_S - 1), "a slow leader was left idle", saved)
+        waits_s = [each.wait_s for each in heavy if each.status == 200]
+        require(max(waits_s) < SHORT_QUEUE_S, "a slow leader's queue stayed long", max(waits_s))
+    else:
         saved = sum(
             each.status == 200 and CALM_S + 1 < each.answered_at < ended for each in everyone if not each.is_light
         )

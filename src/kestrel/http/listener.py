@@ -23,6 +23,7 @@ _BACKLOG = 4096
 _ACCEPTED_AT_ONCE = 512
 _OPENED_PER_S, _FEWEST_OPENED = 2500, 16
 """Opening takes about a third of the loop's time at that rate, however long the loop's iterations are."""
+_Queue = deque[tuple[socket.socket, float]]
 _LINGERING = 32
 """Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
 
@@ -41,8 +42,8 @@ class Listener:
         self._new_protocol, self._tls, self._refusal = new_protocol, tls, refusal
         self._loop = asyncio.get_running_loop()
         self._sockets: list[socket.socket] = []
-        self._accepted: deque[tuple[socket.socket, float]] = deque()
-        self._refused: deque[tuple[socket.socket, float]] = deque()
+        self._readers, self._others, self._refused = _Queue(), _Queue(), _Queue()
+        """The first two take turns, so that a crowd of either can't shut the other out."""
         self._opening: set[asyncio.Task[None]] = set()
         self._next: asyncio.Handle | None = None
         self._opened_at = 0.0
@@ -66,7 +67,7 @@ class Listener:
             each.close()
         self._sockets = []
         self._release_spare()
-        for queue in self._accepted, self._refused:
+        for queue in self._readers, self._others, self._refused:
             while queue:
                 queue.pop()[0].close()
         for task in self._opening:
@@ -96,19 +97,21 @@ class Listener:
             if client.fileno() >= usable or self._spare is None:
                 self._refuse(client, "descriptors", now)
             else:
-                self._accepted.append((client, now))
+                is_crowded = self._readers or len(self._others) >= _FEWEST_OPENED
+                (self._readers if is_crowded and _asks_to_read(client) else self._others).append((client, now))
         if self._next is not None:
             self._next.cancel()
         self._open_some()
 
     def _open_some(self) -> None:
-        now, accepted = time.monotonic(), self._accepted
-        while accepted and accepted[0][1] < now - REFUSE_AFTER_S:
-            self._refuse(accepted.popleft()[0], "crowd", now)
+        now, queues = time.monotonic(), (self._readers, self._others)
+        for queue in queues:
+            while queue and queue[0][1] < now - REFUSE_AFTER_S:
+                self._refuse(queue.popleft()[0], "crowd", now)
         places = max(_FEWEST_OPENED, int(min(now - self._opened_at, 2 * TARGET_S) * _OPENED_PER_S))
-        is_standing, self._opened_at = len(accepted) > 2 * places, now
-        while accepted and places:
-            client, _ = accepted.pop()
+        is_standing, self._opened_at = sum(map(len, queues)) > 2 * places, now
+        while any(queues) and places:
+            client, _ = (queues[places % 2] or queues[1 - places % 2]).pop()
             if is_standing and _has_hung_up(client):
                 self._refuse(client, "crowd", now)
             else:
@@ -119,8 +122,8 @@ class Listener:
             self._close_refused()
         if self._spare is None and self._sockets:
             self._keep_spare()
-        is_busy = accepted or self._refused
-        self._next = self._loop.call_later(0 if accepted else TARGET_S, self._open_some) if is_busy else None
+        is_busy = any(queues) or self._refused
+        self._next = self._loop.call_later(0 if any(queues) else TARGET_S, self._open_some) if is_busy else None
 
     async def _open(self, client: socket.socket) -> None:
         patience_s = limits.SLOW_REQUEST_S if self._tls else None
@@ -157,6 +160,12 @@ class Listener:
         if spare is not None:
             os.close(spare)
         return spare is not None
+
+
+def _asks_to_read(client: socket.socket) -> bool:
+    with contextlib.suppress(OSError):
+        return client.recv(4, socket.MSG_PEEK | socket.MSG_DONTWAIT) == b"GET "
+    return False
 
 
 def _has_hung_up(client: socket.socket) -> bool:

@@ -14,8 +14,8 @@ from kestrel.overload import REFUSE_AFTER_S, Level
 
 REQUEST_WORK = 2 * limits.KIB
 """Work is counted in bytes of JSON. A request costs this much besides its body."""
-OVERDUE_S = 0.1
-"""Once events are being shed, a request that is passed over after this long gets only what is left of a short turn.
+OVERDUE_S, OVERDUE_SHARE = 0.1, 0.25
+"""Once events are being shed, a request that is passed over after this long only fills a turn up to this share.
 Otherwise senders that wait for each answer would all be slowed, and none would be told."""
 
 Arrival = tuple[Exchange, bytes]
@@ -43,23 +43,23 @@ class Admission:
     ) -> tuple[int, list[Arrival]]:
         """Decodes requests until their work reaches `room`. Returns that work, and the requests to refuse."""
         decode, work = self._decode, 0
-        ordinary, bulk = room
         if not (in_fair_order or self.has_waiting):
             for arrival in arrivals:
-                if work >= (bulk if len(arrival[1]) > BULK_BYTES else ordinary):
+                if work >= room[len(arrival[1]) > BULK_BYTES]:
                     self._add(arrival, now)
                     break
                 work += REQUEST_WORK + decode(*arrival)
         for arrival in arrivals:
             self._add(arrival, now)
-        while self._fresh and work < (bulk if len(self._fresh.peek()[1]) > BULK_BYTES else ordinary):
+        while self._fresh and work < room[len(self._fresh.peek()[1]) > BULK_BYTES]:
             arrival = self._fresh.take()
             if self._overdue and arrival[0].head.sender.connection in self._overdue_by_connection:
                 self._put_off(arrival, self._overdue[-1][1])  # It must not pass an earlier request of its connection.
             else:
                 self._waiting_bytes -= len(arrival[1])
                 work += REQUEST_WORK + decode(*arrival)
-        while self._overdue and work < (bulk if level is not Level.EVENTS else bulk / 4):
+        share = OVERDUE_SHARE if level is Level.EVENTS else 1
+        while self._overdue and work < share * room[len(self._overdue[0][0][1]) > BULK_BYTES]:
             work += REQUEST_WORK + decode(*self._take_overdue())
         patience_s = -1 if self._is_full else OVERDUE_S if work and level is Level.EVENTS else REFUSE_AFTER_S
         for arrival, arrived in self._fresh.older_than(now - patience_s):

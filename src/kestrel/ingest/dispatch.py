@@ -22,7 +22,7 @@ from kestrel.times import TICK_S
 INFLIGHT_BYTES = 4 * limits.MIB
 """For each partition. What is held back can still be refused cleanly, and won't swamp a new leader."""
 OVERDRAFT_PER_S = 0.5
-"""Of the credit, which is half a second of work. So the lightest senders keep a quarter of a slow leader."""
+"""Of the credit, which is 0.4 s of work. So the lightest senders keep a fifth of a slow leader."""
 _HANDOVER_S = 0.1
 """A leader that hands over in good order answers within this, so there is no need to send again."""
 _CUT_OFF_DEADLINE_S = 0.3

@@ -129,10 +129,8 @@ class Ingest:
             self._next_turn.cancel()
         if (at_once or self._next_turn is None) and not self._stopped:
             wait_s = 0.0 if at_once else self._linger.wait_s(time.time())
-            self._due_at, self._next_turn = (
-                self._clock() + wait_s,
-                asyncio.get_running_loop().call_later(wait_s, self._turn),
-            )
+            self._next_turn = asyncio.get_running_loop().call_later(wait_s, self._turn)
+            self._due_at = self._clock() + wait_s
             if wait_s:
                 self._watch(False)
 
@@ -164,7 +162,7 @@ class Ingest:
             self._plan_turn(at_once=is_behind)
         else:
             self._watch(True)
-            self._plan_review()
+        self._plan_review()
 
     def _send_turn(self, now: float) -> None:
         """Leaders wait for the gateways that linger, so those tell them of an empty turn too."""
@@ -233,8 +231,6 @@ class Ingest:
             if self._admission.has_waiting:
                 self._plan_turn(at_once=not self._inflight)
         for group in [group for group, began in self._groups.items() if not group.unsettled or began < partly_before]:
-            if group not in self._groups:  # An answer can let a pipelined request in, which may have come here first.
-                continue
             if not group.unsettled:
                 metrics.ACKNOWLEDGE_SECONDS.observe(self._clock() - self._groups.pop(group))
             saved, answers, others = group.take_answers()
@@ -245,8 +241,9 @@ class Ingest:
     # What waits for longer than a turn
 
     def _plan_review(self) -> None:
-        """While turns keep coming they do the review, and no timer need wake the process for it."""
-        if self._watching and self._next_review is None and (self._groups or self._admission.has_waiting):
+        """Planned turns do the review, so no timer need wake the process unless the answers are falling behind."""
+        is_needed = len(self._groups) > 2 or (self._watching and (self._groups or self._admission.has_waiting))
+        if is_needed and self._next_review is None and not self._stopped:
             self._next_review = asyncio.get_running_loop().call_later(_REVIEW_S, self._review_again)
 
     def _review_again(self) -> None:

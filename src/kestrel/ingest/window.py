@@ -15,14 +15,14 @@ LEAST_WORK = 3 * MIB
 """With less, the fixed cost of turns would take the CPU, and the window would shrink without end."""
 BULK_BYTES, BULK_SHARE = 64 * KIB, 1 / 3
 """A larger body is a backlog or an import. It gets in only below this share of the window, and has no minimum."""
-MOST_IN_A_TURN = 8 * MIB
+MOST_IN_A_TURN = 6 * MIB
 _OPENING = 8
 """The window is divided by this power of the share of its time in which the node has work."""
 MEMORY_S = 0.5
 
 
 class Room(NamedTuple):
-    """The work that a turn may take."""
+    """The work that a turn may take, indexed by whether the next request is bulk."""
 
     ordinary: float
     bulk: float

@@ -8,8 +8,8 @@ import math
 
 from kestrel import limits
 
-INTERVAL_S = 0.5
-TARGET_S = INTERVAL_S / 2
+INTERVAL_S = 0.4
+TARGET_S = 0.25
 LEAST_BYTES = 256 * limits.KIB
 MOST_GROWTH = 1.125
 """In an interval of a standing queue. One large batch can make an interval look far better than the leader is."""
@@ -19,7 +19,7 @@ class Credits:
     def __init__(self) -> None:
         self._saved: dict[str, int] = {}
         """Bytes by gateway, in this interval."""
-        self._shortest_wait_s = math.inf
+        self._shortest_wait_s, self._byte_seconds = math.inf, 0.0
         self._began = -math.inf
         self._granted: dict[str, int] = {}
         self._default = limits.QUEUED_BYTES_PER_PARTITION
@@ -29,6 +29,7 @@ class Credits:
         if now >= self._began + INTERVAL_S:
             self._review(now)
         self._saved[gateway] = self._saved.get(gateway, 0) + size
+        self._byte_seconds += size * wait_s
         if wait_s < self._shortest_wait_s:
             self._shortest_wait_s = wait_s
 
@@ -40,11 +41,13 @@ class Credits:
         most, calm = limits.QUEUED_BYTES_PER_PARTITION, 2 ** min(16, (now - self._began) / INTERVAL_S)
         granted = {name: int(calm * credit) for name, credit in self._granted.items() if calm * credit < most}
         default = int(min(most, calm * self._default))
-        if self._saved and self._shortest_wait_s > TARGET_S:
+        total = sum(self._saved.values())
+        # One short wait shows that no queue stands. But under a cut, it may only have come between two large batches.
+        if total and (self._byte_seconds / total if self._granted else self._shortest_wait_s) > TARGET_S:
             # Halfway between a gateway's own rate and an equal share: light ones get room to grow, and little is idle.
-            equal, scale = sum(self._saved.values()) / len(self._saved), INTERVAL_S / (now - self._began) / 2
+            equal, scale = total / len(self._saved), INTERVAL_S / (now - self._began) / 2
             for name, own in self._saved.items():
                 granted[name] = max(LEAST_BYTES, int(min((own + equal) * scale, MOST_GROWTH * self.of(name))))
             default = max(LEAST_BYTES, int(equal * scale))
         self._granted, self._default = granted, default
-        self._saved, self._shortest_wait_s, self._began = {}, math.inf, now
+        self._saved, self._shortest_wait_s, self._byte_seconds, self._began = {}, math.inf, 0.0, now
