@@ -29,12 +29,12 @@ class Read:
 @pytest.mark.parametrize(("shedding", "quantum"), [(False, QUANTUM), (True, int(SHEDDING_PER_S * TICK_S))])
 def test_a_flood_delays_only_itself_and_is_refused_in_time_and_the_overload_ends(shedding, quantum):
     admission, outcomes, totals, slowest = Admission(), [], Counter(), Counter()
-    admission.round(shedding, 0)
+    admission.round(shedding, 0, 0)
     for tick in range(120):
         now = tick * TICK_S
         for advertiser in ["flood"] * 3 * quantum + [f"light{tick % 20}"] if tick < 100 else ():
             admission.offer(Read(advertiser, outcomes, now), now)
-        waits = admission.round(shedding, now)
+        waits = admission.round(shedding, 0, now)
         for read, outcome in outcomes:
             totals[key := (read.advertiser[:5], outcome)] += 1
             slowest[key] = max(slowest[key], now - read.offered)

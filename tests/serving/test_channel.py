@@ -4,9 +4,9 @@ import asyncio
 import json
 import pickle
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Coroutine
 from copy import deepcopy
-from itertools import count
+from itertools import count, pairwise
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -16,8 +16,10 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from kestrel.errors import Overloaded
+from kestrel.names import partition_of
 from kestrel.overload import Level
 from kestrel.serving import calendar, direct, publish, stream, tops
+from kestrel.serving.poll import Poll
 from kestrel.serving.reads import FEW_STREAMS
 from kestrel.serving.windows import Query
 from kestrel.settings import MINUTE_MS
@@ -256,6 +258,13 @@ async def test_a_large_answer_is_one_snapshot_although_its_minutes_are_copied_in
     assert clicks(answer) == clicks_at[answer["cursor"]] > 3
 
 
+def on_virtual_clock(story: Coroutine[Any, Any, Any], monkeypatch: pytest.MonkeyPatch) -> Any:
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        for clock in "time.monotonic", "time.time":
+            monkeypatch.setattr(clock, runner.get_loop().time)
+        return runner.run(story)
+
+
 def test_streams_slow_gradually_while_reads_are_shed_and_are_back_to_normal_within_seconds(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -270,8 +279,46 @@ def test_streams_slow_gradually_while_reads_are_shed_and_are_back_to_normal_with
             assert len(site.messages()) > 26
             return updates
 
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
-        for clock in "time.monotonic", "time.time":
-            monkeypatch.setattr(clock, runner.get_loop().time)
-        normal, slowing, _, slowest, _, recovered = runner.run(story())
+    normal, slowing, _, slowest, _, recovered = on_virtual_clock(story(), monkeypatch)
     assert (19 <= normal <= 21, 11 < slowing < 18, slowest, recovered) == (True, True, 5, 20)
+
+
+def test_one_frozen_leader_slows_no_other_partitions_streams_or_polls(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story() -> None:
+        with running_site(tmp_path) as site:
+            site.view.settings, site.leader_of = replace(site.view.settings, partitions=2), "n{}".format
+            names = {partition_of(name, 2): name for name in map("a{}".format, range(2, 12))}
+            await site.open_stream(names[0], Reader())
+            await site.open_stream(names[1])
+            await asyncio.sleep(1)  # The first interval stretches to meet a tick.
+            site.frozen, began = {"n0"}, time.monotonic()
+            stuck = asyncio.gather(*(site.poll(names[0]) for _ in range(20)))
+            for sent in count(1):
+                before, site.received = time.monotonic(), b""
+                site.send(f"e{sent}", names[1])
+                assert clicks(await site.poll(names[1])) >= sent and time.monotonic() - before < 0.06
+                await site.until(lambda: any(map(clicks, site.messages())))
+                assert time.monotonic() - before < 0.17
+                if before > began + 12:
+                    break
+            assert {problem["status"] for problem in await stuck} == {503}
+
+    on_virtual_clock(story(), monkeypatch)
+
+
+async def test_the_loop_has_turns_for_other_work_while_a_flood_is_answered(site: Site) -> None:
+    await site.poll()
+    question, answered = (
+        site.reads.question(request(advertiser="a1", from_=START * MINUTE_MS, to=(START + 1) * MINUTE_MS)),
+        [],
+    )
+    for _ in range(2000):
+        site.reads.offer(Poll(question, None, answered.append, print))
+    seen = [0]
+    while seen[-1] < 2000:
+        await asyncio.sleep(0)
+        seen.append(len(answered))
+    assert {response.status for response in answered} == {200}
+    assert max(after - before for before, after in pairwise(seen)) <= 64

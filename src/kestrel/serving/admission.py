@@ -49,10 +49,13 @@ class Admission:
         read.begin()
         return True
 
-    def round(self, shedding: bool, now: float) -> bool:
-        """Begins the reads of the lightest advertisers, and refuses those that are overdue. Returns if any wait."""
+    def round(self, shedding: bool, unfinished: int, now: float) -> bool:
+        """Begins the reads of the lightest advertisers, and refuses those that are overdue. Returns if any wait.
+
+        `unfinished` is the cost of the reads that were begun earlier, and now wait only for the process.
+        """
         earned = self._room + SHEDDING_PER_S * (now - self._filled_at) if shedding else QUANTUM
-        self._room, self._filled_at, waiting = min(earned, QUANTUM), now, self._waiting
+        self._room, self._filled_at, waiting = min(earned, QUANTUM - unfinished), now, self._waiting
         while waiting and self._room > 0:
             self._room -= (read := waiting.take()).cost
             read.begin()

@@ -2,14 +2,15 @@
 
 from __future__ import annotations
 
+import asyncio
 import time
+from collections import deque
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from kestrel.errors import Invalid, KestrelError
 from kestrel.serving import source
-from kestrel.serving.admission import QUANTUM
 from kestrel.serving.cache import Cache, Effects, View
 from kestrel.serving.channel import Channel, Memory
 from kestrel.serving.host import Asker
@@ -20,6 +21,8 @@ from kestrel.serving.render import Moment
 STALE_S = 2.0
 """After this long, a poll with a cursor gets what the cache has."""
 LOAD_PATIENCE_S = 5.0
+_AT_ONCE = 64
+"""So many small polls are answered in one turn of the loop."""
 _NOTE_EVERY_S = 5.0
 _NAMED_ADVERTISERS = 100
 """A cache with more hears of everyone's changes, rather than name its own in every fetch."""
@@ -33,6 +36,8 @@ class PollChannel(Channel):
         """They arrived before the fetch that is under way."""
         self._confirmed: list[Poll] = []
         """The cache is new enough for them, and lacks provisional windows."""
+        self.ready: deque[Poll] = deque()
+        """The cache is new enough for these too. They wait only for this process."""
         self._loading: dict[View, list[Poll]] = {}
         self._loaded_at = 0.0
         self._exact = self._loader(False, 1000)
@@ -94,18 +99,22 @@ class PollChannel(Channel):
             passed = [poll for poll in waiting if poll.after is not None and poll.after <= position]
             self._checking = [poll for poll in waiting if poll.after is None or poll.after > position]
         polls, self._confirmed = self._confirmed + passed, []
-        self._answer(polls, cache)
+        self._answer(polls)
 
-    def _answer(self, polls: list[Poll], cache: Cache) -> None:
-        room = 2 * QUANTUM
-        for poll in polls:
-            if room < 0:  # Their sizes were not known when they were admitted.
-                self._confirmed.append(poll)
-                self._wake()
-            elif poll.answer(cache, cache.moment):
-                room -= poll.question.cost
-            else:
+    def _answer(self, polls: list[Poll]) -> None:
+        is_scheduled = bool(self.ready)
+        self.ready += polls
+        if not is_scheduled:
+            self._answer_ready()
+
+    def _answer_ready(self) -> None:
+        room = _AT_ONCE
+        while self.ready and room > 0 and (cache := self._cache) is not None:
+            if not (poll := self.ready.popleft()).answer(cache, cache.moment):
                 self._fill(poll, cache)
+            room -= poll.question.cost
+        if self.ready:
+            asyncio.get_running_loop().call_soon(self._answer_ready)
 
     def _fill(self, poll: Poll, cache: Cache) -> None:
         view, minutes = cache.view(poll.subject), poll.minutes
@@ -125,14 +134,15 @@ class PollChannel(Channel):
             polls = self._loading.pop(view, [])
             if error is None:
                 self._loaded_at = time.monotonic() if view.counts else self._loaded_at
-                self._answer(polls, cache)
+                self._answer(polls)
                 continue
             view.large = view.large or isinstance(error, Invalid)
             for poll in polls:
                 poll.pass_on()
 
     def _start_over(self, lost: int) -> None:
-        self._confirmed += [poll for polls in self._loading.values() for poll in polls]
+        self._confirmed += [*self.ready, *(poll for polls in self._loading.values() for poll in polls)]
+        self.ready.clear()
         self._loading = {}
 
     def _review(self, now: float, update: bool) -> bool:
@@ -146,7 +156,7 @@ class PollChannel(Channel):
         for view in [view for view, polls in stuck.items() if now > polls[0].arrived + LOAD_PATIENCE_S]:
             for poll in self._loading.pop(view):
                 poll.pass_on()
-        return bool(self._arrived or self._checking or self._confirmed or self._loading)
+        return bool(self._arrived or self._checking or self._confirmed or self._loading or self.ready)
 
     def _give_up(self, poll: Poll, now: float) -> None:
         cache = self._cache

@@ -58,7 +58,7 @@ class Reads:
         """By partition, and whether it stands by for streams that resume while the usual one is stalled."""
         self._memory, self._admission, self._tops = Memory(cache_bytes), Admission(), Tops(host)
         self.rounds = rounds = Rounds(host)
-        rounds.before.append(lambda now: self._admission.round(rounds.machine >= Level.READS, now))
+        rounds.before.append(self._admit_waiting)
         rounds.overload.watch(self._admission.wait_s)
         host.spawn(rounds.run())
         host.spawn(self._tops.run())
@@ -138,6 +138,10 @@ class Reads:
     def end_streams(self, error: KestrelError) -> None:
         for channel in self._streams.values():
             channel.end_all(error)
+
+    def _admit_waiting(self, now: float) -> bool:
+        unfinished = sum(poll.cost for channel in self._polls.values() for poll in channel.ready)
+        return self._admission.round(self.rounds.machine >= Level.READS, unfinished, now)
 
     async def _admit(self, advertiser: str, cost: int = LONG_READ) -> None:
         self.offer(ticket := _Ticket(advertiser, cost))

@@ -8,6 +8,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 
+from kestrel import metrics
 from kestrel.errors import KestrelError, NotLeader, Unconfirmed, Unreachable
 from kestrel.overload import Level, Overload
 from kestrel.serving import source
@@ -28,6 +29,8 @@ _EARLY_S = 0.004
 DOUBT_S = 0.25
 """After this long without an answer, the replicas are asked who leads, and to stand in for readers with a cursor."""
 FETCH_TIMEOUT_S = 10.0
+
+_WAITS = metrics.histogram("feed_wait_seconds", "How long a sample of fetches, and then their writes, took.", "stage")
 
 
 def _until(period_s: float) -> float:
@@ -122,6 +125,7 @@ class Rounds:
             pass
         except KestrelError as error:
             outcomes = [error] * len(batch)
+        answered = time.monotonic()
         for (channel, fetch), outcome in zip(batch.items(), outcomes, strict=True):
             if self._asked.get(channel, ("", None))[1] is not fetch:
                 continue
@@ -134,6 +138,9 @@ class Rounds:
                 channel.refuse(outcome)
             self._host.leaders.doubt(channel.partition)
             self._wake_in(TICK_S / 2)
+        if metrics.is_sampled():
+            _WAITS.labels("fetch").observe(answered - sent)
+            _WAITS.labels("write").observe(time.monotonic() - answered)
 
     async def _ask_replicas(self, channel: Channel, fetch: Fetch, cursor: int) -> None:
         with contextlib.suppress(KestrelError):
