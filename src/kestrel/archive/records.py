@@ -1,7 +1,6 @@
 """Records on their way into an archive: in its compact columns, so that reordering them moves few bytes."""
 
 from functools import cached_property
-from itertools import accumulate
 from typing import Any
 
 import numpy as np
@@ -29,7 +28,7 @@ _NUMBERS: dict[str, DTypeLike] = {
     **dict.fromkeys(("click", "duplicate"), np.bool_),
     **dict.fromkeys(schema.PACKED, np.bool_),  # Whether the field was packed.
 }
-"""The columns of a fixed width. Wide integers come first, so that all are aligned."""
+"""The columns of a fixed width."""
 
 
 class Packer:
@@ -161,13 +160,8 @@ def _code(coder: _kernels.Coder, text: Text, out: NDArray[np.int32]) -> None:
 
 
 def _allocate(count: int) -> dict[str, NDArray[Any]]:
-    """In one piece, for which NumPy asks for huge pages. Faulting in small ones was a sixth of a step."""
-    ends = [0, *accumulate(count * np.dtype(kind).itemsize for kind in _NUMBERS.values())]
-    memory = np.empty(ends[-1], np.uint8)
-    return {
-        name: np.frombuffer(memory.data, kind, count, at)
-        for (name, kind), at in zip(_NUMBERS.items(), ends, strict=False)
-    }
+    """Each column by itself. One piece of 50 MB would seldom fit the gaps that earlier steps left in the heap."""
+    return {name: np.empty(count, kind) for name, kind in _NUMBERS.items()}
 
 
 def _text_array(count: int, bounds: bytes, data: bytes) -> pa.Array:

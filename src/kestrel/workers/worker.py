@@ -12,6 +12,10 @@ from functools import partial
 from pathlib import Path
 from typing import IO, Any
 
+if __name__ == "__main__":
+    # Arrow's Parquet writer ignores `set_memory_pool`, and its own allocator would keep 30 MB in each process.
+    os.environ.setdefault("ARROW_DEFAULT_MEMORY_POOL", "system")
+
 import pyarrow as pa
 
 from kestrel.archive.lists import read_list
@@ -106,7 +110,7 @@ def _take_lane(lane: str) -> None:
     os.nice(NICENESS[lane])
     if lane in IDLE_LANES:
         become_idle()
-    if lane in ("step", "recount", "compact", *IDLE_LANES):
+    if lane in ("step", "recount", "compact", "audit", *IDLE_LANES):
         keep_freed_memory()
     pa.set_cpu_count(1)
     pa.set_io_thread_count(1)
