@@ -168,6 +168,20 @@ async def test_all_jobs_sent_to_a_process_fail_with_it(pool):
     assert await pool.run("read", echo, 7) == 7
 
 
+def write(store, fails):
+    store.new(0, ".parquet")[1].write_bytes(b"records")
+    if fails:
+        raise OSError(errno.EIO, "Input/output error")
+
+
+async def test_a_failed_job_leaves_no_files_and_takes_none_of_an_earlier_one(pool):
+    await pool.run("step", write, False)
+    kept = pool.node.files.store.names(0)
+    with pytest.raises(Unavailable, match="Input/output error"):
+        await pool.run("step", write, True)
+    assert pool.node.files.store.names(0) == kept != set()
+
+
 def spin(store, begun):
     begun.touch()
     while True:

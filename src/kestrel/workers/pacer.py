@@ -48,6 +48,10 @@ class Pace(Enum):
 
 
 def _fixed_rate(setting: str) -> float | None:
+    """`off` made a replay 1.6 times as fast on slow disks, and doubled the freshness p99; use it with no live load.
+
+    A fixed rate is for keeping within a quota, since it suits only one disk and load. See `journal/pacing.md`.
+    """
     if setting == "adaptive":
         return None
     try:

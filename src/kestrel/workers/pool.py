@@ -102,7 +102,7 @@ class _Process:
 
     async def _listen(self) -> None:
         try:
-            with contextlib.suppress(OSError, asyncio.IncompleteReadError):
+            with contextlib.suppress(OSError, MemoryError, asyncio.IncompleteReadError):
                 while True:
                     reply = await wire.receive(self._answers)
                     self.has_answered, self._signs, self.used = True, (), time.monotonic()

@@ -29,7 +29,7 @@ def can_return_from_idle(child: Child) -> bool:
 async def on_spare_cores(child: Child, can_wait: Callable[[], bool]) -> AsyncIterator[None]:
     """For a while, Linux treats the child's core as free: live work is woken there, and takes it at once.
 
-    At any ordinary priority, live work would queue behind it. See `journal/cost-of-steps.md`.
+    At any ordinary priority, live work would queue behind it. See `journal/pacing-by-one-signal.md`.
     """
 
     async def watch() -> None:

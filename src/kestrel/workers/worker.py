@@ -18,6 +18,7 @@ if __name__ == "__main__":
 
 import pyarrow as pa
 
+from kestrel.archive.index import index_name
 from kestrel.archive.lists import read_list
 from kestrel.counting.lists import read_lists_with
 from kestrel.errors import JobFailed, KestrelError, Unavailable
@@ -61,7 +62,30 @@ class _Stopped(BaseException):
     """Unwinds a job whose client has left, as KeyboardInterrupt would."""
 
 
-class ColdStore(WritebackStore):
+class JobStore(WritebackStore):
+    """Knows which files the present job has begun."""
+
+    def __init__(self, root: str) -> None:
+        super().__init__(root)
+        self._names: list[str] = []
+
+    def new(self, partition: int, suffix: str) -> tuple[str, Path]:
+        name, path = super().new(partition, suffix)
+        self._names.append(name)
+        return name, path
+
+    def discard_output(self) -> None:
+        """Of a failed job. Nobody has heard of its files, and each retry would add more until they are collected."""
+        for name in *self._names, *map(index_name, self._names):
+            with contextlib.suppress(OSError):
+                self.path(name).unlink()
+
+    def end_job(self) -> None:
+        super().end_job()
+        self._names.clear()
+
+
+class ColdStore(JobStore):
     """Keeps what a job reads out of the page cache, so that history doesn't push out what live work needs."""
 
     def __init__(self, root: str) -> None:
@@ -148,13 +172,16 @@ def main(root: str, requests: str) -> None:
 
 
 def _serve(lane: str, root: str, jobs: IO[bytes], replies: IO[bytes]) -> None:
-    store = ColdStore(root) if lane in IDLE_LANES else WritebackStore(root)
+    store = ColdStore(root) if lane in IDLE_LANES else JobStore(root)
     if lane == "step":
         store.ranges = RangeCache(STEP_CACHE_BYTES, waits=False)
     read_lists_with(partial(read_list, store))
     while job := wire.read(jobs):
-        replies.writelines(wire.pack(_run(store, job)))
-        del job
+        succeeded, value = _run(store, job)
+        if not succeeded:
+            store.discard_output()
+        replies.writelines(wire.pack((succeeded, value)))
+        del job, value
         replies.flush()
         store.end_job()
         if lane == "compact":
