@@ -40,15 +40,19 @@ def milliseconds(times: Histogram) -> str:
 
 
 def describe(figures: dict) -> str:
-    if not figures["ok"]:
-        raise KestrelError(f"NO SCORE: {figures['failures'][0]}")
     answers, polls = figures["acknowledgement_ms"], figures.get("dashboards")
     text = (
         f"{figures['saved_per_s']} of {figures['offered_per_s']} saved a second, {figures['refused_percent']:.1f}% "
         f"refused, acknowledged p50 {answers['p50']} ms, p99 {answers['p99']} ms, "
-        f"freshness p99 {figures['freshness_ms']['p99']} ms, generator late {figures['generator']['lag_p99_ms']} ms"
+        f"generator late {figures['generator']['lag_p99_ms']} ms"
     )
-    return text + (", polls a second {answered_per_s}, in all {refused} refused".format(**polls) if polls else "")
+    if polls:
+        text += ", {answered_per_s} polls answered a second, in all {refused} refused and {failed} failed".format(
+            **polls
+        )
+    if not figures["ok"]:
+        raise KestrelError(f"NO SCORE: {figures['failures'][0]}; {text}")
+    return f"{text}, freshness p99 {figures['freshness_ms']['p99']} ms"
 
 
 async def until(moment: float, *jobs: Coroutine) -> None:
@@ -83,8 +87,8 @@ def light_report(tries: list[tuple[float, float]], ended: float) -> str:
 
 
 async def standard(args: argparse.Namespace) -> None:
-    """The standard load on six nodes."""
-    async with rig(args, nodes=6) as running:
+    """The standard load, or the one that --flags give, on --nodes and --cores."""
+    async with rig(args, args.nodes, args.cores) as running:
         figures = await running.bench(args.flags)
     cores = " ".join(f"{kind} {used:.2f}" for kind, used in figures["cores"].items() if used >= 0.01)
     print(f"seed {figures['seed']}: {describe(figures)}; cores: {cores}; replay: {figures['replay']}")
@@ -275,7 +279,7 @@ async def large_streams(args: argparse.Namespace) -> None:
 
 
 async def readers(args: argparse.Namespace) -> None:
-    """Three cores and 100,000 events a second, without and then with busy dashboards. The load needs five more."""
+    """Three cores and 100,000 events a second, without and then with busy dashboards. The load needs ten more."""
     slowest = []
     for name, flags in ("alone", "--streams 500"), ("beside busy dashboards", "--dashboards spread"):
         async with rig(args, nodes=3, cores=3) as running:
@@ -317,6 +321,8 @@ def main() -> None:
     )
     parser.add_argument("loads", nargs="+", choices=list(LOADS))
     parser.add_argument("--flags", default="", help="for `kestrel bench`, with the load `standard`")
+    parser.add_argument("--nodes", type=int, default=6, help="likewise")
+    parser.add_argument("--cores", type=int, default=0, help="likewise (default: all, shared with the senders)")
     parser.add_argument("--capacity", type=int, default=0, help="events a second, with the load `overload`")
     rigs.add_flags(parser)
     args, failed = parser.parse_args(), False
