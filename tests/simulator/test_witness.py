@@ -141,8 +141,12 @@ def test_with_one_node_dead_the_other_two_can_be_restarted_cleanly(dead):
             await asyncio.sleep(1)
             world.start(name)
             await asyncio.sleep(0.1)
-        # Other clients may keep asking the dead node, whose last route names itself, for longer than this limit.
-        with patch("tests.simulator.clients.believed_leader", lambda world, number: world.routes[number].leader):
+
+        def by_a_living_node(world, number):
+            """The dead node's last route may name itself, and a client can draw that for longer than the limit."""
+            return world.processes[world.random.choice(nodes)].view.routes[number].leader
+
+        with patch("tests.simulator.clients.believed_leader", by_a_living_node):
             async with asyncio.timeout(10):
                 await scene.send("c")
         assert (await scene.window())[2] == 3

@@ -44,7 +44,7 @@ _SQLITE = "meta.sqlite"
 _STOP_S = 4.0
 _REPAIRS_AFTER_S = 5.0
 _EXPLAIN_EVERY_S = 15.0
-_FOLLOW_SECRET_S = 0.25
+_TEND_EVERY_S = 0.25
 
 
 class Setup(Struct, frozen=True):
@@ -62,13 +62,9 @@ class _Admin:
     def __init__(self, path: Path, secret: str, ports: list[int]) -> None:
         self.token = Tokens(secret).mint(Kind.ADMIN)
         self._path, self._secret, self._ports = path, secret, ports
-        self._look_at = 0.0
 
     def follow_rotation(self) -> bool:
         """Returns whether the token has changed."""
-        if time.monotonic() < self._look_at:
-            return False
-        self._look_at = time.monotonic() + _FOLLOW_SECRET_S
         with contextlib.suppress(Invalid):
             if (secret := read_secrets(self._path)[-1]) != self._secret:
                 token = Tokens(secret).mint(Kind.ADMIN)
@@ -128,7 +124,7 @@ def run(args: argparse.Namespace) -> int:
                 if supervisor.tend(restart=not args.no_restart) | admin.follow_rotation():
                     with contextlib.suppress(OSError):
                         _write_listing(folder, children, ports, admin.token)
-                time.sleep(0.05)
+                supervisor.sleep(_TEND_EVERY_S)
     return 0
 
 

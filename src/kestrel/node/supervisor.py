@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import signal
 import subprocess
 import sys
@@ -70,6 +71,9 @@ class Supervisor:
             # Under nohup, hang-ups stay ignored.
             if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:
                 signal.signal(number, self._ask_to_stop)
+        self._signals = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        signal.set_wakeup_fd(self._signals[1], warn_on_full_buffer=False)
         return self
 
     def __exit__(self, kind: object, error: object, traceback: TracebackType | None) -> None:
@@ -83,6 +87,14 @@ class Supervisor:
             time.sleep(0.02)
         for child in running:
             _bury(child)
+        signal.set_wakeup_fd(-1)
+        for descriptor in self._signals:
+            os.close(descriptor)
+
+    def sleep(self, seconds: float) -> None:
+        """Ends early when a child dies, or a signal asks to stop."""
+        if select.select(self._signals[:1], [], [], seconds)[0]:
+            os.read(self._signals[0], 4096)
 
     def start(self, child: Child) -> None:
         with open(child.log, "ab") if child.log else contextlib.nullcontext() as log:

@@ -112,6 +112,9 @@ class PartitionLog:
     def read(self, position: int, max_bytes: int) -> list[Entry]:
         if position > self.last:
             return []
+        # Nearly every read is for the newest entry.
+        if self._slots and (newest := self._slots[-1].entry) and newest.position == position:
+            return [newest]
         slots, end = self._slots, self._index_after(position - 1)
         start, size = end, 0
         while end < len(slots) and (end == start or size + slots[end].size <= max_bytes):
