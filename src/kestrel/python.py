@@ -1,12 +1,15 @@
 """How one of Kestrel's processes starts another, or threads."""
 
 import contextlib
+import mmap
 import subprocess
 import sys
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+
+_THREAD_BYTES = 16 << 20
 
 children: set[int] = set()
 """The ids of the processes that work for this one."""
@@ -32,8 +35,14 @@ def end_child(child: subprocess.Popen[bytes]) -> None:
     """Kills it, and reaps it without holding up the caller."""
     children.discard(child.pid)
     child.kill()
-    with contextlib.suppress(RuntimeError):  # With no thread to be had, the next `Popen` reaps it.
-        threading.Thread(target=child.wait, daemon=True).start()
+    _try_to_start(threading.Thread(target=child.wait, daemon=True).start)  # Or else the next `Popen` reaps it.
+
+
+def _try_to_start(start_thread: Callable[[], None]) -> None:
+    """`Thread.start` waits for ever for a thread that finds no memory for its first frame, so room is checked first."""
+    with contextlib.suppress(OSError, RuntimeError):
+        mmap.mmap(-1, _THREAD_BYTES, mmap.MAP_PRIVATE).close()
+        start_thread()
 
 
 class Threads(ThreadPoolExecutor):
@@ -44,8 +53,8 @@ class Threads(ThreadPoolExecutor):
         super()._adjust_thread_count()
 
     def _adjust_thread_count(self) -> None:
-        with contextlib.suppress(RuntimeError):
-            super()._adjust_thread_count()
+        if not self._idle_semaphore.acquire(timeout=0) and len(self._threads) < self._max_workers:
+            _try_to_start(super()._adjust_thread_count)
 
 
 def cpu_s(pid: int) -> float:

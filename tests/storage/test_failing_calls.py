@@ -187,3 +187,11 @@ def test_a_failed_sync_ends_all_nodes_and_loses_nothing(scene, kind, error):
     scene.heal()
     cluster.restart(0, 1, 2)
     scene.check_whole()
+
+
+def test_a_node_that_hangs_while_it_stops_is_ended(scene):
+    scene.fail([0], "hang", "ENOMEM")
+    scene.cluster.terminate(0)
+    scene.heal()
+    scene.cluster.restart(0)
+    scene.check_whole()

@@ -2,7 +2,10 @@
 
 import contextlib
 import errno
+import mmap
 import os
+import subprocess
+import sys
 import threading
 from pathlib import Path
 from unittest.mock import AsyncMock
@@ -238,3 +241,20 @@ def test_a_pool_that_gets_no_more_threads_uses_those_that_it_has(monkeypatch):
         jobs = [pool.submit(submitted.wait, 60) for _ in range(3)]
         submitted.set()
         assert [job.result() for job in jobs] == [True] * 3
+
+
+def test_no_thread_is_started_without_memory_for_it():
+    with Threads(4, "test") as pool, failing((mmap, "mmap"), errno.ENOMEM):
+        submitted = threading.Event()
+        jobs = [pool.submit(lambda: submitted.wait(60) and threading.get_ident()) for _ in range(3)]
+        submitted.set()
+        assert len({job.result() for job in jobs}) == 1
+
+
+def test_a_node_can_make_tables_with_no_descriptor_left():
+    code = """
+import resource, kestrel.node.node, numpy, pyarrow
+resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+print(len(pyarrow.DictionaryArray.from_arrays(numpy.zeros(2, "i4"), pyarrow.array(["a"]))))
+"""
+    assert subprocess.run([sys.executable, "-c", code], capture_output=True, text=True).stdout == "2\n"

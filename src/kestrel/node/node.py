@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import signal
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 from typing import Any, TypeVar
+
+import numpy.ma  # noqa: F401  # Arrow would import it while applying an entry, when no descriptor may be left.
 
 from kestrel import dashboard, limits, resources
 from kestrel.archive.lists import read_list
@@ -64,6 +67,8 @@ T = TypeVar("T")
 UNSYNCED_BYTES = 256 * limits.MIB
 SLOW_SYNC_S = 2.0
 WENT_BACK_S = 1.0
+LONGEST_STOP_S = 30
+"""Stopping can hang when memory has run out. SIGALRM then ends the process, so that its supervisor restarts it."""
 RECOVERY_S = 30.0
 """A node counts as ailing for this long after trouble, so that leadership doesn't swing back and forth."""
 
@@ -256,6 +261,7 @@ async def run_node(config: NodeConfig) -> None:
         await view.start(config)
         node = Node(config, view, await open_log(config, view, certificates), certificates)
         cleanup.push_async_callback(node.stop)
+        cleanup.callback(signal.alarm, LONGEST_STOP_S)
         require_known_terms(view.routes, node.wal)
         fail_on_callback_errors(asyncio.get_running_loop(), node.fail)
         await node.start()

@@ -9,6 +9,7 @@ import os
 import socket
 import sys
 import threading
+import time
 
 AUDITED = {
     "open": ("open", "sqlite3.connect"),
@@ -56,6 +57,12 @@ def _start_thread(thread, start=threading.Thread.start):
     start(thread)
 
 
+def _join_thread(thread, timeout=None, join=threading.Thread.join):
+    while _failure("hang"):
+        time.sleep(0.1)
+    join(thread, timeout)
+
+
 if "--name" in sys.orig_argv:
     from kestrel.storage.wal import Wal, log, tail
 
@@ -66,7 +73,7 @@ if "FAILING_NODE" in os.environ:
     _link = f"{os.environ['FAILING_CALLS']}/{os.environ['FAILING_NODE']}"
     _kinds = {event: kind for kind, events in AUDITED.items() for event in events}
     sys.addaudithook(_audit)
-    threading.Thread.start = _start_thread
+    threading.Thread.start, threading.Thread.join = _start_thread, _join_thread
     for _kind, _calls in WRAPPED.items():
         for _owner, _name in _calls:
             setattr(_owner, _name, _guarded(_kind, getattr(_owner, _name)))
