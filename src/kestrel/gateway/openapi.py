@@ -262,6 +262,9 @@ def describe(endpoints: Iterable[Endpoint]) -> Schema:
         operation = OPERATIONS.get(f"{endpoint.method} {endpoint.path}", Operation("", {}))
         paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = _operation(endpoint, operation)
     paths["/v1/counts"]["get"]["responses"]["200"]["content"]["text/csv"] = {"schema": TEXT}
+    paths["/v1/counts"]["get"]["responses"]["304"] = {
+        "description": "The windows of a poll still match `If-None-Match`."
+    }
     paths["/v1/breakdown"]["get"]["responses"]["200"]["content"] |= {
         "text/csv": {"schema": TEXT},
         NDJSON: {"schema": TEXT},
