@@ -1,7 +1,11 @@
 """Today's spend: the worker's sheet beside a naive count, and the endpoint on a real cluster."""
 
+import itertools
 import json
+import threading
+import time
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from fractions import Fraction
 from pathlib import Path
@@ -132,6 +136,10 @@ def test_an_advertiser_whose_day_has_partly_expired_is_unknown(tmp_path: Path) -
     assert (written.unknown, figures(written)) == (["a1"], {("a10", "c"): ZERO})
 
 
+def zone_at_noon() -> str:
+    return f"Etc/GMT{this_minute() // (60 * MINUTE) % 24 - 12:+}"
+
+
 def by_advertiser(answer: dict) -> dict:
     return {each["advertiser"]: each["campaigns"] for each in answer["advertisers"]}
 
@@ -140,7 +148,7 @@ def test_a_pacing_token_follows_spend_through_a_takeover_and_an_outage(start_clu
     cluster = start_cluster("--partitions", "2")
     token = cluster.cli("token", "pacing").stdout.strip()
     names = [next(f"a{n}" for n in range(99) if partition_of(f"a{n}", 2) == number) for number in range(2)]
-    zone = f"Etc/GMT{this_minute() // (60 * MINUTE) % 24 - 12:+}"  # It is past noon there.
+    zone = zone_at_noon()
     for name in names:
         rates = {"currency": "USD", "tz": zone, "cpm": "2.50", "cpc": "0.40", "campaigns": {"idle": {"cpc": "1"}}}
         ok(cluster.request("PUT", f"/v1/advertisers/{name}/rates", rates))
@@ -187,3 +195,67 @@ def test_a_pacing_token_follows_spend_through_a_takeover_and_an_outage(start_clu
     cut_off = wait_until(lambda: len((answer := spend(after=third["cursor"]))["unknown"]) == 2 and answer)
     assert (cut_off["unknown"], cut_off["unavailable_partitions"]) == (sorted(names), [0, 1])
     assert (cut_off["advertisers"], cut_off["cursor"], cut_off["stale"]) == ([], third["cursor"], True)
+
+
+def test_a_table_kept_from_the_cursor_is_never_behind_what_was_saved_while_nodes_fail(start_cluster) -> None:
+    cluster, names, done = (
+        start_cluster("--partitions", "3", "--lateness", "2s"),
+        ("a", "b", "c", "d"),
+        threading.Event(),
+    )
+    for name in names:
+        ok(
+            cluster.request(
+                "PUT", f"/v1/advertisers/{name}/rates", {"currency": "USD", "tz": zone_at_noon(), "cpc": "0.25"}
+            )
+        )
+    sent = saved = checked = 0
+
+    def send() -> None:
+        """Every advertiser gets the same clicks. A third of them are late."""
+        nonlocal sent, saved
+        for turn in itertools.takewhile(lambda _: not done.is_set(), itertools.count()):
+            at, sent = int(time.time() * 1000) - (turn % 3 == 0) * 5 * MINUTE, sent + 50
+            clicks = [
+                event(f"{turn}-{n}", name, f"c{n % 5}", type="click", time=at) for name in names for n in range(50)
+            ]
+            wait_until(lambda clicks=clicks: save(cluster, clicks) or True, "the clicks to be saved", 180)
+            saved = sent
+
+    def follow() -> None:
+        nonlocal checked
+        table, query = defaultdict(dict), {}
+        while not done.is_set():
+            least = saved
+            answer = wait_until(lambda query=query: ok(cluster.get("/v1/spend", query, timeout=10)))
+            most, query = sent, {"after": answer["cursor"]}
+            for name, campaigns in by_advertiser(answer).items():
+                table[name] |= campaigns
+            for name in set(names).difference(answer["unknown"]):
+                assert least <= sum(each["clicks"] for each in table[name].values()) <= most, answer
+                assert all(Fraction(each["amount"]) * 4 == each["clicks"] for each in table[name].values())
+                checked += 1
+
+    def go_on() -> None:
+        before = saved, checked
+        wait_until(
+            lambda: any(each.done() for each in work) or (saved > before[0] + 100 and checked > before[1] + 8),
+            timeout=180,
+        )
+
+    with ThreadPoolExecutor(2) as pool:
+        work = [pool.submit(send), pool.submit(follow)]
+        try:
+            for partition, (fail, recover) in enumerate(
+                [(cluster.kill, cluster.restart), (cluster.pause, cluster.resume)] * 2
+            ):
+                go_on()
+                fail(leader := cluster.leader(partition % 3))
+                go_on()
+                recover(leader)
+                cluster.wait_healthy()
+            go_on()
+        finally:
+            done.set()
+        for each in work:
+            each.result()

@@ -29,6 +29,7 @@ class Biller:
         self.advertiser = world.random.choice(ADVERTISERS)
         self.number = partition_of(self.advertiser, world.settings.partitions)
         self.invoices = {}
+        self._floor = 0
         self.billed = defaultdict(Counter)
 
     async def run(self):
@@ -92,4 +93,9 @@ class Biller:
         for part in invoice["basis"]:
             if minute in range(*period_of(part)):
                 return valid(part["epoch"], part["position"])
-        return min((valid(epoch, float("inf")) for epoch in oracle.rules), key=Counter.total)
+        replicas = (process.partitions.get(self.number) for process in self.world.processes.values())
+        self._floor = max([self._floor, *(each.timeline.floor for each in replicas if each)])
+        require(minute < self._floor, "P3: an invoice skips a minute that has not expired", invoice, minute)
+        is_empty = any(not valid(epoch, float("inf")) for epoch in oracle.rules)
+        require(is_empty, "P3: an invoice skips an expired minute with valid events", invoice, minute)
+        return Counter()

@@ -25,7 +25,7 @@ from kestrel.serving.host import Host
 from kestrel.serving.render import is_stale
 from kestrel.times import format_time
 
-ASK_AGAIN_S = 0.6
+ASK_AGAIN_S = 0.85
 """A partition's answer that is older than this, after waiting for another partition, is replaced."""
 _REPLICAS_S = 0.5
 
