@@ -11,6 +11,10 @@ from kestrel.http import listener
 from kestrel.http.listener import Listener
 
 
+def refusal(cause, keep_alive):
+    return cause.encode() + b", stay" * keep_alive
+
+
 def test_a_crowd_of_clients_is_accepted_within_a_few_turns_of_the_loop():
     accepted = []
 
@@ -20,7 +24,7 @@ def test_a_crowd_of_clients_is_accepted_within_a_few_turns_of_the_loop():
             transport.abort()
 
     async def turns_for(clients):
-        door, turns = Listener(Noting, None, str.encode), 0
+        door, turns = Listener(Noting, None, refusal), 0
         port = await door.listen("127.0.0.1", 0)
         with ExitStack() as cleanup:
             cleanup.callback(door.close)
@@ -50,7 +54,7 @@ class Door:
                 door.opened.append(int(data.removeprefix(b"GET ")))
                 self.transport.abort()
 
-        self.listener = Listener(Noting, None, str.encode)
+        self.listener = Listener(Noting, None, refusal)
         cleanup.callback(self.listener.close)
 
     async def connect(self, count, hang_up=(), readers=()):
@@ -99,6 +103,24 @@ async def test_a_connection_that_has_waited_too_long_is_refused(door, monkeypatc
     clients = await door.connect(400)
     assert await door.refusal_of(clients[0]) == b"crowd"
     assert 0 not in door.opened
+
+
+@pytest.mark.parametrize(
+    ("sent", "answer"),
+    [
+        (b"GET / HTTP/1.1\r\n\r\n", b"crowd, stay"),
+        (b"POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}", b"crowd, stay"),
+        (b"POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\n{", b"crowd"),
+        (b"GET / HTTP/1.1\r\n\r\nGE", b"crowd"),
+        (b"GET / HTTP/1.0\r\n\r\n", b"crowd"),
+    ],
+)
+async def test_a_refused_connection_is_kept_only_if_it_is_between_requests(door, monkeypatch, sent, answer):
+    monkeypatch.setattr(listener, "REFUSE_AFTER_S", 0.0)
+    port = await door.listener.listen("127.0.0.1", 0)
+    clients = [door.cleanup.enter_context(socket.create_connection(("127.0.0.1", port))) for _ in range(400)]
+    clients[0].sendall(sent)
+    assert await door.refusal_of(clients[0]) == answer
 
 
 async def test_clients_leave_the_node_a_reserve_of_descriptors(door, monkeypatch):

@@ -16,6 +16,8 @@ import time
 from collections import deque
 from collections.abc import Callable
 
+import httptools
+
 from kestrel import limits, metrics
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
@@ -36,9 +38,12 @@ def usable_descriptors() -> int:
 
 class Listener:
     def __init__(
-        self, new_protocol: Callable[[], asyncio.Protocol], tls: ssl.SSLContext | None, refusal: Callable[[str], bytes]
+        self,
+        new_protocol: Callable[[], asyncio.Protocol],
+        tls: ssl.SSLContext | None,
+        refusal: Callable[[str, bool], bytes],
     ) -> None:
-        """`refusal` gives the answer for a cause: "crowd" or "descriptors"."""
+        """`refusal` gives the answer for a cause, "crowd" or "descriptors", and whether the connection stays open."""
         self._new_protocol, self._tls, self._refusal = new_protocol, tls, refusal
         self._loop = asyncio.get_running_loop()
         self._sockets: list[socket.socket] = []
@@ -107,7 +112,10 @@ class Listener:
         now, queues = time.monotonic(), (self._readers, self._others)
         for queue in queues:
             while queue and queue[0][1] < now - REFUSE_AFTER_S:
-                self._refuse(queue.popleft()[0], "crowd", now)
+                if self._put_off(client := queue.popleft()[0]):
+                    queue.append((client, now))
+                else:
+                    self._refuse(client, "crowd", now)
         places = max(_FEWEST_OPENED, int(min(now - self._opened_at, 2 * TARGET_S) * _OPENED_PER_S))
         is_standing, self._opened_at = sum(map(len, queues)) > 2 * places, now
         while any(queues) and places:
@@ -135,10 +143,26 @@ class Listener:
         except OSError:
             client.close()
 
+    def _put_off(self, client: socket.socket) -> bool:
+        """Refuses a whole request and keeps its connection, since many clients would connect again at once."""
+        request = _Request()
+        try:
+            request.parser.feed_data(data := client.recv(limits.HEADER_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT))
+            if request.seen != [None, True]:
+                return False
+            metrics.SHED_REQUESTS.labels("crowd").inc()
+            client.recv(len(data), socket.MSG_DONTWAIT)
+            answer = self._refusal("crowd", True)
+            return client.send(answer, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL) == len(answer)
+        except BlockingIOError:
+            return not request.seen
+        except (OSError, httptools.HttpParserError, httptools.HttpParserUpgrade):
+            return False
+
     def _refuse(self, client: socket.socket, cause: str, now: float) -> None:
         metrics.DROPPED_CONNECTIONS.labels(cause).inc()
         with contextlib.suppress(OSError):
-            client.send(self._refusal(cause), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+            client.send(self._refusal(cause, False), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
             client.shutdown(socket.SHUT_WR)
         self._refused.append((client, now))
         if len(self._refused) > _LINGERING:
@@ -160,6 +184,19 @@ class Listener:
         if spare is not None:
             os.close(spare)
         return spare is not None
+
+
+class _Request:
+    def __init__(self) -> None:
+        self.parser = httptools.HttpRequestParser(self)
+        self.seen: list[bool | None] = []
+        """None where a request begins. Where it ends, whether an answer with a body may keep the connection open."""
+
+    def on_message_begin(self) -> None:
+        self.seen.append(None)
+
+    def on_message_complete(self) -> None:
+        self.seen.append(self.parser.should_keep_alive() and self.parser.get_method() != b"HEAD")
 
 
 def _asks_to_read(client: socket.socket) -> bool:

@@ -148,6 +148,8 @@ class Server:
         finally:
             self.incoming_bytes -= size
 
-    def _refusal(self, cause: str) -> bytes:
+    def _refusal(self, cause: str, keep_alive: bool) -> bytes:
         """For a connection that is not opened. With TLS, there is no way to answer without a handshake."""
-        return b"" if self._encrypted else self.wire.whole(problem(Overloaded(_REFUSALS[cause])), False, False, False)
+        return (
+            b"" if self._encrypted else self.wire.whole(problem(Overloaded(_REFUSALS[cause])), keep_alive, False, False)
+        )
