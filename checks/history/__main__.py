@@ -20,10 +20,11 @@ from .crowd import CROWD
 from .disasters import DISASTERS, ETCD_DISASTERS, RULE_DISASTERS, THREE_NODE_DISASTERS
 from .faults import ETCD_FAULTS, NODE_FAULTS, ZONE_FAULTS
 from .local import PORTS, Local
-from .parts import BUCKET_FAULTS, PART_FAULTS, RELAY_FAULTS, Parts
+from .parts import BUCKET_FAULTS, PART_FAULTS, RELAY_FAULTS
 from .record import Record
 from .run import Plan, run, say
 from .senders import REQUESTS_PER_S
+from .strains import STRAINS, Strains
 from .verdict import check, report
 
 
@@ -59,16 +60,19 @@ def _arguments() -> argparse.Namespace:
     add("--keep", action="store_true", help="keep the cluster's folder, also if the run passes")
     add("--python", default=sys.executable, help="an interpreter that has the Kestrel to be checked")
     names = NODE_FAULTS + PART_FAULTS + ZONE_FAULTS + ETCD_FAULTS + BUCKET_FAULTS + RELAY_FAULTS
-    names += DISASTERS + THREE_NODE_DISASTERS + ETCD_DISASTERS
-    add("--faults", help=f"'none', 'parts', 'relays', 'bucket', 'disasters', or some of {', '.join(names)}")
+    names += STRAINS + DISASTERS + THREE_NODE_DISASTERS + ETCD_DISASTERS
+    add(
+        "--faults",
+        help=f"'none', 'all', 'parts', 'relays', 'bucket', 'strains', 'disasters', or some of {', '.join(names)}",
+    )
     options = parser.parse_args()
     possible = NODE_FAULTS + PART_FAULTS + ZONE_FAULTS * (options.zones >= 3) + ETCD_FAULTS * options.etcd
     possible += BUCKET_FAULTS * options.bucket + RELAY_FAULTS * options.tls
     disasters = DISASTERS + THREE_NODE_DISASTERS * (options.nodes == 3) + ETCD_DISASTERS * options.etcd
     groups = {"": possible, "none": [], "parts": PART_FAULTS, "bucket": BUCKET_FAULTS, "disasters": disasters}
-    groups["relays"] = RELAY_FAULTS
+    groups |= {"relays": RELAY_FAULTS, "strains": STRAINS, "all": possible + STRAINS}
     options.faults = [kind for word in (options.faults or "").split(",") for kind in groups.get(word, [word])]
-    if unknown := set(options.faults) - {*possible, *disasters}:
+    if unknown := set(options.faults) - {*possible, *STRAINS, *disasters}:
         parser.error(
             f"{', '.join(unknown)}: no such fault, or it needs --etcd, --bucket, --tls, --zones 3 or --nodes 3"
         )
@@ -102,7 +106,7 @@ async def _record(options: argparse.Namespace, folder: Path) -> Record:
         await cluster.start(options.nodes, options.zones, options.etcd, options.partitions)
         if options.tls:
             await cluster.secure()
-        record = await run(cluster.urls, cluster.token, plan, lambda *it: Parts(cluster, options.faults, *it).run())
+        record = await run(cluster.urls, cluster.token, plan, lambda *it: Strains(cluster, options.faults, *it).run())
         ended = [node for node in cluster.nodes + cluster.spares if not node.running]
         record.troubles += [("recovery", f"{node.name} ended by itself") for node in ended]
         if options.crowd >= CROWD and cluster.most_serving < 2:

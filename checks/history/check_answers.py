@@ -123,7 +123,7 @@ def check_counts(
     shown: defaultdict[str, dict[int, Window]] = defaultdict(dict)
     for answer in filter(is_plain, answers):
         for window in answer.windows:
-            _check_window(answer, window, minutes[window.start], judges, found)
+            check_window(answer, window, minutes[window.start], judges, found)
         windows: dict[int, Window | None] = {window.start: window for window in answer.windows}
         if answer.streamed:
             # A stream's reader keeps each window until it is replaced, and takes one that never came for empty.
@@ -146,7 +146,7 @@ def records_counted(window: Window, minute: Minute) -> int:
     return min(counted, total(window)) if window.closed and not window.exact else counted
 
 
-def _check_window(answer: Answer, window: Window, minute: Minute, judges: dict[int, Judge], found: Findings) -> None:
+def check_window(answer: Answer, window: Window, minute: Minute, judges: dict[int, Judge], found: Findings) -> None:
     check = "exact recount" if window.exact else "provisional recount"
     found.seen[f"{check}s"] += bool(window.counts)
     counted = records_counted(window, minute)

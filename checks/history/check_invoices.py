@@ -15,7 +15,7 @@ from .record import MINUTE, NOT_SENT, VALID, Call, Evidence, Log, Record, Window
 from .recount import Judge, Minute
 
 Invoice = dict[str, Any]
-_UNITS = {"USD": Decimal("0.01"), "JPY": Decimal(1)}
+UNITS = {"USD": Decimal("0.01"), "JPY": Decimal(1)}
 _CAUSES = {"amendment", "epoch", "rates"}
 
 
@@ -33,12 +33,12 @@ def _pins(invoice: Invoice, minute: int) -> list[dict[str, Any]]:
     return [pin for pin in invoice["basis"] if _covers(pin, minute)]
 
 
-def _price(rates: dict[str, Any], campaign: str, name: str) -> Decimal:
+def price_of(rates: dict[str, Any], campaign: str, name: str) -> Decimal:
     return Decimal(rates["campaigns"].get(campaign, {}).get(name) or rates[name])
 
 
 def _prices(rates: dict[str, Any]) -> list[Decimal]:
-    return [_price(rates, campaign, name) for campaign in ("c1", "c2") for name in ("cpm", "cpc")]
+    return [price_of(rates, campaign, name) for campaign in ("c1", "c2") for name in ("cpm", "cpc")]
 
 
 def bill(minutes: list[list[dict[str, Any]]], rates: tuple[dict[str, Any], ...]) -> set[tuple[Any, ...]]:
@@ -47,10 +47,10 @@ def bill(minutes: list[list[dict[str, Any]]], rates: tuple[dict[str, Any], ...])
     clicks = impressions.copy()
     for counts, own in zip(minutes, rates, strict=True):
         for each in counts:
-            key = each["campaign"], _price(own, each["campaign"], "cpm"), _price(own, each["campaign"], "cpc")
+            key = each["campaign"], price_of(own, each["campaign"], "cpm"), price_of(own, each["campaign"], "cpc")
             impressions[key] += each["impressions"]
             clicks[key] += each["clicks"]
-    unit = _UNITS[rates[0]["currency"]]
+    unit = UNITS[rates[0]["currency"]]
     exact = {key: impressions[key] * key[1] / 1000 + clicks[key] * key[2] for key in impressions + clicks}
     return {(*key, impressions[key], clicks[key], exact[key].quantize(unit, ROUND_HALF_EVEN)) for key in exact}
 

@@ -44,6 +44,11 @@ class Records:
             for window in answer.windows:
                 self._sightings[window.start].append((answer, window))
 
+    def judges_between(self, start: int, sent: float, done: float) -> list[Judge]:
+        """Those of every epoch that the minute can have had between two times."""
+        bounds = self._bounds(start, sent, done)
+        return [judge for epoch, judge in self._judges.items() if bounds.allow(epoch)]
+
     def check(self) -> None:
         excerpts = [each.log for each in self._record.excerpts if each.advertiser == self._advertiser]
         for log in *excerpts, self._record.logs[self._advertiser]:

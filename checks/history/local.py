@@ -16,7 +16,10 @@ PORTS = 200
 MOST_NODES = 18
 """Each takes ten ports; etcd and the bucket have the rest."""
 GONE_AFTER_S = 20
-WORKERS = ("read", "stream", "step", "recount", "lists", "scan", "log", "compact", "audit", "replay", "breakdown")
+WORKERS = (
+    *("read", "stream", "step", "recount", "lists", "scan", "log", "compact", "audit", "replay", "breakdown"),
+    *("books", "spend"),
+)
 SERVING = "kestrel.gateway.serving_process"
 RELAY = "kestrel.gateway.relay_process"
 COUNTING = ["--lateness", "3s", "--ahead", "2s", "--dedup-window", "2m"]
@@ -41,14 +44,25 @@ class Node(Process):
     def pids(self, kind: str) -> list[int]:
         return [pid for pid, each in self.children().items() if each == kind]
 
+    def family(self) -> list[int]:
+        """The node and all its children."""
+        return [self.pid, *self._child_pids()]
+
+    def _child_pids(self) -> list[int]:
+        found: list[int] = []
+        for listing in Path(f"/proc/{self.pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                found += map(int, listing.read_text().split())
+        return found
+
     def children(self) -> dict[int, str]:
         """By pid, the kind of worker that each child's command line names."""
         found: dict[int, str] = {}
-        for listing in Path(f"/proc/{self.pid}/task").glob("*/children"):
+        for pid in self._child_pids():
             with contextlib.suppress(OSError):
-                for pid in listing.read_text().split():
-                    words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-                    found |= {int(pid): kind for kind in (*WORKERS, SERVING, RELAY) if kind in words}
+                words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+                for kind in {*WORKERS, SERVING, RELAY}.intersection(words):
+                    found[pid] = kind
         return found
 
     def signal_workers(self, kinds: Collection[str], number: int) -> None:

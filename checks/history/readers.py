@@ -89,6 +89,10 @@ def _window(w: _Window) -> Window:
     return Window(_ms(w.start), _ms(w.end), *labels, counts, w.cause, w.through, w.epochs, other)
 
 
+def parse_window(text: bytes) -> Window:
+    return _window(json.decode(text, type=_Window))
+
+
 class Reader:
     """One user. It remembers a cursor for each advertiser."""
 

@@ -183,6 +183,65 @@ class Excerpt(Struct):
     log: Log
 
 
+class Page(Struct):
+    """An answer from `/v1/changes`, with each window's advertiser."""
+
+    step: str
+    gateway: str
+    sent: float
+    done: float
+    windows: list[tuple[int, Window]]
+    complete: bool
+    """It said that no more changes wait, and that every partition was read."""
+    last: bool = False
+    """It was asked for after the final reads."""
+
+
+class Spent(Struct, gc=False):
+    impressions: int
+    clicks: int
+    amount: str
+
+
+class Spend(Struct):
+    """What a pacer held for one advertiser after an answer from `/v1/spend`."""
+
+    advertiser: int
+    sent: float
+    done: float
+    as_of: float
+    stale: bool
+    campaigns: dict[str, Spent]
+    last: bool = False
+
+
+class Shot(Struct, array_like=True, gc=False):
+    """One request of a flood. Its events have its number as their campaign, so that the counts show what it wrote."""
+
+    number: int
+    sent: float
+    status: int
+    durable: int = 0
+    in_doubt: int = 0
+    waited_ms: int = 0
+    """From its last byte to its answer, as the client's kernel timed it."""
+    retry_after: bool = False
+
+
+class Flood(Struct):
+    what: str
+    advertisers: list[str]
+    began: float
+    ended: float = 0
+    shots: list[Shot] = []
+    steady: bool = False
+    """No node was made to fail meanwhile, so nothing had to wait for a leader."""
+    calm: tuple[float, float] = (0, 0)
+    """A time by which the overload had to be over, and in which no other fault began."""
+    counted: dict[int, int] | None = None
+    """By request, its events in the final counts."""
+
+
 class Fault(Struct):
     what: str
     began: float
@@ -245,6 +304,9 @@ class Record(Struct):
     excerpts: list[Excerpt] = []
     breakdowns: list[Breakdown] = []
     evidence: list[Evidence] = []
+    pages: list[Page] = []
+    spends: list[Spend] = []
+    floods: list[Flood] = []
     faults: list[Fault] = []
     ordeals: list[Ordeal] = []
     troubles: list[tuple[str, str]] = []

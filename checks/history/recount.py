@@ -66,7 +66,7 @@ class Judge:
     """One epoch's rules. A verdict is a cell: four for each campaign, in the order of `Counts`."""
 
     def __init__(self, rules: dict[str, Any], definition: int = 1) -> None:
-        self._rules, self.definition = rules, definition
+        self._rules, self.definition = rules | {"block_users": {*rules.get("block_users", ())}}, definition
         self._nobody = [None, *PLACEHOLDERS] if definition == AS_LOGGED else [None]
 
     @functools.cached_property

@@ -5,6 +5,7 @@ import contextlib
 import random
 import re
 import secrets
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
@@ -13,11 +14,12 @@ import msgspec
 from .analysts import Analysts
 from .crowd import hold_streams
 from .events import plan_spans
+from .feeds import Pacer, Warehouse
 from .gateways import Gateways
 from .operators import Operators
 from .pollers import Poller
 from .readers import Reader
-from .record import MINUTE, Record, Settings, clock, now
+from .record import MINUTE, Flood, Record, Settings, clock, now
 from .senders import Senders
 
 FINAL = "final"
@@ -57,12 +59,15 @@ async def run(urls: list[str], token: str, plan: Plan, inject: Injector | None) 
         senders = Senders(record, gateways, plan.rate, plan.requests, plan.senders)
         operators = Operators(record, gateways, plan.trap)
         analysts = Analysts(record, gateways, plan.python)
+        feeds: list[Warehouse | Pacer] = [Warehouse(record, gateways, step) for step in ("minute", "hour", "day")]
+        feeds.append(Pacer(record, gateways))
         async with asyncio.TaskGroup() as group:
             watchers = [group.create_task(senders.follow_receipts()) for _ in range(2)]
             if plan.senders is None:
                 watchers.append(group.create_task(senders.stay_connected()))
             watchers.append(group.create_task(Reader(record, gateways, "auditor").audit()))
             watchers += [group.create_task(each) for each in (analysts.break_down(), analysts.gather_evidence())]
+            watchers += [group.create_task(each.follow()) for each in feeds]
             watchers.append(group.create_task(hold_streams(gateways, plan.crowd)))
             watchers += [group.create_task(Poller(record, dashboards, n).repeat()) for n in range(plan.pollers)]
             for n in range(plan.readers):
@@ -83,7 +88,7 @@ async def run(urls: list[str], token: str, plan: Plan, inject: Injector | None) 
             for task in watchers:
                 task.cancel()
         say("reading final counts, invoices and logs")
-        await ending.collect()
+        await ending.collect(feeds)
     return record
 
 
@@ -154,7 +159,7 @@ class _Ending:
             await asyncio.sleep(1)
         self._ready.append(advertiser)
 
-    async def collect(self) -> None:
+    async def collect(self, feeds: list[Warehouse | Pacer]) -> None:
         record, slots = self._record, asyncio.Semaphore(6)
         seconds = self._patience + len(record.events.key) / 50_000
 
@@ -165,6 +170,9 @@ class _Ending:
         if not record.unfinished:
             await self._within(seconds, "a receipt was never saved", self._ask_receipts())
         await asyncio.gather(*(one(f"no final read of {record.advertisers[n]}", self._reading(n)) for n in self._ready))
+        if not record.unfinished:
+            await asyncio.gather(*(one("a feed did not catch up", each.catch_up) for each in feeds))
+            await asyncio.gather(*(one("a flood was not counted", self._counting(each)) for each in record.floods))
         await self._within(30, "epochs could not be listed", self._operators.list_epochs())
         await self._read_alarms()
 
@@ -186,6 +194,20 @@ class _Ending:
             await reader.download_log(advertiser)
 
         return read
+
+    def _counting(self, flood: Flood) -> Callable[[], Awaitable[None]]:
+        async def count() -> None:
+            counted: Counter[int] = Counter()
+            minute = int(flood.began) // MINUTE * MINUTE
+            for name in flood.advertisers:
+                query = {"advertiser": name, "from": minute, "to": minute + 5 * MINUTE, "step": "total"}
+                while (reply := await self._gateways.request("GET", "/v1/counts", params=query)).status != 200:
+                    await asyncio.sleep(0.5)
+                for campaign, tally in reply.json()["windows"][0]["campaigns"].items():
+                    counted[int(campaign)] += sum(tally.values())
+            flood.counted = dict(counted)
+
+        return count
 
     async def _read_alarms(self) -> None:
         urls = random.sample(self._gateways.urls, min(200, len(self._gateways.urls)))

@@ -3,7 +3,7 @@
 import itertools
 from collections import Counter, defaultdict
 
-from . import check_answers, check_ordeals, check_tops
+from . import check_answers, check_feeds, check_floods, check_ordeals, check_tops
 from .check_epochs import Epochs
 from .check_ingest import DURABLE, NEVER_WRITTEN, Fates, pauses
 from .check_invoices import Books
@@ -44,9 +44,13 @@ def check(record: Record) -> Findings:
             books = Books(record, advertiser, findings)
             books.check(minutes, judges, final)
             books.check_evidence(log, minutes, judges)
-            Records(record, advertiser, answers, minutes, judges, findings).check()
+            records = Records(record, advertiser, answers, minutes, judges, findings)
+            records.check()
+            check_feeds.check_changes(record, advertiser, answers, minutes, judges, final, findings)
+            check_feeds.check_spend(record, advertiser, minutes, records, final, findings)
     findings.seen["deltas"] = record.deltas
     check_ordeals.check(record, findings)
+    check_floods.check(record, findings)
     _check_progress(record, findings)
     return findings
 
@@ -122,6 +126,7 @@ def _check_progress(record: Record, findings: Findings) -> None:
     }
     if not record.may_wait:
         least |= {"activated epochs": 1, "adjustments": 1, "files of evidence": 1}
+        least |= {"final tables of changes": 1, "final spends": 1}
     for name, count in least.items():
         if seen[name] < count:
             findings.fail("substance", f"only {seen[name]} {name}; a run needs {count:.0f}")

@@ -1,0 +1,35 @@
+"""Checks of what floods were told, against what they left in the counts."""
+
+from .findings import Findings
+from .record import Record, clock
+
+REFUSED_WITHIN_MS = 1000
+
+
+def check(record: Record, findings: Findings) -> None:
+    for flood in record.floods:
+        for shot in flood.shots:
+            findings.seen["requests of floods"] += 1
+            problems = {}
+            if shot.status > 0 and shot.status not in (200, 202, 408, 429, 503):
+                problems["errors"] = "an unexpected status"
+            if shot.status == 429 and not shot.retry_after:
+                problems["outcomes"] = "no Retry-After"
+            if shot.status == 429 and not shot.durable and flood.steady:
+                findings.seen["timed refusals"] += 1
+                if shot.waited_ms > REFUSED_WITHIN_MS:
+                    problems["quick refusals"] = "refused too late"
+            if flood.counted is not None:
+                counted = flood.counted.get(shot.number, 0)
+                findings.seen["durable events of floods"] += shot.durable
+                if counted < shot.durable:
+                    problems["durability"] = f"only {counted} events are counted"
+                elif counted > shot.durable + shot.in_doubt:
+                    problems["not written"] = f"{counted} events are counted"
+            for name, text in problems.items():
+                findings.fail(name, f"{flood.what} at {clock(shot.sent)}: {text}: {shot}")
+        after = [post for post in record.posts if flood.calm[0] < post.sent < flood.calm[1]]
+        findings.seen["requests after floods"] += len(after)
+        if failed := [post for post in after if post.done < flood.calm[1] and post.status in (429, 503)]:
+            text = f"{len(failed)} requests failed, the last {failed[-1].sent - flood.ended:.0f} ms after its end"
+            findings.fail("overload ends", f"{flood.what}: {text}")
