@@ -107,19 +107,20 @@ class Epochs:
         by_path: defaultdict[str, list[Call]] = defaultdict(list)
         for call in self._record.calls:
             by_path[call.path].append(call)
-        undone: defaultdict[int, set[float]] = defaultdict(set)
-        for call in self._record.calls:
+        late: defaultdict[int, list[float]] = defaultdict(list)  # The latest time at which each can have come.
+        for call in sorted(self._record.calls, key=lambda call: call.done):
             for number in (each["epoch"] for each in _reports(call) if each["state"] == "paused"):
                 pauses = [each for each in by_path[f"/v1/epochs/{number}/pause"] if each.sent < call.done]
                 resumes = by_path[f"/v1/epochs/{number}/resume"]
                 resumed = max(
                     (each.sent for each in resumes if each.status == 200 and each.done < call.sent), default=0
                 )
-                if not any(each.status == 200 and each.done > resumed for each in pauses):
-                    undone[number].add(resumed)
-                    if len(undone[number]) > sum(each.status == NO_ANSWER for each in pauses):
+                answered = [each.done for each in pauses if each.status == 200]
+                if not any(moment > resumed for moment in answered + late[number]):
+                    late[number].append(call.done)
+                    self._findings.seen["pauses that came late"] += resumed > 0
+                    if len(late[number]) > sum(each.status == NO_ANSWER for each in pauses):
                         self._findings.fail("epochs", f"nobody paused epoch {number}, at {clock(call.done)}")
-        self._findings.seen["pauses that came late"] = sum(len(each - {0}) for each in undone.values())
 
     def check(self, answers: list[Answer]) -> None:
         self._check_switches(answers)

@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from collections import Counter, defaultdict
+from collections import defaultdict
 from decimal import ROUND_HALF_EVEN, Decimal
 
 from .check_answers import FRESH_MS, add_up, check_window, is_plain
@@ -80,8 +80,9 @@ def check_spend(
 ) -> None:
     """Spend names no position or epoch, so it must lie between bounds. After the last event they meet."""
     prices, error = Prices(record, record.advertisers[advertiser]), record.clock_error
-    first_sent = _first_sent(record, advertiser)
-    for spend in (each for each in record.spends if each.advertiser == advertiser):
+    spends = [each for each in record.spends if each.advertiser == advertiser]
+    all_sent = _all_sent(record, advertiser, minutes) if spends else {}
+    for spend in spends:
         what = f"advertiser {advertiser}, {clock(spend.sent)} to {clock(spend.done)}, as of {clock(spend.as_of)}"
         if spend.as_of > spend.done + error or (not spend.stale and spend.as_of < spend.sent - FRESH_MS - error):
             findings.fail("staleness", f"spend is from the future, or old and not marked stale: {what}")
@@ -91,7 +92,7 @@ def check_spend(
         for start, minute in minutes.items() if not spend.last else ():
             if today <= start < today + DAY:
                 owed = bisect.bisect_left(range(len(minute.positions)), spend.as_of - error, key=minute.first_omission)
-                most = bisect.bisect_right(first_sent[start], spend.done)
+                most = bisect.bisect_right(all_sent[start], spend.done)
                 judges = records.judges_between(start, since, spend.done)
                 sides[start] = [minute.counts(j, owed) for j in judges], [minute.counts(j, most) for j in judges]
         if spend.last:
@@ -102,16 +103,13 @@ def check_spend(
                 findings.fail("spend", f"{what}: {campaign} {problem}")
 
 
-def _first_sent(record: Record, advertiser: int) -> defaultdict[int, list[float]]:
-    """By minute, the time at which each event was first sent, in order. No answer can count more than were sent."""
-    events, known = record.events, set[int]()
-    times: defaultdict[int, list[float]] = defaultdict(list)
-    for post in record.posts if any(each.advertiser == advertiser for each in record.spends) else ():
-        new = {n for n in post.serials if events.advertiser[n] == advertiser} - known
-        known |= new
-        for start, count in Counter(events.time[n] // MINUTE * MINUTE for n in new).items():
-            times[start] += itertools.repeat(post.sent, count)
-    return times
+def _all_sent(record: Record, advertiser: int, minutes: dict[int, Minute]) -> dict[int, list[float]]:
+    """For each record of each minute, the time by which it and all before it had been sent."""
+    owner, log, first = record.events.advertiser, record.logs[advertiser], dict[int, float]()
+    for post in reversed(record.posts):
+        first |= {serial: post.sent for serial in post.serials if owner[serial] == advertiser}
+    sent = {position: first.get(serial, 0) for position, serial in zip(log.positions, log.serials, strict=True)}
+    return {start: [*itertools.accumulate(map(sent.__getitem__, m.positions), max)] for start, m in minutes.items()}
 
 
 def _spend_problem(

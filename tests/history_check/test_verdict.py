@@ -25,12 +25,17 @@ from checks.history.record import (
     Column,
     Evidence,
     Excerpt,
+    Flood,
     Log,
     Ordeal,
     Outcomes,
+    Page,
     Post,
     Record,
     Settings,
+    Shot,
+    Spend,
+    Spent,
     Window,
 )
 from checks.history.recount import AS_LOGGED, Judge, first_rule, is_blocked, recount
@@ -39,6 +44,7 @@ from checks.history.verdict import check, report
 A = 30_000_000 * MINUTE
 B = A + MINUTE
 END = B + MINUTE
+HOUR = 60 * MINUTE
 IMPRESSION = next(i for i, p in enumerate(PROFILES) if (p.type, p.campaign, p.publisher) == ("impression", "c1", "p1"))
 CLICK = next(i for i, p in enumerate(PROFILES) if (p.type, p.campaign, p.publisher) == ("click", "c1", "p7") and p.user)
 RATES = {"currency": "USD", "cpm": "2.50", "cpc": "0.40", "campaigns": {}}
@@ -158,6 +164,19 @@ def record() -> Record:
         read(14, 12, replace(provisional, other=(0, 0, 0, 0)), reader="t", top=1),
         read(15, 12, replace(provisional, counts={}, other=(1, 1, 0, 0)), reader="t", top=0, after=12, streamed=True),
     ]
+    closed, amended, fenced = (replace(record.answers[each].windows[0]) for each in (EXACT, AMENDED, FINAL))
+    record.pages = [
+        Page("minute", "g", at(66), at(67), [(0, closed)], True),
+        Page("minute", "g", at(80), at(81), [(0, amended), (0, closed)], True),
+        Page("minute", "g", at(430), at(431), [(0, fenced), (0, replace(switched))], True, last=True),
+        Page("hour", "g", at(430), at(431), [(0, Window(A, A + HOUR, True, True, 61, 2, counts(3, 0, 1)))], True, True),
+    ]
+    record.spends = [
+        Spend(0, at(20), at(21), at(20), False, {"c1": Spent(1, 1, "0.40")}),
+        Spend(0, at(430), at(431), at(430), False, {"c1": Spent(3, 0, "0.01")}, last=True),
+    ]
+    shots = [Shot(0, at(1), 200, 8), Shot(1, at(1), 429, 0, 0, 900, True), Shot(2, at(1), NO_ANSWER, 0, 8)]
+    record.floods = [Flood("flood", ["f"], at(0), at(2), shots, True, (at(60), at(80)), {0: 8, 2: 3})]
     record.epochs = [epoch(1, {}, None), epoch(2, RULES, text(A))]
     record.calls = [
         call(1, "PUT", "/v1/advertisers/a/rates", RATES, RATES),
@@ -305,6 +324,26 @@ def pause_and_resume(record: Record, status: int, *seen: int) -> None:
 
 
 DOCTORED: list[tuple[str, Callable[[Record], object]]] = [
+    ("changes", lambda r: r.pages[1].windows.pop(0)),
+    ("changes", lambda r: r.pages[2].windows.pop(0)),
+    ("changes", lambda r: put(r.pages[2].windows[1][1], version=31)),
+    ("changes", lambda r: put(r.pages[0].windows[0][1], exact=False)),
+    ("changes", lambda r: put(r.pages[3].windows[0][1], counts=counts(2, 0, 1))),
+    ("changes", lambda r: put(r.pages[3].windows[0][1], end=END)),
+    ("exact recount", lambda r: put(r.pages[1].windows[0][1], counts=counts(3, 1))),
+    ("spend", lambda r: put(r.spends[0], campaigns={})),
+    ("spend", lambda r: put(r.spends[0].campaigns["c1"], impressions=2)),
+    ("spend", lambda r: put(r.spends[0].campaigns["c1"], amount="0.41")),
+    ("spend", lambda r: put(r.spends[1].campaigns["c1"], clicks=1, amount="0.41")),
+    ("spend", lambda r: r.spends[1].campaigns.update(c2=Spent(1, 0, "0.00"))),
+    ("staleness", lambda r: put(r.spends[0], as_of=at(16))),
+    ("durability", lambda r: put(r.floods[0], counted={0: 7})),
+    ("not written", lambda r: put(r.floods[0], counted={0: 8, 1: 1})),
+    ("not written", lambda r: put(r.floods[0], counted={0: 9})),
+    ("quick refusals", lambda r: put(r.floods[0].shots[1], waited_ms=1100)),
+    ("outcomes", lambda r: put(r.floods[0].shots[1], retry_after=False)),
+    ("errors", lambda r: put(r.floods[0].shots[2], status=500)),
+    ("overload ends", lambda r: put(r.floods[0], calm=(at(4), at(7)))),
     ("verdicts", lambda r: alter(r.logs[0].verdicts, 1, VALID)),
     ("verdicts", lambda r: alter(r.logs[0].verdicts, 1, VERDICTS.index("block_ips"))),
     ("verdicts", lambda r: alter(r.logs[0].verdicts, 2, VALID)),
@@ -484,6 +523,14 @@ def test_a_pause_without_an_answer_may_take_effect_once_at_any_time(record: Reco
     findings = check(record)
     assert not findings.violations
     assert findings.seen["pauses that came late"] == 1
+
+
+def test_a_read_that_overlaps_a_resume_may_see_the_same_late_pause(record: Record) -> None:
+    pause_and_resume(record, NO_ANSWER, 194)
+    record.calls.append(replace(record.calls[-1], sent=at(192), done=at(193.5)))
+    assert not check(record).violations
+    record.calls[-1].done = at(192.5)
+    assert set(check(record).violations) == {"epochs"}
 
 
 def test_the_first_rule_in_the_documented_order_is_named() -> None:
