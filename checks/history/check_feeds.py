@@ -27,12 +27,14 @@ def check_changes(
     final: list[Window],
     findings: Findings,
 ) -> None:
-    """A table that keeps each window's highest version is never behind what a reader saw before a complete page."""
+    """A table that keeps each window's highest version has all that readers saw before its latest pass began."""
     shown = [(answer.done, w) for answer in filter(is_plain, answers) for w in answer.windows if w.exact and w.counts]
     shown.sort(key=lambda sighting: sighting[0], reverse=True)
     seen: dict[int, Window] = {}
     tables: defaultdict[str, dict[int, Window]] = defaultdict(dict)
+    began: dict[str, float] = {}
     for page in record.pages:
+        began.setdefault(page.step, page.sent)
         table, what = tables[page.step], f"advertiser {advertiser}, by {page.step}, at {clock(page.sent)}"
         for window in (window for owner, window in page.windows if owner == advertiser):
             findings.seen["changes"] += 1
@@ -47,8 +49,9 @@ def check_changes(
                 findings.fail("changes", f"{what}: one version has two counts: {held}, then {window}")
             elif held.version < window.version:
                 table[window.start] = window
-        if page.complete and page.step == "minute":
-            while shown and shown[-1][0] < page.sent:
+        due = began.pop(page.step) if page.complete else 0
+        if due and page.step == "minute":
+            while shown and shown[-1][0] < due:
                 window = shown.pop()[1]
                 seen[window.start] = max(seen.get(window.start, window), window, key=lambda each: each.version)
             for start, window in seen.items():

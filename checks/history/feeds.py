@@ -16,7 +16,7 @@ class _Line(Struct):
     advertiser: str | None = None
     cursor: str | None = None
     more: bool = False
-    unavailable: list[int] = []
+    unavailable: list[Any] = []
 
 
 class _Account(Struct):
@@ -56,9 +56,10 @@ class Warehouse:
             await asyncio.sleep(self._draw.choice([0.3, 1, 1, 8]))
 
     async def catch_up(self) -> None:
-        """The caller sets the deadline."""
-        while not ((page := await self._fetch()) and page.complete):
-            await asyncio.sleep(0.3)
+        """The first pass may have begun before the last event. The caller sets the deadline."""
+        for _ in range(2):
+            while not ((page := await self._fetch()) and page.complete):
+                await asyncio.sleep(0.3)
         page.last = True
 
     async def _fetch(self) -> Page | None:

@@ -106,7 +106,7 @@ class Flooder:
                 body = await (reader.readexactly(int(length[1])) if length else _chunks(reader))
         shot.status, shot.retry_after, shot.waited_ms = int(head[9:12]), b"retry-after" in head, sent_ago - received_ago
         if b"application/problem+json" in head:
-            shot.in_doubt = 0
+            shot.in_doubt, shot.problem = 0, json.decode(body)["detail"][:60]
         elif shot.in_doubt:
             outcomes = json.decode(body, type=Outcomes)
             shot.durable, shot.in_doubt = outcomes.saved + len(outcomes.pending), len(outcomes.unconfirmed)

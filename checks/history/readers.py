@@ -208,6 +208,9 @@ class Reader:
             if response.status != 200:
                 return self._failed(response.status, await response.read())
             async for line in response.content:
+                if line.startswith(b"event: error"):
+                    problem = await response.content.readline()
+                    return self._failed(json.decode(problem[5:])["status"] if problem.endswith(b"\n") else 0, problem)
                 if line.startswith(b"data:") and line.endswith(b"\n"):
                     times = {"sent": sent, "done": now(), "start": start, "end": 0}
                     self._keep(line[5:], advertiser, gateway=url, after=after, streamed=True, top=top, **times)

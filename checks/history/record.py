@@ -226,6 +226,7 @@ class Shot(Struct, array_like=True, gc=False):
     waited_ms: int = 0
     """From its last byte to its answer, as the client's kernel timed it."""
     retry_after: bool = False
+    problem: str = ""
 
 
 class Flood(Struct):

@@ -25,7 +25,7 @@ STRAINS = [
     *("no-memory", "no-memory-all", "hang-ups", "hang-ups-and-kill", "largest-rates", "largest-bodies"),
     *("longest-lists", "largest-reads", "flood-events", "flood-reads", "flood-connections", "flood-and-kill"),
 ]
-_EVENTS = Order("events", clients=150, events=1000)
+_EVENTS = Order("events", clients=400, events=1000)
 _READS = Order("reads", clients=400)
 _CONNECTIONS = Order("events", clients=1500, events=1, reconnect=True, patience_s=2)
 _HANG_UPS = Order("hang-ups", clients=15, events=20)
@@ -149,7 +149,8 @@ class Strains(Parts):
         await self._overload(_READS)
 
     async def flood_connections(self) -> None:
-        await self._overload(_CONNECTIONS)
+        """All nodes share a core, since connecting costs the client as much as a gateway."""
+        await self._overload(_CONNECTIONS, cores=1)
 
     async def flood_and_kill(self) -> None:
         with self._on_few_cores():
@@ -161,9 +162,9 @@ class Strains(Parts):
         await asyncio.sleep(3)
         await self._draw.choice([self.kill, self.pause, self.kill_all, self.pause_in_turn])()
 
-    async def _overload(self, order: Order) -> None:
+    async def _overload(self, order: Order, cores: int = 3) -> None:
         """It must end while the cluster still has only those few cores."""
-        with self._on_few_cores():
+        with self._on_few_cores(cores):
             async with self._harmless():
                 flood = await self._flood(order, steady=True)
             await self._await_calm()
@@ -176,10 +177,10 @@ class Strains(Parts):
         self._record.floods[-1].calm = due, now()
 
     @contextlib.contextmanager
-    def _on_few_cores(self) -> Iterator[None]:
+    def _on_few_cores(self, most: int = 3) -> Iterator[None]:
         """Each node gets one core for all its processes, so that one client process can overload the cluster."""
         cores = sorted(os.sched_getaffinity(0))
-        few = random.Random(self._draw.random()).sample(cores, len(cores))
+        few = random.Random(self._draw.random()).sample(cores, len(cores))[:most]
 
         def confine(node: Node, allowed: list[int]) -> None:
             for thread in (each for pid in node.family() for each in Path(f"/proc/{pid}/task").glob("*")):
