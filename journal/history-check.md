@@ -130,8 +130,17 @@ Three more history checks, seeds 7300 to 7302, passed after the last change to t
 ## Power cuts, cut links and a lost quorum
 
 Packed batches, the witness and ids on disk had met only killed processes, which keep their unsynced writes. The runs on
-separate machines are in [the docs](../docs/history-check.md#results); all were of `2d2ee33`, and no check was changed.
-Seed 8101 passed there too, with 16 activated epochs; the docs give its later run.
+separate machines are below; no check was changed for them. Seed 8101 also passed on `2d2ee33`.
+
+One run each, on virtual machines with one or two cores and a real etcd. A power cut drops every unsynced write. The first
+row is of commit `3c2dc5b`, and the others of `2d2ee33`.
+
+| Cluster and load | Faults | Verdict |
+|---|---|---|
+| Six machines, 4 partitions; `--seed 8101 --rate 20000 --duration 485` | Power cuts: nine of all machines, two of two and four of one, eight of them within 4 s after a closing. Nine cuts of the network, four of them one-way, and three of a lone gateway. | Passed, with 9.4 million durable events and 16 activated epochs. Saving resumed within about 5 s after all machines restarted. |
+| Five machines, 10 partitions, two of etcd's three members; `--seed 8102 --rate 5000 --requests 1000 --duration 485` | The same, less those of the missing machine | Passed, with 1.9 million durable events |
+| A control: five machines on which `fsync` does nothing | The same, then `trust-disks` | Failed, as it must. The cluster stopped at the first power cut, and afterwards 59,934 acknowledged events were missing. |
+| 93 machines, 267 nodes, 32 partitions; `--seed 8116 --duration 110 --settle 60 --may-wait` | Nine machines are cut off at once and for good: the coordinator, seven leaders, a gateway, and two replicas of one partition | Passed. That partition's three advertisers waited, and status said why. The other 125 paused for at most 2.7 s, and finished. |
 
 - **A pass means little unless the cut really drops writes.** So a third cluster got the same faults with `fsync` turned
   into nothing. After the first cut all ten of its partitions waited, and said that their disks could not vouch for the log.

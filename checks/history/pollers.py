@@ -1,7 +1,7 @@
 """Many dashboards that each repeat one poll, all at the same moments.
 
-A gateway remembers such requests and their answers, queues them, and reads their connections on a beat. The few readers
-of `readers.py` never make it do that.
+A gateway remembers such requests and their answers, queues them, and reads their connections in batches. The few
+readers of `readers.py` never make it do that.
 """
 
 import asyncio
