@@ -35,7 +35,8 @@ class Analysts:
             if kind < 0.1:
                 await self._ask(None, None, ["advertiser"], ALL_ROWS, start, start + MINUTE)
             elif kind < 0.2:
-                await self._ask(None, None, ["advertiser", draw.choice(FIELDS[:3])], ALL_ROWS, start, end)
+                fields = FIELDS[1:3] if record.floods else FIELDS[:3]  # Floods have more campaigns than fit.
+                await self._ask(None, None, ["advertiser", draw.choice(fields)], ALL_ROWS, start, end)
             else:
                 campaign = draw.choice(CAMPAIGNS) if draw.random() < 0.2 else None
                 by, top = draw.sample(FIELDS, draw.randint(1, 3)), draw.choice([0, 3, 100, ALL_ROWS])

@@ -168,6 +168,7 @@ def record() -> Record:
     record.pages = [
         Page("minute", "g", at(66), at(67), [(0, closed)], True),
         Page("minute", "g", at(80), at(81), [(0, amended), (0, closed)], True),
+        Page("minute", "g", at(82), at(83), [], True),
         Page("minute", "g", at(430), at(431), [(0, fenced), (0, replace(switched))], True, last=True),
         Page("hour", "g", at(430), at(431), [(0, Window(A, A + HOUR, True, True, 61, 2, counts(3, 0, 1)))], True, True),
     ]
@@ -325,11 +326,11 @@ def pause_and_resume(record: Record, status: int, *seen: int) -> None:
 
 DOCTORED: list[tuple[str, Callable[[Record], object]]] = [
     ("changes", lambda r: r.pages[1].windows.pop(0)),
-    ("changes", lambda r: r.pages[2].windows.pop(0)),
-    ("changes", lambda r: put(r.pages[2].windows[1][1], version=31)),
+    ("changes", lambda r: r.pages[3].windows.pop(0)),
+    ("changes", lambda r: put(r.pages[3].windows[1][1], version=31)),
     ("changes", lambda r: put(r.pages[0].windows[0][1], exact=False)),
-    ("changes", lambda r: put(r.pages[3].windows[0][1], counts=counts(2, 0, 1))),
-    ("changes", lambda r: put(r.pages[3].windows[0][1], end=END)),
+    ("changes", lambda r: put(r.pages[4].windows[0][1], counts=counts(2, 0, 1))),
+    ("changes", lambda r: put(r.pages[4].windows[0][1], end=END)),
     ("exact recount", lambda r: put(r.pages[1].windows[0][1], counts=counts(3, 1))),
     ("spend", lambda r: put(r.spends[0], campaigns={})),
     ("spend", lambda r: put(r.spends[0].campaigns["c1"], impressions=2)),
