@@ -158,22 +158,23 @@ class Holdings:
                 self._work.set()
 
     async def scrub(self) -> None:
-        rest = SCRUB_REST_S
+        """It reads evenly, a tenth of the time. Damage seldom comes alone, so a find starts a pass at full speed."""
         while True:
-            # Damage seldom comes alone, so one find cuts the rest short.
+            await self._rest(SCRUB_REST_S)
+            is_hurried = self._alarm.is_set()
             self._alarm.clear()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(rest):
-                    await self._alarm.wait()
-            working = 0.0
             held = chain.from_iterable(list(holding.refs.values()) for holding in list(self.of.values()))
             for refs in _together(ref for ref in held if self.ref(ref.name)):
                 await _logged(self._scrub_some(refs))
                 self.scrubbed_bytes += (size := sum(ref.size for ref in refs))
-                seconds = (size + len(refs) * _SMALL_BYTES) / SCRUB_BYTES_PER_S
-                await asyncio.sleep(seconds)
-                working += seconds
-            rest = max(SCRUB_REST_S, working / SCRUB_SHARE)
+                await asyncio.sleep(seconds := (size + len(refs) * _SMALL_BYTES) / SCRUB_BYTES_PER_S)
+                if not is_hurried:
+                    await self._rest(seconds / SCRUB_SHARE - seconds)
+
+    async def _rest(self, seconds: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await self._alarm.wait()
 
     async def _scrub_some(self, refs: list[FileRef]) -> None:
         if len(refs) > 1:

@@ -1,5 +1,6 @@
 """Writes and reads past the page cache. For a file that nobody needs soon, that takes a quarter of the CPU, or less."""
 
+import contextlib
 import errno
 import fcntl
 import mmap
@@ -12,11 +13,15 @@ ALIGNMENT = 4096
 """Of a direct transfer's offset, size and address."""
 _BUFFER_BYTES = MIB
 """The log's next sync may have to wait for this much."""
+_HUGE_PAGE = 2 * MIB
 
 
 class _Aligned(threading.local):
     def __init__(self) -> None:
-        self.buffer = memoryview(mmap.mmap(-1, _BUFFER_BYTES, mmap.MAP_PRIVATE))
+        memory = mmap.mmap(-1, _HUGE_PAGE, mmap.MAP_PRIVATE)
+        with contextlib.suppress(OSError):  # The disk then gets one segment and not 256, for half the CPU.
+            memory.madvise(mmap.MADV_HUGEPAGE)
+        self.buffer = memoryview(memory)[:_BUFFER_BYTES]
 
 
 _aligned = _Aligned()
