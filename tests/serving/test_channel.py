@@ -19,6 +19,7 @@ from kestrel.errors import Overloaded
 from kestrel.names import partition_of
 from kestrel.overload import Level
 from kestrel.serving import calendar, direct, publish, stream, tops
+from kestrel.serving.counts import ReadCounts
 from kestrel.serving.poll import Poll
 from kestrel.serving.reads import FEW_STREAMS
 from kestrel.serving.windows import Query
@@ -304,6 +305,28 @@ def test_one_frozen_leader_slows_no_other_partitions_streams_or_polls(
                 if before > began + 12:
                     break
             assert {problem["status"] for problem in await stuck} == {503}
+
+    on_virtual_clock(story(), monkeypatch)
+
+
+def test_a_replicas_refusal_is_passed_on_only_in_time_and_slow_reads_share_their_checks(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story() -> None:
+        with running_site(tmp_path) as site:
+            answer, delays = site.handlers[ReadCounts], [0.1] + [2.0] * 50
+
+            async def refuse_at_first(read: ReadCounts) -> Any:
+                if not delays:
+                    return await answer(read)
+                await asyncio.sleep(delays.pop(0))
+                raise Overloaded("the queue is full")
+
+            site.handlers[ReadCounts] = refuse_at_first
+            with pytest.raises(Overloaded):
+                await site.poll(step="hour")
+            answers = await asyncio.gather(*(site.poll(step="hour") for _ in range(50)))
+            assert ({*map(clicks, answers)}, site.confirmations < 50 + 10) == ({1}, True)
 
     on_virtual_clock(story(), monkeypatch)
 

@@ -16,6 +16,7 @@ from kestrel.http.batching import SocketBatch
 from kestrel.http.head import Head
 from kestrel.http.messages import Request
 from kestrel.http.tokens import Token
+from kestrel.serving.admission import LONG_READ
 from kestrel.serving.poll import Poll, Question
 from kestrel.serving.reads import COUNTS, STREAM, Reads
 from kestrel.serving.rounds import CROWD
@@ -68,9 +69,11 @@ class KnownPolls:
         self, question: Question, endpoint: Endpoint, request: Request, after: int | None, waiter: Waiter
     ) -> None:
         def pass_on() -> None:
-            waiter.delegate(replace(endpoint, handler=partial(self._reads.long_read, after=after)), request)
+            question.cost, read = LONG_READ, partial(self._reads.long_read, after=after, arrived=arrived)
+            waiter.delegate(replace(endpoint, handler=read), request)
 
-        self._reads.offer(Poll(question, after, waiter.respond, pass_on))
+        arrived = (poll := Poll(question, after, waiter.respond, pass_on)).arrived
+        self._reads.offer(poll)
 
     def _read(self) -> None:
         self._arrived += self.batch.read_polls(self.find, _READ_BYTES)

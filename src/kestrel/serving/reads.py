@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar
 
@@ -12,7 +13,7 @@ from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import Feed, Reply, Request, Response
 from kestrel.names import partition_of
-from kestrel.overload import Level
+from kestrel.overload import REFUSE_AFTER_S, Level
 from kestrel.serving import counts, source
 from kestrel.serving.admission import LONG_READ, Admission, Read
 from kestrel.serving.calendar import check_range
@@ -90,17 +91,18 @@ class Reads:
             self.rounds.wake()
 
     async def counts(self, request: Request) -> Reply:
-        after = source.parse_cursor(request.query.get("after"))
-        if (question := self.question(request)) is not None:
+        after, arrived = source.parse_cursor(request.query.get("after")), time.monotonic()
+        if (question := self.question(request)) is None:
+            await self._admit(request.advertiser)
+        else:
             answer: asyncio.Future[Response | None] = asyncio.get_running_loop().create_future()
             self.offer(Poll(question, after, partial(_settle, answer), partial(_settle, answer, None)))
             if response := await answer:
                 return response
-        return await self.long_read(request, after)
+        return await self.long_read(request, after, arrived)
 
-    async def long_read(self, request: Request, after: int | None) -> Reply:
-        await self._admit(request.advertiser)
-        return await counts.get(self._host, request, after)
+    async def long_read(self, request: Request, after: int | None, arrived: float) -> Reply:
+        return await _in_time(partial(counts.get, self._host, request, after), arrived)
 
     async def stream(self, request: Request) -> Feed:
         start = LAST_HOUR
@@ -126,7 +128,7 @@ class Reads:
             )
         try:
             if top is not None:
-                await self._tops.add(stream, partition, top.count, channel.redirect)
+                await _in_time(partial(self._tops.add, stream, partition, top.count, channel.redirect), stream.sent_at)
             channel.add(stream)
             if error := await stream.ready:
                 raise error
@@ -157,6 +159,17 @@ class Reads:
             self._streams[partition, standby] = channel
             self.rounds.channels.append(channel)
         return channel
+
+
+async def _in_time(read: Callable[[], Awaitable[T]], arrived: float) -> T:
+    """A 429 is due within a second. If a replica's refusal comes too late for that, the read is served after all."""
+    while True:
+        try:
+            return await read()
+        except Overloaded:
+            if time.monotonic() < arrived + REFUSE_AFTER_S:
+                raise
+        await asyncio.sleep(REFUSE_AFTER_S)
 
 
 def _settle(future: asyncio.Future[T], outcome: T) -> None:

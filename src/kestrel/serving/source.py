@@ -5,13 +5,14 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel.cluster.leaders import RETRY_S
 from kestrel.errors import Invalid, KestrelError, NotLeader, Unavailable
 from kestrel.serving.host import Asker, Host
 from kestrel.serving.render import Watermark
@@ -31,6 +32,8 @@ PATIENCE_S = 3.0
 """How long a read waits for a takeover, and for a replica."""
 _CHECK_EVERY_S = 0.25
 _CONFIRM_TIMEOUT_S = 0.4
+_checks: dict[Hashable, asyncio.Task[bool]] = {}
+"""The checks of leaders that are under way."""
 
 
 class Leaderless(Unavailable):
@@ -216,8 +219,26 @@ async def ask_replicas(node: Asker, read: Read, reply_type: type[T], at_least: i
 
 
 async def _until_leaderless(node: Asker, partition: int, patience: float) -> None:
-    """A slow answer may be a heavy one, so only a failed check says that the leader is gone."""
-    with contextlib.suppress(KestrelError):
+    """A slow answer may be a heavy one, so only a failed check says that the leader is gone.
+
+    All reads that wait share one check, or a busy leader would get several more calls a second for each.
+    """
+    key = asyncio.get_running_loop(), id(node.leaders), partition
+
+    async def check() -> bool:
+        try:
+            return await node.leaders.call(partition, Confirm(partition), bool, PATIENCE_S)
+        except KestrelError:
+            await asyncio.sleep(RETRY_S)
+            return False
+        finally:
+            del _checks[key]
+
+    with contextlib.suppress(TimeoutError):
         while True:
-            await node.leaders.call(partition, Confirm(partition), bool, patience)
+            async with asyncio.timeout(patience):
+                while not await asyncio.shield(
+                    _checks.get(key) or _checks.setdefault(key, asyncio.create_task(check()))
+                ):
+                    pass
             await asyncio.sleep(_CHECK_EVERY_S)

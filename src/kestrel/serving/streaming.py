@@ -286,7 +286,7 @@ class StreamChannel(Channel):
                 self._deliver(owing)
                 continue
             for stream in list(view.streams):
-                if not stream.started or not isinstance(error, Unavailable | Overloaded):
+                if not isinstance(error, Unavailable | Overloaded if stream.started else Overloaded):
                     stream.fail(error)
 
     def _review(self, now: float, update: bool) -> bool:
