@@ -159,6 +159,8 @@ class Ids:
         """What the latest run has replaced. Steady traffic uses these again, and so touches no fresh memory."""
         self._floor = self._generation = 0
         self._expected = _LEAST_IDS
+        self._is_growing = True
+        """The last generation had more ids than expected, so a spare table that seems too large may well be needed."""
 
     def mark_keys(self, keys: Keys, minute: NDArray[np.integer]) -> Mask:
         """Remember the `id_keys` of records that follow all earlier ones in log order, and say which are duplicates."""
@@ -249,7 +251,7 @@ class Ids:
             wanted = min(16 * held, held + _MOST_GROWTH)
         capacity = wanted + 2 * records
         for table in self._spare:
-            if max(records, capacity * 0.85) <= table.capacity <= 4 * capacity:
+            if max(records, capacity * 0.85) <= table.capacity <= (4 if self._is_growing else 1.5) * capacity:
                 return table
         self._spare.append(table := _Table(generation, capacity))
         return table
@@ -262,7 +264,8 @@ class Ids:
         if until <= self._floor:
             return
         if (generation := self.settings.generation(until + self._window)) > self._generation:
-            self.expect(self._held(self._generation))
+            self._is_growing = (held := self._held(self._generation)) > self._expected
+            self.expect(held)
             self._generation = generation
             self._spare = [table for table in self._spare if table.generation + 2 >= generation]
         self._floor = min(until, END_OF_TIME)
