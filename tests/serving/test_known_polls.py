@@ -18,6 +18,7 @@ from kestrel.gateway.openapi import QUERY_NAMES
 from kestrel.http.api import Api
 from kestrel.http.batching import SocketBatch
 from kestrel.http.connection import Mover
+from kestrel.http.messages import Request, Response, json_response
 from kestrel.http.server import Server
 from kestrel.http.tokens import Kind, Tokens
 from kestrel.keyring import Keyring
@@ -115,6 +116,16 @@ async def test_a_repeated_poll_is_refused_the_moment_its_token_expires(gateway: 
         monkeypatch.setattr(times, "now_ms", lambda now_ms=now_ms: now_ms)
         for gateway.token, status in zip(tokens, statuses, strict=True):
             assert (await gateway.get()).status == status
+
+
+async def test_a_read_knows_how_long_it_waited_in_the_kernel(gateway: Gateway) -> None:
+    async def waited(request: Request) -> Response:
+        return json_response(request.waited_s)
+
+    gateway.api.route("GET", "/v1/waited", waited)
+    gateway.client.send(request("GET", "/v1/waited", token=gateway.token))
+    time.sleep(0.2)
+    assert 0.15 < (await asyncio.to_thread(gateway.client.read)).json < 60
 
 
 async def test_a_stream_that_opens_while_its_secret_is_retired_is_refused(gateway: Gateway) -> None:

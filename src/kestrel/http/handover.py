@@ -17,7 +17,7 @@ _INLINE_BYTES = 32 * limits.KIB
 """A message must fit the socket's buffer, so more than this travels as a file in memory."""
 _LEAD = b"-"
 """An empty message would read as the end."""
-_AT_ONCE = 16
+_AT_ONCE = 128
 _RETRY_S = 0.05
 _SHORTAGES = errno.ENOMEM, errno.ENOBUFS, errno.ETOOMANYREFS
 

@@ -91,6 +91,8 @@ class Request:
     coding: Coding | None = None
     """How the client compressed the body."""
     caller: Caller = Caller()  # noqa: RUF009
+    waited_s: float = 0.0
+    """For a read: from its last byte's arrival until its handler began."""
 
     @property
     def advertiser(self) -> str:

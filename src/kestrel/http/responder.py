@@ -6,6 +6,8 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
+import socket
+import sys
 import time
 from collections import deque
 from collections.abc import AsyncGenerator, Callable
@@ -231,7 +233,8 @@ class Responder:
             on_idle()
 
     async def _run(self, turn: Turn, endpoint: Endpoint, request: Request, body: bytes) -> None:
-        started = time.monotonic()
+        request = dataclasses.replace(request, waited_s=self._since_input_s() if endpoint.only_reads else 0.0)
+        started = time.monotonic() - request.waited_s
         try:
             reply = await self._handle(endpoint, request, body)
             if isinstance(reply, Feed):
@@ -241,15 +244,22 @@ class Responder:
             else:
                 turn.respond(reply)
         except KestrelError as error:
-            if isinstance(error, Overloaded) and endpoint.only_reads:
-                asyncio.get_running_loop().call_later(
-                    started + REFUSE_AFTER_S - time.monotonic(), turn.respond, problem(error)
-                )
+            wait_s = started + REFUSE_AFTER_S - time.monotonic()
+            if isinstance(error, Overloaded) and endpoint.only_reads and wait_s > 0:
+                asyncio.get_running_loop().call_later(wait_s, turn.respond, problem(error))
             else:
                 turn.respond(problem(error))
         except Exception:
             log.exception("the handler of %s %s failed", endpoint.method, endpoint.path)
             turn.respond(problem(KestrelError("the gateway met a bug; its log has the details")))
+
+    def _since_input_s(self) -> float:
+        """By the kernel's clock, which also counts the time before this process had the connection. 0 under TLS."""
+        try:
+            info = self._transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
+        except (OSError, AttributeError):
+            return 0.0
+        return int.from_bytes(info[52:], sys.byteorder) / 1000  # tcpi_last_data_recv
 
     async def _handle(self, endpoint: Endpoint, request: Request, body: bytes) -> Reply:
         if endpoint.handler is None:
@@ -265,7 +275,8 @@ class Responder:
             with self._server.holding(len(body)):
                 if body and request.coding:
                     body = await unzip(body, request.coding, endpoint.body_bytes)
-                return await endpoint.handler(dataclasses.replace(request, body=body))
+                request.body = body
+                return await endpoint.handler(request)
         finally:
             metrics.HANDLER_SECONDS.labels(endpoint.path).observe(time.monotonic() - started)
 

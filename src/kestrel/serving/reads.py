@@ -33,6 +33,7 @@ T = TypeVar("T")
 
 COUNTS, STREAM = "/v1/counts", "/v1/counts/stream"
 FEW_STREAMS = 16
+_LAST_REFUSAL_S, _TIMER_ERROR_S = 0.8, 0.005
 _CACHED = {"advertiser", "from", "to", "campaign", "after"}
 _CACHED_IF = {"step": "minute", "format": "json", "tz": "UTC"}
 
@@ -91,9 +92,9 @@ class Reads:
             self.rounds.wake()
 
     async def counts(self, request: Request) -> Reply:
-        after, arrived = source.parse_cursor(request.query.get("after")), time.monotonic()
+        after, arrived = source.parse_cursor(request.query.get("after")), time.monotonic() - request.waited_s
         if (question := self.question(request)) is None:
-            await self._admit(request.advertiser)
+            await _in_time(partial(self._admit, request.advertiser), arrived)
         else:
             answer: asyncio.Future[Response | None] = asyncio.get_running_loop().create_future()
             self.offer(Poll(question, after, partial(_settle, answer), partial(_settle, answer, None)))
@@ -117,7 +118,8 @@ class Reads:
         if (top := counts.top_of(request)) is not None and top.count > LARGEST_TOP:
             raise Invalid(f"a stream's top may be {LARGEST_TOP:,} at most; leave it out to get every campaign")
         hours = 0 if start == LAST_HOUR else min(now_ms() // MINUTE_MS - start, limits.WINDOWS_IN_ANSWER) // 60
-        await self._admit(advertiser, LONG_READ + max(0, hours))
+        arrived = time.monotonic() - request.waited_s
+        await _in_time(partial(self._admit, advertiser, LONG_READ + max(0, hours)), arrived)
         channel = self._stream_channel(partition := self._partition(advertiser), False)
         if after is not None and channel.is_stalled:
             channel = self._stream_channel(partition, True)
@@ -128,7 +130,7 @@ class Reads:
             )
         try:
             if top is not None:
-                await _in_time(partial(self._tops.add, stream, partition, top.count, channel.redirect), stream.sent_at)
+                await _in_time(partial(self._tops.add, stream, partition, top.count, channel.redirect), arrived)
             channel.add(stream)
             if error := await stream.ready:
                 raise error
@@ -162,12 +164,13 @@ class Reads:
 
 
 async def _in_time(read: Callable[[], Awaitable[T]], arrived: float) -> T:
-    """A 429 is due within a second. If a replica's refusal comes too late for that, the read is served after all."""
+    """A 429 is due within a second. If a refusal comes too late for that, the read is served after all."""
     while True:
         try:
             return await read()
         except Overloaded:
-            if time.monotonic() < arrived + REFUSE_AFTER_S:
+            await asyncio.sleep(arrived + REFUSE_AFTER_S + _TIMER_ERROR_S - time.monotonic())
+            if time.monotonic() < arrived + _LAST_REFUSAL_S:
                 raise
         await asyncio.sleep(REFUSE_AFTER_S)
 
