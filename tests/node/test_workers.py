@@ -116,6 +116,16 @@ async def test_a_worker_is_its_nodes_child_shows_its_lane_and_outlives_the_fork_
     assert await pool.run("step", echo, 7) == 7
 
 
+async def test_workers_start_and_end_under_a_parent_that_ignores_its_children(pool):
+    before = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        os.kill(await pool.run("step", compute, 0), signal.SIGKILL)
+        await until(lambda: pool._lanes["step"].process.child.reaped)
+        assert await pool.run("step", echo, 7) == 7
+    finally:
+        signal.signal(signal.SIGCHLD, before)
+
+
 @pytest.mark.parametrize("call", ["socket.socketpair", "socket.send_fds", "os.ftruncate", "asyncio.open_connection"])
 async def test_a_worker_that_can_not_be_started_fails_only_its_job_and_leaks_nothing(pool, monkeypatch, call):
     def fail(*arguments, **options):

@@ -40,14 +40,17 @@ class Child:
 
     def signal(self, number: int) -> None:
         if not self.reaped:
-            os.kill(self.pid, number)
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, number)
 
     def end(self) -> None:
         """Kills it, and reaps it without holding up the loop."""
         children.discard(self.pid)
         self.signal(signal.SIGKILL)
         if not self.reaped:
-            self.reaped = bool(os.waitpid(self.pid, os.WNOHANG)[0])
+            self.reaped = True
+            with contextlib.suppress(ChildProcessError):  # If SIGCHLD is ignored, the kernel has reaped it.
+                self.reaped = bool(os.waitpid(self.pid, os.WNOHANG)[0])
             asyncio.get_running_loop().call_later(_REAP_EVERY_S, self.end)
 
 
@@ -112,6 +115,7 @@ def _adopting_orphans() -> Iterator[None]:
 def serve_forks(descriptor: int) -> tuple[str, list[int]]:
     """The fork server's loop. It returns only in each new worker, with its lane and the descriptors sent for it."""
     _prctl(_PR_SET_NAME, b"kestrel-warm")
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     pid = mmap.mmap(-1, _PID.size)
     with socket.socket(fileno=descriptor) as line, contextlib.suppress(ConnectionError):
         while (request := socket.recv_fds(line, len(WARM), 8))[0]:
