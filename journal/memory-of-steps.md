@@ -1,0 +1,1 @@
+# Memory of ten nodes
