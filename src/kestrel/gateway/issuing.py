@@ -41,16 +41,18 @@ def _asked_expiry(order: TokenRequest, now_ms: int) -> int | None:
     return now_ms + life_ms
 
 
-def _descendants(token_id: str, tokens: list[Issued]) -> list[Issued]:
-    """Those that the token issued, those that they issued, and so on."""
-    by_issuer = defaultdict(list)
-    for each in tokens:
-        by_issuer[each.by].append(each)
+async def _valid_descendants(token_id: str, view: ClusterView) -> list[Issued]:
+    """Of the tokens that this one issued, those that they issued, and so on. Only admins issue any."""
+    now_ms, valid, admins = times.now_ms(), defaultdict(list), defaultdict(list)
+    async for each in issued(view):
+        if each.token.kind == Kind.ADMIN:
+            admins[each.by].append(each.token.id)
+        if _state(each.token, view, now_ms) == "valid":
+            valid[each.by].append(each)
     found, issuers = [], [token_id]
     while issuers:
-        own = by_issuer.pop(issuers.pop(), [])
-        found += own
-        issuers += (each.token.id for each in own)
+        found += valid.pop(issuer := issuers.pop(), ())
+        issuers += admins.pop(issuer, ())
     return found
 
 
@@ -109,8 +111,7 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
         if request.token and request.token.id == token_id:
             raise Conflict("a token can't revoke itself, as that could lock you out; issue another admin token first")
         await view.revoke(token_id)
-        now_ms, listed = times.now_ms(), [each async for each in issued(view)]
-        valid = [each for each in _descendants(token_id, listed) if _state(each.token, view, now_ms) == "valid"]
+        valid = await _valid_descendants(token_id, view)
         return Download(_with_list({"id": token_id, "revoked": True}, "issued", valid, view), JSON)
 
     api.route("POST", "/v1/tokens", issue, body_bytes=16 * limits.KIB)
