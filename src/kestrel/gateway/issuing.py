@@ -49,7 +49,7 @@ async def _valid_descendants(token_id: str, view: ClusterView) -> list[Issued]:
             admins[each.by].append(each.token.id)
         if _state(each.token, view, now_ms) == "valid":
             valid[each.by].append(each)
-    found, issuers = [], [token_id]
+    found, issuers = list[Issued](), [token_id]
     while issuers:
         found += valid.pop(issuer := issuers.pop(), ())
         issuers += admins.pop(issuer, ())

@@ -34,7 +34,7 @@ from kestrel.serving.direct import REST_AFTER_COPY
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.serving.render import Watermark
-from kestrel.settings import END_OF_TIME, MINUTE_MS
+from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
 from kestrel.timeline.files import visible
 from kestrel.timeline.timeline import Timeline
 
@@ -157,7 +157,8 @@ def snapshot_of(
     timeline: Timeline, now: int, live: list[Live], follows: tuple[int, int] | None, position: int
 ) -> Snapshot:
     """With the books that have changed since the position."""
-    start, end = max(timeline.floor, now - KNOWN_MINUTES), timeline.exact_until
+    # From a UTC midnight, or the oldest block would be cut anew, and read again by the minute, in every minute.
+    start, end = max(timeline.floor, (now - KNOWN_MINUTES) // DAY_MINUTES * DAY_MINUTES), timeline.exact_until
     shown = visible(timeline.select("block", start, end), timeline.schedule, start, end) if start < end else []
     uncounted = [(each.uncounted_from, each.end) for each in timeline.absent.values() if each.hides(0, each.end)]
     return Snapshot(
