@@ -32,6 +32,8 @@ _HANG_UPS = Order("hang-ups", clients=15, events=20)
 _FLOOD_S = 12
 _CALM_S = 10
 """After a flood, the cluster may go on refusing for so long, while it works off what it took."""
+_ENDING_S = 4
+"""A node that stops on an error takes up to 3 s to end."""
 _CAMPAIGNS = 440_000
 _LIST = 1_000_000
 _BODY_EVENTS = 250_000
@@ -81,7 +83,7 @@ class Strains(Parts):
     async def _lack_memory(self, nodes: list[Node]) -> None:
         """Any allocation may fail, so a node may end. It is then started again, as by its supervisor."""
         await asyncio.gather(self._lack(resource.RLIMIT_AS, nodes), self._flood(replace(_EVENTS, clients=4), seconds=6))
-        await asyncio.sleep(1)
+        await asyncio.sleep(_ENDING_S)
         for node in nodes:
             if not node.running:
                 self._note(f"({node.name} ended)")
