@@ -1,9 +1,11 @@
 """Checks of answers that are made from one advertiser's raw records: the log's verdicts, and breakdowns."""
 
 import itertools
+from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 from .check_answers import is_plain
@@ -27,6 +29,20 @@ class _Bounds:
         return (not self.before or self.before.epoch <= epoch) and (not self.after or epoch <= self.after.epoch)
 
 
+class _Life:
+    """A minute's sightings, ordered for quick searches."""
+
+    def __init__(self, sightings: list[tuple[Answer, Window]]) -> None:
+        by_end = sorted(sightings, key=lambda each: each[0].done)
+        by_start = sorted((each for each in sightings if each[0].after is None), key=lambda each: each[0].sent)
+        self._ends, self._starts = [answer.done for answer, _ in by_end], [answer.sent for answer, _ in by_start]
+        self._newest = [None, *itertools.accumulate((w for _, w in by_end), partial(max, key=_version))]
+        self._oldest = [None, *itertools.accumulate((w for _, w in by_start[::-1]), partial(min, key=_version))][::-1]
+
+    def bounds(self, sent: float, done: float) -> _Bounds:
+        return _Bounds(self._newest[bisect_left(self._ends, sent)], self._oldest[bisect_right(self._starts, done)])
+
+
 class Records:
     def __init__(
         self,
@@ -40,6 +56,7 @@ class Records:
         self._record, self._advertiser, self._minutes, self._findings = record, advertiser, minutes, findings
         self._judges = {each["epoch"]: judges[each["epoch"]] for each in record.epochs if each["activated"]}
         self._sightings: defaultdict[int, list[tuple[Answer, Window]]] = defaultdict(list)
+        self._lives: dict[int, _Life] = {}
         for answer in filter(is_plain, answers):
             for window in answer.windows:
                 self._sightings[window.start].append((answer, window))
@@ -61,10 +78,9 @@ class Records:
                     self._findings.fail("breakdowns", f"{what}: {problem}: {str(asked)[:700]}")
 
     def _bounds(self, start: int, sent: float, done: float) -> _Bounds:
-        life = self._sightings[start]
-        before = [window for answer, window in life if answer.done < sent]
-        after = [window for answer, window in life if answer.sent > done and answer.after is None]
-        return _Bounds(max(before, key=_version, default=None), min(after, key=_version, default=None))
+        if start not in self._lives:
+            self._lives[start] = _Life(self._sightings[start])
+        return self._lives[start].bounds(sent, done)
 
     def _check_verdicts(self, log: Log) -> None:
         """All of a minute's verdicts must be those of one epoch that it can have had just then."""
