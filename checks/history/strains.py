@@ -32,8 +32,6 @@ _HANG_UPS = Order("hang-ups", clients=15, events=20)
 _FLOOD_S = 12
 _CALM_S = 10
 """After a flood, the cluster may go on refusing for so long, while it works off what it took."""
-_ENDING_S = 4
-"""A node that stops on an error takes up to 3 s to end."""
 _CAMPAIGNS = 440_000
 _LIST = 1_000_000
 _BODY_EVENTS = 250_000
@@ -83,12 +81,15 @@ class Strains(Parts):
     async def _lack_memory(self, nodes: list[Node]) -> None:
         """Any allocation may fail, so a node may end. It is then started again, as by its supervisor."""
         await asyncio.gather(self._lack(resource.RLIMIT_AS, nodes), self._flood(replace(_EVENTS, clients=4), seconds=6))
-        await asyncio.sleep(_ENDING_S)
-        for node in nodes:
-            if not node.running:
+        while not_ready := [node for node in nodes if not await self._is_ready(node)]:
+            for node in (each for each in not_ready if not each.running):
                 self._note(f"({node.name} ended)")
                 await node.end()
                 node.start()
+            await asyncio.sleep(0.5)
+
+    async def _is_ready(self, node: Node) -> bool:
+        return (await self._gateways.request("GET", "/healthz", url=node.url, seconds=2)).status == 200
 
     async def _lack(self, kind: int, nodes: list[Node]) -> None:
         """For 12 s, every process of these nodes has nothing to spare, or little, in turn."""
