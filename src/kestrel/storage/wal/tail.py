@@ -8,7 +8,7 @@ import msgspec
 from kestrel.log.entry import Entry
 from kestrel.storage.wal.format import HEADER_BYTES, Head, Kind, Manifest, Segment, Slot, pack_header
 
-CACHE_BYTES = 32 * 1024 * 1024
+CACHE_BYTES = 16 * 1024 * 1024
 _SLOT_BYTES = 1024
 """Charged for each cached entry, so that a flood of small ones is bounded too."""
 _SMALL_BYTES = 32 * 1024
