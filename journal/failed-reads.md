@@ -63,6 +63,8 @@ back unnoticed, a takeover can miss records that are then only in the renamed fi
 | After a failed sync the node stopped, as it should. But the next start read the page cache, synced without error, and trusted bytes that the disk lacked (Rebello et al., ATC 2020). A resumed upload did the same. | Reading |
 | A new folder whose parent couldn't be opened was never synced | Reading |
 | A node ended when it couldn't open its next log file, read `/proc/meminfo` or `/proc/stat`, look for a run of ids or start a thread. A supervisor that couldn't start one node ended them all. | Reading |
+| Without descriptors, Arrow's first import of `numpy.ma` ended a node while it applied an entry. Other late imports are in duties, which are retried. | The test with no descriptors, on its third run |
+| Without memory, a node that was stopping hung for good, most likely in `Thread.start`. Threads now start only if there is room, and an alarm ends a stop that hangs. | The history check |
 | psutil turns `EACCES` into an error that is no `OSError`, and all three nodes ended | strace |
 | One disk had gone back, and the only other copy of a commit was unreadable. The takeover believed the first, and lost the commit. Now an unreadable disk has not answered for what lies on it. | The simulator, 1 of 100 seeds |
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import signal
 import time
 from collections.abc import Awaitable, Callable, Coroutine
@@ -62,12 +63,13 @@ from kestrel.workers.memory import release_now_and_then
 from kestrel.workers.pacer import Pacer
 from kestrel.workers.pool import Workers
 
+logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 UNSYNCED_BYTES = 256 * limits.MIB
 SLOW_SYNC_S = 2.0
 WENT_BACK_S = 1.0
-LONGEST_STOP_S = 30
+LONGEST_STOP_S, LONGEST_STOP_ON_ERROR_S = 30, 3
 """Stopping can hang when memory has run out. SIGALRM then ends the process, so that its supervisor restarts it."""
 RECOVERY_S = 30.0
 """A node counts as ailing for this long after trouble, so that leadership doesn't swing back and forth."""
@@ -261,12 +263,16 @@ async def run_node(config: NodeConfig) -> None:
         await view.start(config)
         node = Node(config, view, await open_log(config, view, certificates), certificates)
         cleanup.push_async_callback(node.stop)
-        cleanup.callback(signal.alarm, LONGEST_STOP_S)
         require_known_terms(view.routes, node.wal)
         fail_on_callback_errors(asyncio.get_running_loop(), node.fail)
         await node.start()
         try:
             await node.failure
         except asyncio.CancelledError:
+            signal.alarm(LONGEST_STOP_S)
             await node.control.leave()
+            raise
+        except Exception as error:
+            signal.alarm(LONGEST_STOP_ON_ERROR_S)
+            logger.error("stopping: %r", error)  # The alarm may leave no later chance to say why.
             raise
