@@ -73,6 +73,17 @@ def test_a_trickle_of_late_events_is_amended_in_batches_and_soon_after_it_ends()
     assert steps == [1000, 2000, 3000, 13_000, 23_000, 33_000, 37_500]
 
 
+def test_a_step_is_awaited_from_shortly_before_a_closing_until_it_is_exact():
+    state, awaited = State(SETTINGS, None), []
+    write(state, NOW)
+    assert cut_over(state, NOW)
+    for before_ms in 5000, 500, -500:
+        write(state, NOW + MINUTE_MS - before_ms)
+        awaited.append(state.awaits_step)
+    assert cut_over(state, NOW + MINUTE_MS + 500)
+    assert [*awaited, state.awaits_step] == [False, True, True, False]
+
+
 def test_a_replay_keeps_only_the_edges_of_what_it_has_covered():
     replay = Replay(None, 0)
     for start in 5, 1, 3, 4, 0:

@@ -171,9 +171,14 @@ class State:
 
     @property
     def awaits_step(self) -> bool:
-        """Whether a window or new rules are waiting for the slow path, or a second step's worth of log."""
+        """Whether a window is about to wait for the slow path, or new rules or a second step's worth of log do."""
         timeline = self.timeline
-        return bool(timeline.closings) or timeline.archived < self.hurry_until or self.unarchived_bytes > 2 * STEP_BYTES
+        closes = bool(timeline.closings) or self._closes_within(CLEAR_AHEAD_MS // 2)
+        return closes or timeline.archived < self.hurry_until or self.unarchived_bytes > 2 * STEP_BYTES
+
+    def _closes_within(self, milliseconds: int) -> bool:
+        timeline = self.timeline
+        return timeline.settings.closed_until(timeline.time + milliseconds) > timeline.closed_until
 
     def has_archived(self, position: int) -> bool:
         """Whether every event up to the position is in the archive."""
@@ -373,9 +378,7 @@ class State:
     def _step_interval(self) -> int:
         if self.timeline.archived < self.hurry_until <= self.position:
             return 0
-        timeline = self.timeline
-        closes = timeline.settings.closed_until(timeline.time + CLEAR_AHEAD_MS) > timeline.closed_until
-        if closes and self.unarchived_bytes >= CLEARED_BYTES:
+        if self._closes_within(CLEAR_AHEAD_MS) and self.unarchived_bytes >= CLEARED_BYTES:
             return 0
         if not self._late:
             return STEP_EVERY_MS
