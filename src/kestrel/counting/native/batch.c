@@ -140,21 +140,31 @@ static bool read_column(Slice *input, const uint8_t *data, uint8_t **spare, size
                         uint32_t *restrict codes, uint32_t *values, uint32_t **addresses) {
     Slice rest = *input;
     uint32_t first = *values, next = first;
+    /* Most events lack some field. One empty value then serves the whole column. */
+    if (count && count <= rest.size && !*rest.at && !memcmp(rest.at, rest.at + 1, count - 1)) {
+        for (size_t i = 0; i < count; i++) codes[i] = next;
+        bounds[2 * next] = bounds[2 * next + 1] = 0, *values = next + 1;
+        return take_bytes(input, count);
+    }
     for (size_t i = 0; i < count; i++) {
         uint64_t token;
+        /* A branch that predicts well, so that the next value's place doesn't wait for this one's first byte. */
+        if (rest.size && (*rest.at | 2) == IP_FOLLOWS) {
+            bool is_ip = *rest.at == IP_FOLLOWS;
+            const uint8_t *binary = is_ip ? take_bytes(&rest, 1 + IP_BYTES) : take_bytes(&rest, 1 + UUID_BYTES);
+            if (!binary) return false;
+            binary++;
+            if (addresses && is_ip) memcpy((*addresses)++, binary, IP_BYTES);
+            bounds[2 * next] = (uint32_t)(*spare - data);
+            *spare += is_ip ? unpack_ip(binary, *spare) : unpack_uuid(binary, *spare);
+            bounds[2 * next + 1] = (uint32_t)(*spare - data), codes[i] = next++;
+            continue;
+        }
         if (!take_number(&rest, &token)) return false;
         bool repeat = token & 1;
         size_t size = token >> 1 & (repeat - (size_t)1);
         const uint8_t *at = rest.at;
-        if ((token | 2) == IP_FOLLOWS) {
-            const uint8_t *binary = take_bytes(&rest, token == IP_FOLLOWS ? IP_BYTES : UUID_BYTES);
-            if (!binary) return false;
-            if (addresses && token == IP_FOLLOWS) memcpy((*addresses)++, binary, IP_BYTES);
-            at = *spare, repeat = false;
-            *spare += size = token == IP_FOLLOWS ? unpack_ip(binary, *spare) : unpack_uuid(binary, *spare);
-        } else if (!take_bytes(&rest, size) || (repeat & ((token - FIRST_REPEAT) / 2 >= next - first))) {
-            return false;
-        }
+        if (!take_bytes(&rest, size) || (repeat & ((token - FIRST_REPEAT) / 2 >= next - first))) return false;
         bounds[2 * next] = (uint32_t)(at - data), bounds[2 * next + 1] = (uint32_t)(at - data + size);
         codes[i] = next + ((first + (uint32_t)(token - FIRST_REPEAT) / 2 - next) & -(uint32_t)repeat);
         next += !repeat;

@@ -10,8 +10,6 @@ typedef uint16_t Pairs __attribute__((vector_size(16)));
 typedef uint64_t Words __attribute__((vector_size(16)));
 typedef uint8_t HalfBytes __attribute__((vector_size(8)));
 
-static const uint8_t UUID_DIGITS_AT[UUID_BYTES] = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
-static uint8_t hex_text[256][2];
 static uint32_t octet_text[256]; /* the digits, then a dot */
 
 static inline uint64_t load_four(const uint8_t *at) {
@@ -38,8 +36,19 @@ static inline bool pack_uuid(Slice text, uint8_t *value) {
            pack_digits(load_four(at + 19) | load_four(at + 24) << 32, load_word(at + 28), value + 8);
 }
 
+static inline void unpack_digits(const uint8_t *value, uint8_t *text) {
+    HalfBytes bytes;
+    memcpy(&bytes, value, sizeof bytes);
+    Pairs wide = __builtin_convertvector(bytes, Pairs);
+    Bytes nibbles = (Bytes)(wide >> 4 | (wide & 15) << 8), digits = nibbles + '0' + ((Bytes)(nibbles > 9) & 39);
+    memcpy(text, &digits, sizeof digits);
+}
+
 static inline size_t unpack_uuid(const uint8_t *value, uint8_t *text) {
-    for (int i = 0; i < UUID_BYTES; i++) memcpy(text + UUID_DIGITS_AT[i], hex_text[value[i]], 2);
+    uint8_t digits[32];
+    unpack_digits(value, digits), unpack_digits(value + 8, digits + 16);
+    memcpy(text, digits, 8), memcpy(text + 9, digits + 8, 4), memcpy(text + 14, digits + 12, 4);
+    memcpy(text + 19, digits + 16, 4), memcpy(text + 24, digits + 20, 12);
     text[8] = text[13] = text[18] = text[23] = '-';
     return UUID_TEXT;
 }
@@ -79,12 +88,9 @@ static inline bool pack_ip(Slice text, uint8_t *value) {
 }
 
 static __attribute__((constructor)) void fill_tables(void) {
-    static const char HEX[] = "0123456789abcdef";
     for (int byte = 0; byte < 256; byte++) {
         char octet[16] = {0};
         snprintf(octet, sizeof octet, "%d.", byte);
         memcpy(&octet_text[byte], octet, 4);
-        hex_text[byte][0] = (uint8_t)HEX[byte >> 4];
-        hex_text[byte][1] = (uint8_t)HEX[byte & 15];
     }
 }
