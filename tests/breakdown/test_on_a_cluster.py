@@ -188,6 +188,9 @@ def test_it_waits_for_its_budget_shows_progress_and_stops_when_its_client_leaves
             for _ in range(limits.BREAKDOWNS):
                 client = clients.enter_context(socket.create_connection((address.hostname, address.port), 60))
                 client.sendall(head.replace(b"&progress=true HTTP/1.1", f" HTTP/{version}".encode()))
+            # A probe that came first would take one of their places.
+            running = f"kestrel_http_running_requests {limits.BREAKDOWNS + 1}.0".encode()
+            wait_until(lambda running=running: running in cluster.get("/metrics", node=0).body, "them to arrive")
             wait_until(lambda: cluster.get("/v1/breakdown", expired, node=0).status == 429, "them to begin")
         wait_until(lambda: cluster.get("/v1/breakdown", expired, node=0).status == 410, "the breakdowns to end", 30)
 

@@ -176,7 +176,9 @@ class Leader:
         if voting and self.fenced_since is None and replica.plan.trust_disks_in_term == replica.route.term:
             # The order is not needed after all. A new term voids it, or it would act on some later failure.
             self.fenced_since = now.monotonic
-        self._proposed = self._proposed or self._next_promotion([peer for peer in current if peer.node not in voting])
+        joining = [peer for node, peer in up.items() if node not in voting and not peer.marked]
+        newcomers = [peer for peer in joining if peer in current or peer.has_caught_up(replica.commit, now.monotonic)]
+        self._proposed = self._proposed or self._next_promotion(newcomers)
         if now.monotonic - self._asked >= timing.META_RETRY:
             if self._proposed:
                 self._ask(SwapRoute(replica.route, self._proposed), now)

@@ -10,6 +10,7 @@ from kestrel.log.messages import Ack, Fitness
 MESSAGE_BYTES = 2 << 20
 WINDOW_BYTES = 16 << 20
 """Sent but not yet synced. A slow peer holds no more than this of anyone's memory."""
+CATCH_UP_S = 2.0
 
 
 def read_after(log: Log, after: int) -> tuple[Snapshot | None, list[Entry]]:
@@ -36,6 +37,8 @@ class Peer:
         self.face = Face(0)
         self.sent: int | None = None
         """Unknown until the peer has answered."""
+        self._goal: tuple[int, float] | None = None
+        """The commit that this run is catching up to, and since when."""
         self._rewound = float("-inf")
         self._unsynced: deque[tuple[int, int]] = deque()
         self._unsynced_bytes = 0
@@ -44,7 +47,7 @@ class Peer:
         if ack.round < self.round:
             return
         if ack.incarnation != self.incarnation:
-            self.incarnation, self.synced = ack.incarnation, 0
+            self.incarnation, self.synced, self._goal = ack.incarnation, 0, None
             self._rewind(ack.last)
         elif self.sent is None or (ack.gap and ack.round > self._rewound):
             self._rewind(ack.last)
@@ -53,6 +56,14 @@ class Peer:
         while self._unsynced and self._unsynced[0][0] <= self.synced:
             self._unsynced_bytes -= self._unsynced.popleft()[1]
         self.clock, self.face = Sample(ack.clock.wall_ms, ack.round, now).after(self.clock), ack.clock
+
+    def has_caught_up(self, commit: int, now: float) -> bool:
+        """Whether it has just synced all that was committed a moment ago. A slow disk never holds the very latest."""
+        position, since = self._goal = self._goal or (commit, now)
+        if self.synced < position:
+            return False
+        self._goal = commit, now
+        return now - since <= CATCH_UP_S
 
     def clear_damage(self, log: Log) -> tuple[str, int] | None:
         """Naming the run shows that `log` was read after the damage, and so holds all that the damage took."""
