@@ -36,7 +36,7 @@ differ by 30%. 0.2.0 saved 47,000 and 64,000 a second there.
 Little's law alone would also throttle a cluster whose disks or network are merely slow. So the window opens with the eighth
 power of the node's idle share. With the fourth, a core of its own stayed 11% idle in the simulator.
 
-**A refusal is sent after 0.55 s, not at once.** A sender with a backlog uses a free connection immediately, so the rate of
+**A refusal is sent after 0.5 s, not at once.** A sender with a backlog uses a free connection immediately, so the rate of
 refusals is the number of connections over the time for which each is held. At once, that would be the whole core. With 0.65 s, 18 of 15,894 came just after the promised second.
 
 **A backlog needed more.** Live senders' p99 beside 1,200 senders of 200 KB bodies, on one core:

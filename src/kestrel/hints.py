@@ -2,5 +2,3 @@
 
 AVOID_HEADER = "Kestrel-Avoid"
 AVOID_COMMENT = b": avoid"
-REFER_COMMENT = b": refer"
-"""The gateway works well, but leads busy partitions in a cluster that keeps other nodes for its clients."""

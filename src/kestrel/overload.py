@@ -13,7 +13,7 @@ RAISE_AFTER_S = 0.2
 """Waits that stay above the target raise the level by one in each such interval."""
 LOWER_AFTER_S = 1.0
 """Shedding ends the queue, so the level falls more slowly than it rises."""
-REFUSE_AFTER_S = 0.55
+REFUSE_AFTER_S = 0.5
 """A request that won't be served gets its 429 after this long. An instant one would invite instant retries."""
 
 

@@ -1,7 +1,6 @@
 import pytest
 
 from kestrel.errors import Invalid, NotFound
-from kestrel.http.messages import Request
 from kestrel.http.tokens import Kind, Signer, Tokens, Unauthorized
 from tests.gateway.harness import ADMIN, SECRET, TOKENS, eventually, request
 
@@ -57,16 +56,6 @@ def test_a_familiar_head_does_not_vouch_for_another_token_or_address(web):
     for target, token, status in [("/v1/direct", INGEST[:-2] + "!!", 401), ("/v1/echo", INGEST, 403)]:
         assert [client.call("POST", "/v1/direct", b"x", INGEST).status for _ in range(2)] == [200, 200]
         assert client.call("POST", target, b"x", token).status == status
-
-
-def test_things_found_by_id_are_absent_for_other_advertisers():
-    def asking(token):
-        return Request("GET", "/", {}, {}, {}, b"", TOKENS.read(token))
-
-    asking(ADMIN).check_owner("other", "invoice 7")
-    asking(ACME).check_owner("acme/é.1", "invoice 7")
-    with pytest.raises(NotFound):
-        asking(ACME).check_owner("other", "invoice 7")
 
 
 def test_revoking_reaches_open_connections_and_streams(web, site):

@@ -82,7 +82,11 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     trusted_ms: int = 0
     """What the clock showed when an operator said that it is right."""
     pacing: str = "adaptive"
-    """The budget of background work: adaptive, off, or a number of MiB a second."""
+    """The budget of background work: adaptive, off, or a number of MiB a second.
+
+    Off, a replay on slow disks is 1.6 times as fast and doubles freshness, so use it only without live traffic. A fixed
+    rate is steadier and far slower: for disks that another program shares. See `journal/pacing.md`.
+    """
 
     def __post_init__(self) -> None:
         for what, name in ("node", self.name), ("machine", self.machine), ("namespace", self.namespace):

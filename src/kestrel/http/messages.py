@@ -9,8 +9,8 @@ from typing import NamedTuple, Protocol, TypeVar
 import msgspec
 
 from kestrel import metrics, times
-from kestrel.errors import Invalid, KestrelError, NotFound
-from kestrel.http.tokens import Kind, Token, check_name
+from kestrel.errors import Invalid, KestrelError
+from kestrel.http.tokens import Token, check_name
 
 T = TypeVar("T")
 
@@ -102,13 +102,6 @@ class Request:
         if name is None:
             raise Invalid("the query parameter advertiser is required")
         return check_name(name, "advertiser")
-
-    def check_owner(self, advertiser: str, what: str) -> None:
-        """For things found by id. Another advertiser's are reported as absent, so that their existence stays secret."""
-        if self.token is None or not (
-            self.token.kind in (Kind.ADMIN, Kind.FINANCE) or self.token.advertiser == advertiser
-        ):
-            raise NotFound(f"there is no {what}")
 
     def required(self, name: str) -> str:
         if name not in self.query:

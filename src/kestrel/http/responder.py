@@ -249,6 +249,10 @@ class Responder:
                 asyncio.get_running_loop().call_later(wait_s, turn.respond, problem(error))
             else:
                 turn.respond(problem(error))
+        except (OSError, MemoryError) as error:  # Such as a lack of descriptors, which passes.
+            log.warning("the handler of %s %s failed: %r", endpoint.method, endpoint.path, error)
+            cause = getattr(error, "strerror", None) or type(error).__name__
+            turn.respond(problem(Unavailable(f"this gateway's system failed a call ({cause}); try again, or another")))
         except Exception:
             log.exception("the handler of %s %s failed", endpoint.method, endpoint.path)
             turn.respond(problem(KestrelError("the gateway met a bug; its log has the details")))

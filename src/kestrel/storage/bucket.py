@@ -259,6 +259,12 @@ class Bucket:
                 raise Damaged(f"{self.url}/{name} is shorter than it should be") from error
             TRAFFIC.failures += 1
             raise BucketTrouble(f"the bucket {self.url} failed: {_brief(str(error))}") from error
+        except BaseException as error:
+            # The library panics if it can't start its threads. That class can't be imported, and is no `Exception`.
+            if type(error).__name__ != "PanicException":
+                raise
+            TRAFFIC.failures += 1
+            raise BucketTrouble(f"the client of {self.url} failed: {_brief(str(error))}") from None
         finally:
             TRAFFIC.changed()
 

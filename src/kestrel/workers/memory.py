@@ -20,7 +20,7 @@ def keep_freed_memory() -> None:
 
 
 def keep_freed_buffers() -> None:
-    """For a node, which would otherwise hand each beat's buffers back to the kernel, and fault them in again."""
+    """For a node, which would otherwise hand each turn's buffers back to the kernel, and fault them in again."""
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_MMAP_THRESHOLD, BUFFER_BYTES // 2)
         mallopt(_M_TRIM_THRESHOLD, 2 * BUFFER_BYTES)
