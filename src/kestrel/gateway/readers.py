@@ -53,6 +53,8 @@ class Readers:
             self._own_relay = Relay(server.tls, self._take_plain)
             self._relays = Pool(partial(self._start, "relay"), self._stop, SESSIONS_EACH, cores, least=1)
             server.tls, server.new_connection = None, partial(Encrypted, self._relay)
+        else:
+            server.divert = self._divert
         for source in node.view, node.keyring, node.overload:
             source.on_change(self.brief)
 
@@ -133,13 +135,22 @@ class Readers:
         else:
             self._own_relay.add(client)
 
+    def _divert(self, client: socket.socket) -> bool:
+        try:
+            first = client.recv(len(STREAMS), socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        except OSError:
+            return False
+        return first.startswith((POLLS, STREAMS)) and _hand_over(self._pool_for(first), client, b"")
+
     def _send(self, transport: asyncio.Transport, data: bytes) -> bool:
-        first = self._streaming.processes[0]
-        is_shared = not self._polling.processes and (first.connections < SHARED_CONNECTIONS or not self._polls_may_part)
-        pool = self._streaming if is_shared or data.startswith(STREAMS) else self._polling
-        if sent := _hand_over(pool, transport.get_extra_info("socket"), data):
+        if sent := _hand_over(self._pool_for(data), transport.get_extra_info("socket"), data):
             transport.abort()
         return sent
+
+    def _pool_for(self, request: bytes) -> Pool[Supervisor]:
+        first = self._streaming.processes[0]
+        is_shared = not self._polling.processes and (first.connections < SHARED_CONNECTIONS or not self._polls_may_part)
+        return self._streaming if is_shared or request.startswith(STREAMS) else self._polling
 
 
 def _hand_over(pool: Pool[Supervisor], connection: socket.socket, data: bytes) -> bool:

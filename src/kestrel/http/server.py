@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import socket
 import ssl
 import time
 from collections.abc import Callable, Coroutine, Iterator
@@ -48,6 +49,8 @@ class Server:
         """The time of the last sweep."""
         self.polls: Polls | None = None
         self.mover: Mover | None = None
+        self.divert: Callable[[socket.socket], bool] = lambda _: False
+        """May give another process a copy of a new connection. That costs a sixth of opening it here first."""
         self.informed_until = math.inf
         """After this time it can't tell which tokens are valid, and answers 503."""
         self._revoked = 0

@@ -3,13 +3,12 @@
 from __future__ import annotations
 
 import asyncio
-import time
 from collections import deque
 from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from kestrel.errors import Invalid, KestrelError
+from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.serving import source
 from kestrel.serving.cache import Cache, Effects, View
 from kestrel.serving.channel import Channel, Memory
@@ -20,7 +19,6 @@ from kestrel.serving.render import Moment
 
 STALE_S = 2.0
 """After this long, a poll with a cursor gets what the cache has."""
-LOAD_PATIENCE_S = 5.0
 _AT_ONCE = 64
 """So many small polls are answered in one turn of the loop."""
 _NOTE_EVERY_S = 5.0
@@ -39,7 +37,6 @@ class PollChannel(Channel):
         self.ready: deque[Poll] = deque()
         """The cache is new enough for these too. They wait only for this process."""
         self._loading: dict[View, list[Poll]] = {}
-        self._loaded_at = 0.0
         self._exact = self._loader(False, 1000)
 
     def add(self, poll: Poll) -> None:
@@ -132,13 +129,12 @@ class PollChannel(Channel):
     def _loaded(self, cache: Cache, views: list[tuple[View, KestrelError | None]]) -> None:
         for view, error in views:
             polls = self._loading.pop(view, [])
-            if error is None:
-                self._loaded_at = time.monotonic() if view.counts else self._loaded_at
+            if error is None or isinstance(error, Overloaded):  # Asking for each alone would only add to the overload.
                 self._answer(polls)
                 continue
             view.large = view.large or isinstance(error, Invalid)
             for poll in polls:
-                poll.pass_on()
+                poll.pass_on() if view.large or poll.after is not None else poll.fail(error)
 
     def _start_over(self, lost: int) -> None:
         self._confirmed += [*self.ready, *(poll for polls in self._loading.values() for poll in polls)]
@@ -151,11 +147,6 @@ class PollChannel(Channel):
                 polls[:] = [poll for poll in polls if now < poll.arrived + _patience(poll)]
             for poll in overdue:
                 self._give_up(poll, now)
-        # Asking for each alone would only add to the work of a replica that is still answering.
-        stuck = self._loading if now > self._loaded_at + LOAD_PATIENCE_S else {}
-        for view in [view for view, polls in stuck.items() if now > polls[0].arrived + LOAD_PATIENCE_S]:
-            for poll in self._loading.pop(view):
-                poll.pass_on()
         return bool(self._arrived or self._checking or self._confirmed or self._loading or self.ready)
 
     def _give_up(self, poll: Poll, now: float) -> None:
