@@ -331,6 +331,17 @@ def test_a_replicas_refusal_is_passed_on_only_in_time_and_slow_reads_share_their
     on_virtual_clock(story(), monkeypatch)
 
 
+def test_overdue_polls_do_not_become_a_flood_of_long_reads(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def story() -> None:
+        with running_site(tmp_path) as site:
+            answer, reads = site.handlers[ReadCounts], []
+            site.handlers[ReadCounts], site.frozen = lambda read: reads.append(read) or answer(read), {site.name}
+            answers = await asyncio.gather(*(site.poll(f"a{number}", after=0) for number in range(500)))
+            assert (len(reads), sum(each.get("status") == 503 for each in answers)) == (2, 498)
+
+    on_virtual_clock(story(), monkeypatch)
+
+
 async def test_the_loop_has_turns_for_other_work_while_a_flood_is_answered(site: Site) -> None:
     await site.poll()
     question, answered = (

@@ -21,6 +21,8 @@ STALE_S = 2.0
 """After this long, a poll with a cursor gets what the cache has."""
 _AT_ONCE = 64
 """So many small polls are answered in one turn of the loop."""
+_PASSES = 2
+"""So many overdue polls in each review may still ask a replica by themselves. Under overload, all would."""
 _NOTE_EVERY_S = 5.0
 _NAMED_ADVERTISERS = 100
 """A cache with more hears of everyone's changes, rather than name its own in every fetch."""
@@ -37,6 +39,7 @@ class PollChannel(Channel):
         self.ready: deque[Poll] = deque()
         """The cache is new enough for these too. They wait only for this process."""
         self._loading: dict[View, list[Poll]] = {}
+        self._passes = _PASSES
         self._exact = self._loader(False, 1000)
 
     def add(self, poll: Poll) -> None:
@@ -134,7 +137,7 @@ class PollChannel(Channel):
                 continue
             view.large = view.large or isinstance(error, Invalid)
             for poll in polls:
-                poll.pass_on() if view.large or poll.after is not None else poll.fail(error)
+                poll.pass_on() if view.large else self._give_up(poll, error)
 
     def _start_over(self, lost: int) -> None:
         self._confirmed += [*self.ready, *(poll for polls in self._loading.values() for poll in polls)]
@@ -142,23 +145,21 @@ class PollChannel(Channel):
         self._loading = {}
 
     def _review(self, now: float, update: bool) -> bool:
+        self._passes = _PASSES
         for polls in self._arrived, self._checking, self._confirmed:
             if overdue := [poll for poll in polls if now >= poll.arrived + _patience(poll)]:
                 polls[:] = [poll for poll in polls if now < poll.arrived + _patience(poll)]
             for poll in overdue:
-                self._give_up(poll, now)
+                self._give_up(poll, source.unanswered(self.partition, poll.after))
         return bool(self._arrived or self._checking or self._confirmed or self._loading or self.ready)
 
-    def _give_up(self, poll: Poll, now: float) -> None:
+    def _give_up(self, poll: Poll, error: KestrelError) -> None:
         cache = self._cache
-        if poll.after is None:
-            poll.fail(source.unanswered(self.partition, None))
-        elif (
-            cache is None
-            or poll.after > cache.mark.position
-            or not poll.answer(cache, Moment(replace(cache.mark, age_ms=None), now))
-        ):
-            poll.pass_on()
+        is_reached = cache is not None and poll.after is not None and poll.after <= cache.mark.position
+        if cache is not None and is_reached and poll.answer(cache, Moment(replace(cache.mark, age_ms=None), 0)):
+            return
+        self._passes -= poll.after is not None
+        poll.pass_on() if poll.after is not None and self._passes >= 0 else poll.fail(error)
 
 
 def _patience(poll: Poll) -> float:
