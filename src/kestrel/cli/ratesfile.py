@@ -131,10 +131,11 @@ def read_edits(name: str, advertiser: str | None, verbatim: bool) -> list[Edit]:
 
 
 def refuse_lookalikes(source: str, new: Collection[str], known: Iterable[str] = ()) -> None:
-    """A price for `ACME` or `acme.` would leave `acme` at its old one."""
+    """A price for `ACME`, `acme.` or a name with a zero-width space would leave `acme` at its old one."""
 
     def outline(name: str) -> str:
-        return unicodedata.normalize("NFKC", name).casefold().strip(" .,;")
+        visible = "".join(filter(str.isprintable, " ".join(name.split())))
+        return unicodedata.normalize("NFKC", visible).casefold().strip(" .,;")
 
     seen = {outline(name): name for name in known}
     for name in sorted(new):
