@@ -247,6 +247,7 @@ def test_numbers_are_read_exactly_and_names_are_cleaned():
         ("a.csv", "advertiser,currency,cpm,cpc\na,USD,,1\n", "line 2: cpm is empty"),
         ("a.csv", "advertiser,currency,cpc,cpm\na,USD,1\n", "line 2: cpm is empty"),
         ("a.json", '{"a": {"currency": "USD", "cpm": " "}}', "write a price"),
+        ("a.csv", "advertiser,currency,campaign,cpc\na,USD,,1\na,,x,$2\n", "line 3: the cpc is"),
         ("a.csv", "advertiser,cpc\na,1\n", "needs a currency"),
         ("a.json", '{"currency": "USD"}', "name the advertiser"),
         ("a.json", '{"a": {"currency": "USD", "campaigns": {"x": {}, "x ": {}}}}', "two spellings"),

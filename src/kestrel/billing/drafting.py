@@ -90,6 +90,18 @@ def _read_prices(body: bytes, by: Author | None) -> NewPrices:
     return NewPrices(Rates(new.currency, new.tz, new.cpm, new.cpc, new.campaigns), start, by)
 
 
+def show_issued(
+    store: FileStore, books: View, partition: int, period: Period | str, shows_author: bool
+) -> documents.Pieces | None:
+    """The invoice that the period has already, if any."""
+    if RATES_KEY not in books.unfiled:
+        return None
+    if isinstance(period, str):
+        period = ledger.period_of_month(period, read_tariff(store, books).tz, books.invoices(store, Heading).values())
+    name = invoice_id(partition, books.advertiser, *period)
+    return documents.stored_invoice(store, books, name, shows_author) if books.holding(store, {name}) else None
+
+
 def book_invoice(store: FileStore, job: Drafting, dry_run: bool, shows_author: bool) -> Booking:
     """Of one invoice at most. Those that carry adjustments in other currencies come before the period's own."""
     drafts, is_issued = draft_invoices(store, job)

@@ -151,6 +151,10 @@ class Clerk:
         partition = await source.confirmed(self._node, request.partition)
 
         async def attempt() -> Booking | None:
+            # Drafting may take seconds, so it has a worker of its own. A repeated request need not wait for that.
+            look = drafting.show_issued, request.partition, request.period, request.shows_author
+            if issued := await self._read(partition, request.advertiser, *look):
+                return Booking(None, issued)
             await await_deferred(partition)
             basis = drafting.Drafting.of(
                 partition.timeline, request.partition, request.advertiser, request.period, request.by

@@ -65,11 +65,16 @@ class NewRates(Rates, frozen=True, forbid_unknown_fields=True):
 
 def _check_prices(prices: Rates | CampaignRates, whose: str) -> None:
     for name, text in ("cpm", prices.cpm), ("cpc", prices.cpc):
-        if text is not None and not _PRICE.fullmatch(text):
-            raise Invalid(
-                f'the {name}{whose} is {text[:64]!r}; write a price like "2.50": '
-                "not negative, with at most 15 digits before the point and 12 after it"
-            )
+        if text is not None:
+            check_price(text, f"the {name}{whose}")
+
+
+def check_price(text: str, what: str) -> None:
+    if not _PRICE.fullmatch(text):
+        raise Invalid(
+            f'{what} is {text[:64]!r}; write a price like "2.50": '
+            "not negative, with at most 15 digits before the point and 12 after it"
+        )
 
 
 def add_up(amounts: Iterable[Decimal], digits: int = 0) -> Decimal:

@@ -15,7 +15,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from kestrel.billing.money import Rates
+from kestrel.billing.money import Rates, check_price
 from kestrel.cli.documents import read_document
 from kestrel.errors import Invalid
 from kestrel.http.tokens import check_name
@@ -194,6 +194,8 @@ def _read_table(name: str, only: str | None, verbatim: bool) -> list[Edit]:
         values, edit.blank = edit.values, dict.fromkeys(cells.keys() & {*PRICES} - row.keys(), source) | edit.blank
         for column, text in row.items():
             is_own = campaign and column in PRICES
+            if column in PRICES:
+                check_price(text, f"{source}: the {column}")
             target = values.setdefault("campaigns", {}).setdefault(campaign, {}) if is_own else values
             if target.setdefault(column, text) != text:
                 raise Invalid(f"{source} has {column} {text!r}, but an earlier row has {target[column]!r} for the same")
