@@ -33,13 +33,15 @@ POLLERS_EACH = 3000
 SHARED_CONNECTIONS = 500
 """Polls share the first process with streams, until it has so many connections."""
 _CACHE_BYTES = 128 * limits.MIB
+_SHEDDING_PER_S = 500
+"""Reads that the node answers itself don't yield to events through the scheduler, so it keeps fewer."""
 _REVIEW_S = 10.0
 
 
 class Readers:
     def __init__(self, node: Host, server: Server) -> None:
         self._node, self._server = node, server
-        self._reads = Reads(node, _CACHE_BYTES)
+        self._reads = Reads(node, _CACHE_BYTES, _SHEDDING_PER_S)
         self._reads.install(server.api)
         server.polls = KnownPolls(self._reads, SocketBatch(server))
         server.mover = Mover(lambda data: data.startswith((POLLS, STREAMS)), self._send, only_reads=False)

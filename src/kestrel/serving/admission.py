@@ -32,7 +32,8 @@ class Read(Protocol):
 
 
 class Admission:
-    def __init__(self) -> None:
+    def __init__(self, shedding_per_s: int = SHEDDING_PER_S) -> None:
+        self._shedding_per_s = shedding_per_s
         self._waiting = FairQueue[Read]()
         self._room: float = QUANTUM
         self._filled_at = -math.inf
@@ -54,7 +55,7 @@ class Admission:
 
         `unfinished` is the cost of the reads that were begun earlier, and now wait only for the process.
         """
-        earned = self._room + SHEDDING_PER_S * (now - self._filled_at) if shedding else QUANTUM
+        earned = self._room + self._shedding_per_s * (now - self._filled_at) if shedding else QUANTUM
         self._room, self._filled_at, waiting = min(earned, QUANTUM - unfinished), now, self._waiting
         while waiting and self._room > 0:
             self._room -= (read := waiting.take()).cost

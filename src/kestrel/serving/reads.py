@@ -15,7 +15,7 @@ from kestrel.http.messages import Feed, Reply, Request, Response
 from kestrel.names import partition_of
 from kestrel.overload import REFUSE_AFTER_S, Level
 from kestrel.serving import counts, source
-from kestrel.serving.admission import LONG_READ, Admission, Read
+from kestrel.serving.admission import LONG_READ, SHEDDING_PER_S, Admission, Read
 from kestrel.serving.calendar import check_range
 from kestrel.serving.channel import Memory
 from kestrel.serving.host import Asker
@@ -53,12 +53,12 @@ class _Ticket:
 
 
 class Reads:
-    def __init__(self, host: Asker, cache_bytes: int) -> None:
+    def __init__(self, host: Asker, cache_bytes: int, shedding_per_s: int = SHEDDING_PER_S) -> None:
         self._host = host
         self._polls: dict[int, PollChannel] = {}
         self._streams: dict[tuple[int, bool], StreamChannel] = {}
         """By partition, and whether it stands by for streams that resume while the usual one is stalled."""
-        self._memory, self._admission, self._tops = Memory(cache_bytes), Admission(), Tops(host)
+        self._memory, self._admission, self._tops = Memory(cache_bytes), Admission(shedding_per_s), Tops(host)
         self.rounds = rounds = Rounds(host)
         rounds.before.append(self._admit_waiting)
         rounds.overload.watch(self._admission.wait_s)
