@@ -18,6 +18,8 @@ family 26) had 1.5 to 3 runnable threads for each core, which inflates every fig
 | Joining a replay's tasks up to 2 million records | Bookkeeping 274; 338, and 213; 245 | **Removed.** The replay showed progress in 91% of the time against 96, and in 67 against 84. |
 | Received copies bypass the page cache | File threads 274; 274 | Kept, on the next table's evidence |
 | Large copies are checked past the page cache | Not timed by itself | Kept: a scrub of the cache says nothing of the disk. |
+| The buffer of direct transfers is a huge page | Alone, in ns a byte: writing 0.24; 0.33, and reading 0.06; 0.15 | Kept |
+| The scrub reads evenly, not in bursts at ten times the rate | Not timed. It had read 90 bytes for each event of a short run, and a long run reads as much as before. | Kept |
 
 Writing 24 MiB files in pieces of 1 MiB, on a quiet machine:
 

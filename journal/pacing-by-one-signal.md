@@ -7,7 +7,8 @@ budget of bytes stays, since the signal doesn't see the disk.
 **Pausing wholly at the first level failed.** Three 4-core machines at 600,000 events/s are near their limit, and fresh
 within about a second. Four runs replayed 343,157, 711, 174 and 9 events a second, where the previous release did 1.8 million.
 Beside busy dashboards it was 126,000 against 920,000. So the pause now leaves one tick in four, at idle priority and within
-the budget, until events are refused.
+the budget, until events are refused. Joined tasks, which were [removed](cost-of-files.md) at the same time, may have had a
+part in it. The cure was not measured on those machines.
 
 ## Steps on spare cores
 
@@ -19,7 +20,7 @@ privileged process may leave that policy.
 |---|---|
 | Two step workers, one idle | The worker holds the fold, so the other would have to rebuild it. |
 | Pieces of a step on an idle thread | A starved piece would hold up a closing for many seconds. |
-| The node sets `SCHED_IDLE`, and lifts it after 2 s or once something waits | Chosen. A node that lacks the right, which it tries on a new worker, leaves steps at nice 5. |
+| The node sets `SCHED_IDLE`, and lifts it after 2 s or once a closing is near or a backlog waits | Chosen. A node that lacks the right, which it tries on a new worker, leaves steps at nice 5. |
 
 Two runs of each, in turn, on those machines:
 
