@@ -45,6 +45,8 @@ class Listener:
     ) -> None:
         """`refusal` gives the answer for a cause, "crowd" or "descriptors", and whether the connection stays open."""
         self._new_protocol, self._tls, self._refusal = new_protocol, tls, refusal
+        self.divert: Callable[[socket.socket], bool] = lambda _: False
+        """Returns whether another process has taken a copy of the connection."""
         self._loop = asyncio.get_running_loop()
         self._sockets: list[socket.socket] = []
         self._readers, self._others, self._refused = _Queue(), _Queue(), _Queue()
@@ -101,6 +103,8 @@ class Listener:
             # The kernel gives out the lowest free number, so all below this one are in use.
             if client.fileno() >= usable or self._spare is None:
                 self._refuse(client, "descriptors", now)
+            elif self.divert(client):
+                client.close()
             else:
                 is_crowded = self._readers or len(self._others) >= _FEWEST_OPENED
                 (self._readers if is_crowded and _asks_to_read(client) else self._others).append((client, now))
@@ -112,7 +116,9 @@ class Listener:
         now, queues = time.monotonic(), (self._readers, self._others)
         for queue in queues:
             while queue and queue[0][1] < now - REFUSE_AFTER_S:
-                if self._put_off(client := queue.popleft()[0]):
+                if self.divert(client := queue.popleft()[0]):
+                    client.close()
+                elif self._put_off(client):
                     queue.append((client, now))
                 else:
                     self._refuse(client, "crowd", now)
@@ -122,6 +128,8 @@ class Listener:
             client, _ = (queues[places % 2] or queues[1 - places % 2]).pop()
             if is_standing and _has_hung_up(client):
                 self._refuse(client, "crowd", now)
+            elif self.divert(client):
+                client.close()
             else:
                 self._opening.add(task := self._loop.create_task(self._open(client)))
                 task.add_done_callback(self._opening.discard)

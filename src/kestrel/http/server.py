@@ -59,6 +59,7 @@ class Server:
     async def listen(self, host: str, port: int) -> int:
         """Starts accepting connections. Returns the port, for a caller who passed 0."""
         self.listener = Listener(self.new_connection, self.tls, self._refusal)
+        self.listener.divert = self.divert
         return await self.listener.listen(host, port)
 
     async def run(self) -> None:
