@@ -120,7 +120,8 @@ def test_the_promises_hold_through_a_takeover_at(kind, how):
             while not await Reader(world).read(advertiser, True):
                 await asyncio.sleep(1)
             check_raw_log(world, advertiser)
-        arrived.update(arrived_during_recounts(world))
+        if took_over:
+            arrived.update(arrived_during_recounts(world))
 
     every_kind = {(late, duplicate) for late in (False, True) for duplicate in (False, True)}
     # Every seed must keep the promises. Further ones run only until each kind of record has met a recount.
