@@ -1,11 +1,13 @@
 """Connections that are read in a batch behave like any other, with and without a linger."""
 
+import select
 import socket
 import struct
 
 import pytest
 
 from kestrel import limits, times
+from kestrel.http import _sockets
 from kestrel.http.tokens import Kind
 from kestrel.ingest.linger import Linger
 from tests.gateway.harness import TOKENS, eventually, request
@@ -51,6 +53,20 @@ def test_requests_are_saved_in_order_whatever_their_size(batched, stage):
 def test_a_deep_pipeline_is_answered(batched):
     batched.send(b"".join(post(number) for number in range(200)))
     assert [batched.read().status for _ in range(200)] == [200] * 200
+
+
+def test_a_socket_is_not_read_again_while_its_first_bytes_are_in_hand():
+    """One pass asks the poller several times. A second reading would swap two polls, or drop a piece of a body."""
+    ours, theirs = socket.socketpair()
+    with ours, theirs, select.epoll() as poller:
+        member, others = _sockets.Socket(), []
+        member.descriptor = ours.fileno()
+        poller.register(ours, select.EPOLLIN | select.EPOLLET)
+        for piece in b"first", b"second":
+            theirs.sendall(piece)
+            _sockets.read_requests(poller.fileno(), {ours.fileno(): member}, 1000, [], [], others)
+        assert others == [(member, b"first")] and member.leaving
+        assert ours.recv(100) == b"second"
 
 
 def test_a_request_in_two_pieces_is_answered(batched, stage):

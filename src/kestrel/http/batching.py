@@ -114,7 +114,7 @@ class SocketBatch:
         is_informed = time.monotonic() < self.server.informed_until
         for socket, data in arrived:
             if is_informed and not socket.leaving and (start := find(data)):
-                socket.waiting = socket.used = True
+                socket.used = True
                 start(socket)
             else:
                 socket.hand_back(data)

@@ -79,11 +79,12 @@ static PyObject *read_requests(PyObject *module, PyObject *args) {
             Socket *socket = (Socket *)found;
             socket->leaving |= socket->waiting || ready[i].events != EPOLLIN;
             if (socket->waiting) continue;
+            socket->waiting = true; /* Later input stays in the kernel, behind what is read now. */
             ssize_t size = recv(socket->descriptor, input, sizeof input, MSG_DONTWAIT);
             const char *body = size > 0 && size < READ_BYTES ? find_body(socket, input, input + size) : NULL;
             room -= size;
             if (body) {
-                socket->waiting = socket->used = true;
+                socket->used = true;
                 if (!append(bodies, PyBytes_FromStringAndSize(body, input + size - body))) return NULL;
                 if (!append(senders, Py_NewRef(found))) return NULL;
             } else if (!append(others, Py_BuildValue("Oy#", found, input, Py_MAX(size, 0)))) {
