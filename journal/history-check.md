@@ -314,3 +314,66 @@ and they found all. Two changes were undone:
 
 - A sleep of 3 s before a gateway was cut off. It hid that a node which is cut off before its first pong never said so, which is now mended.
 - The workers' tests had lost their short limit on hanging. Only the test with a slow bucket keeps the product's limit.
+
+## Shortages, hang-ups, limits and overload
+
+**The problem.** 0.2.0 passed every run above, and still lost acknowledged events when it ran out of descriptors. No fault took a
+resource away, and no client misbehaved. The front, serving and billing were then rebuilt, and two feeds were added.
+
+### Decisions
+
+- **Real limits, and no shim.** `prlimit` on a running node reaches native libraries too. That is how the bucket's client was
+  found to panic. The limit moves between nothing and a little to spare, so that calls fail at different depths.
+- **A flood's request is a campaign.** Floods send millions of events, too many to keep serials for. With the request's number as
+  its campaign, one total for each advertiser shows whether a refused request wrote anything, and a saved one everything.
+- **The kernel times a refusal.** A flooding client is itself overloaded, so its clock would blame Kestrel for its own lag.
+  `TCP_INFO` gives the time between the last byte sent and the last received.
+- **The cluster shrinks, and the flood stays small.** Each node is confined to one core. 150 connections for each gateway
+  were not enough: 35 of 17,211 requests were refused. With 400, over a third are. Connecting costs the client as much as a
+  gateway, so that flood puts all nodes on one core, and even then often causes no refusal.
+- **Spend names no position or epoch**, so during the run it is held between bounds, and only at the end is it exact.
+  My first upper bound counted duplicates too, and a doctored record passed it.
+
+### Found
+
+None of these lost, doubled or misreported an event.
+
+| Seed | What clients or operators saw | Cause |
+|---|---|---|
+| 10011 | A node that ran out of memory hung for good, so nothing restarted it. | `Thread.start` waits for ever if the thread can't get its first frame. |
+| 10031 | A lack of descriptors ended a node with a bucket. | The bucket's client builds its runtime on first use, and its panic is no `Exception`. |
+| 10033, 10051 | Reads got 500 without descriptors. | A time zone's file was opened in the handler. |
+| 10014, 10020, 10040 | Hundreds of reads got their 429 after up to 2.6 s. | Their age left out the wait before the serving process took the connection. |
+| 10022, 10024, 10032, 10050 | Refusals of events took up to 1.03 s. | The deadline left too little for the turn that sends them. |
+| Simulator, 39 and 62 | A repeated invoice got no answer in 2.5 s. | It waited for the slower drafting worker. |
+
+All were mended. Seeds 10031, 10040, 10050 and 10051 then passed with the same options.
+
+### Where the check was wrong
+
+| Seed | It demanded | Why that was wrong | Now |
+|---|---|---|---|
+| 10001 | Two pauses for two sightings of a paused epoch | One read overlapped the resume, so both saw one late pause. | One pause explains all the sightings that it can. This is the only change to an older check, and a second model reviewed it. |
+| 10012, 10021 | That one pass of `/v1/changes` brings all that readers had seen | A pass can span pages, and a switch in its middle leaves a window to the next pass. Nothing was skipped. | Two passes |
+| 10022 | That a breakdown of the network lists every row | The floods' campaigns filled its 100,000. | After a flood it groups by other fields. |
+| 10021 | That status never names `trust-disks` while memory is short | Two nodes had really ended, and it advised starting them first. | Only while descriptors are short |
+| 10033, 10034 | That a node without memory has ended a second later | It took 30 s, now 3, and nobody restarted it. | The check supervises until all are healthy, within the same 150 s. |
+
+It also had to learn a stream's closing `event: error`, and the shape of `unavailable`.
+
+### Changed tests
+
+I read every change to a fault test since 0.2.0. Nine were weaker than what they replaced, and their owners made them as
+strict again. That alone exposed three faults: two in admission and credits, and one in how a crowd of polls held the loop.
+
+| Test | Had become weaker by |
+|---|---|
+| Only a flood is refused | Allowing 1% of light requests to be refused |
+| Three times the capacity | No bound on a turn, and twice the time to recover |
+| A congested leader | No demand that it stays busy, or that its queue is short |
+| Senders pass a crowd of readers; one takeover slows no other stream; the loop has turns during a flood | Deletion without a successor |
+| Clean restarts beside a dead node | A client that knew the true route |
+| The simulator's invoices | Excusing any minute that an invoice left out |
+| Takeovers during an epoch | Counting the coverage of a seed without a takeover |
+
+That last test and its twin for undoing now try further seeds until each kind of record has met a recount. Their old seeds still run.
