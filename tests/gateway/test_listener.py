@@ -7,6 +7,7 @@ from contextlib import ExitStack, suppress
 import pytest
 import uvloop
 
+from kestrel.errors import Overloaded
 from kestrel.http import listener
 from kestrel.http.listener import Listener
 
@@ -29,7 +30,7 @@ def test_a_crowd_of_clients_is_accepted_within_a_few_turns_of_the_loop():
         with ExitStack() as cleanup:
             cleanup.callback(door.close)
             for _ in range(clients):
-                cleanup.enter_context(socket.create_connection(("127.0.0.1", port)))
+                cleanup.enter_context(socket.create_connection(("127.0.0.1", port))).sendall(b"G")
             while len(accepted) < clients:
                 await asyncio.sleep(0)
                 turns += 1
@@ -119,8 +120,42 @@ async def test_a_refused_connection_is_kept_only_if_it_is_between_requests(door,
     monkeypatch.setattr(listener, "REFUSE_AFTER_S", 0.0)
     port = await door.listener.listen("127.0.0.1", 0)
     clients = [door.cleanup.enter_context(socket.create_connection(("127.0.0.1", port))) for _ in range(400)]
-    clients[0].sendall(sent)
+    for client in clients:
+        client.sendall(sent)
     assert await door.refusal_of(clients[0]) == answer
+
+
+async def test_a_connection_that_is_diverted_is_not_opened(door):
+    door.listener.divert = lambda client, first: first == b"GET 1" and bool(client.send(b"elsewhere"))
+    clients = await door.connect(3, readers=[1])
+    assert await door.refusal_of(clients[1]) == b"elsewhere"
+    await door.until_opened(2)
+    assert sorted(door.opened) == [0, 2]
+
+
+@pytest.mark.parametrize(("busy_for", "answer"), [(1, b"elsewhere"), (2, b"crowd")])
+async def test_one_that_cant_be_diverted_yet_is_tried_once_more(door, busy_for, answer):
+    tries = []
+
+    def divert(client, first):
+        tries.append(first)
+        if len(tries) <= busy_for:
+            raise Overloaded("behind")
+        return bool(client.send(b"elsewhere"))
+
+    door.listener.divert = divert
+    [client] = await door.connect(1)
+    assert await door.refusal_of(client) == answer
+    assert tries == [b"0", b"0"] and not door.opened
+
+
+async def test_a_client_that_says_nothing_at_first_is_still_served(door):
+    port = await door.listener.listen("127.0.0.1", 0)
+    client = door.cleanup.enter_context(socket.create_connection(("127.0.0.1", port)))
+    await asyncio.sleep(1.5)
+    client.sendall(b"7")
+    await door.until_opened(1)
+    assert door.opened == [7]
 
 
 async def test_clients_leave_the_node_a_reserve_of_descriptors(door, monkeypatch):

@@ -6,6 +6,7 @@ While none of a kind is working, the same code runs on the node's own loop.
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import itertools
 import logging
 import socket
@@ -14,6 +15,7 @@ from functools import partial
 
 from kestrel import limits, resources
 from kestrel.cluster.config import Role
+from kestrel.errors import Overloaded
 from kestrel.gateway.briefing import Briefing, Report, Setup
 from kestrel.gateway.host import Host
 from kestrel.gateway.pools import Pool
@@ -55,8 +57,6 @@ class Readers:
             self._own_relay = Relay(server.tls, self._take_plain)
             self._relays = Pool(partial(self._start, "relay"), self._stop, SESSIONS_EACH, cores, least=1)
             server.tls, server.new_connection = None, partial(Encrypted, self._relay)
-        else:
-            server.divert = self._divert
         for source in node.view, node.keyring, node.overload:
             source.on_change(self.brief)
 
@@ -92,6 +92,17 @@ class Readers:
         self._reads.rounds.machine = self._node.overload.level
         for process in self._serving:
             process.brief_on_change()
+
+    def divert(self, client: socket.socket, first: bytes) -> bool:
+        """Passes a reader's new connection to a serving process. See `Divert`."""
+        if not first.startswith((POLLS, STREAMS)):
+            return False
+        pool = self._pool_for(first)
+        with contextlib.suppress(OSError):
+            # A refused poller stays, and asks the node again and again. A refused stream leaves for a while.
+            if first.startswith(STREAMS) and pool.choose().is_backed_up:
+                raise Overloaded("its serving process is behind")
+        return _hand_over(pool, client, b"")
 
     async def gather_metrics(self) -> None:
         await asyncio.gather(*(process.gather_metrics() for process in self._serving))
@@ -136,13 +147,6 @@ class Readers:
             client.close()
         else:
             self._own_relay.add(client)
-
-    def _divert(self, client: socket.socket) -> bool:
-        try:
-            first = client.recv(len(STREAMS), socket.MSG_PEEK | socket.MSG_DONTWAIT)
-        except OSError:
-            return False
-        return first.startswith((POLLS, STREAMS)) and _hand_over(self._pool_for(first), client, b"")
 
     def _send(self, transport: asyncio.Transport, data: bytes) -> bool:
         if sent := _hand_over(self._pool_for(data), transport.get_extra_info("socket"), data):

@@ -51,6 +51,10 @@ class Supervisor:
         """With those on their way, or taken since its last report."""
         return self.report.connections + max(0, self._sent - self.report.adopted)
 
+    @property
+    def is_backed_up(self) -> bool:
+        return self.is_ready and self._handover.is_backed_up
+
     def send(self, connection: socket.socket, data: bytes = b"") -> bool:
         """Gives it a copy."""
         if sent := self._accepts and self._handover.send_socket(connection, data):

@@ -40,6 +40,11 @@ class Handover:
         self.adopted = 0
         self._watch()
 
+    @property
+    def is_backed_up(self) -> bool:
+        """More would wait for so long that their clients might leave first."""
+        return len(self._unsent) >= _AT_ONCE
+
     def send(self, transport: asyncio.Transport, data: bytes) -> bool:
         """Returns False, and leaves the transport as it is, if there is no room. It must have nothing unwritten."""
         if sent := self.send_socket(transport.get_extra_info("socket"), data):

@@ -19,15 +19,22 @@ from collections.abc import Callable
 import httptools
 
 from kestrel import limits, metrics
+from kestrel.errors import Overloaded
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
 _BACKLOG = 4096
-_ACCEPTED_AT_ONCE = 512
+_ACCEPTED_PER_S, _MOST_ACCEPTED = 8000, 512
+"""Of the time since the last pass. So a pass takes no longer than the loop's other work did, and can't hold that up."""
 _OPENED_PER_S, _FEWEST_OPENED = 2500, 16
 """Opening takes about a third of the loop's time at that rate, however long the loop's iterations are."""
 _Queue = deque[tuple[socket.socket, float]]
+_PEEKED_BYTES = 1024
 _LINGERING = 32
 """Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
+
+Divert = Callable[[socket.socket, bytes], bool]
+"""Takes a connection and a copy of its first bytes. Returns whether it has dealt with it, so that it can be closed.
+Raises `Overloaded` if it would, but can't yet."""
 
 
 def usable_descriptors() -> int:
@@ -45,15 +52,15 @@ class Listener:
     ) -> None:
         """`refusal` gives the answer for a cause, "crowd" or "descriptors", and whether the connection stays open."""
         self._new_protocol, self._tls, self._refusal = new_protocol, tls, refusal
-        self.divert: Callable[[socket.socket], bool] = lambda _: False
-        """Returns whether another process has taken a copy of the connection."""
+        self.divert: Divert = lambda client, first: False
         self._loop = asyncio.get_running_loop()
         self._sockets: list[socket.socket] = []
-        self._readers, self._others, self._refused = _Queue(), _Queue(), _Queue()
-        """The first two take turns, so that a crowd of either can't shut the other out."""
+        self._readers, self._others = _Queue(), _Queue()
+        """They take turns, so that a crowd of either can't shut the other out."""
+        self._undiverted, self._refused = _Queue(), _Queue()
         self._opening: set[asyncio.Task[None]] = set()
         self._next: asyncio.Handle | None = None
-        self._opened_at = 0.0
+        self._accepted_at = self._opened_at = 0.0
         self._spare: int | None = None
         """A descriptor to give up when there is no other, so that a client can still be refused."""
 
@@ -65,6 +72,8 @@ class Listener:
         for each in self._sockets:
             each.setblocking(False)
             each.listen(_BACKLOG)
+            # A connection is accepted when its first bytes come, or after a second. They say where it belongs.
+            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
             self._watch(each)
         return int(self._sockets[0].getsockname()[1])
 
@@ -74,7 +83,7 @@ class Listener:
             each.close()
         self._sockets = []
         self._release_spare()
-        for queue in self._readers, self._others, self._refused:
+        for queue in self._readers, self._others, self._undiverted, self._refused:
             while queue:
                 queue.pop()[0].close()
         for task in self._opening:
@@ -87,7 +96,7 @@ class Listener:
 
     def _accept(self, listening: socket.socket) -> None:
         now, usable = time.monotonic(), usable_descriptors()
-        for _ in range(_ACCEPTED_AT_ONCE):
+        for _ in range(min(_MOST_ACCEPTED, _FEWEST_OPENED + int((now - self._accepted_at) * _ACCEPTED_PER_S))):
             try:
                 client, _ = listening.accept()
             except BlockingIOError:
@@ -103,21 +112,37 @@ class Listener:
             # The kernel gives out the lowest free number, so all below this one are in use.
             if client.fileno() >= usable or self._spare is None:
                 self._refuse(client, "descriptors", now)
-            elif self.divert(client):
-                client.close()
-            else:
-                is_crowded = self._readers or len(self._others) >= _FEWEST_OPENED
-                (self._readers if is_crowded and _asks_to_read(client) else self._others).append((client, now))
+            elif not self._sort(client, now):
+                self._undiverted.append((client, now))
         if self._next is not None:
             self._next.cancel()
         self._open_some()
+        self._accepted_at = time.monotonic()
+
+    def _sort(self, client: socket.socket, now: float) -> bool:
+        """Diverts it, or queues it to be opened. Returns False if it has to wait to be diverted."""
+        first = b""
+        with contextlib.suppress(OSError):
+            first = client.recv(_PEEKED_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        try:
+            is_diverted = self.divert(client, first)
+        except Overloaded:
+            return False
+        if is_diverted:
+            client.close()
+        else:
+            is_crowded = self._readers or len(self._others) >= _FEWEST_OPENED
+            (self._readers if is_crowded and first.startswith(b"GET ") else self._others).append((client, now))
+        return True
 
     def _open_some(self) -> None:
         now, queues = time.monotonic(), (self._readers, self._others)
-        for queue in queues:
+        for queue in *queues, self._undiverted:
             while queue and queue[0][1] < now - REFUSE_AFTER_S:
-                if self.divert(client := queue.popleft()[0]):
-                    client.close()
+                client, _ = queue.popleft()
+                if queue is self._undiverted:
+                    if _has_hung_up(client) or not self._sort(client, now):
+                        self._refuse(client, "crowd", now)
                 elif self._put_off(client):
                     queue.append((client, now))
                 else:
@@ -128,8 +153,6 @@ class Listener:
             client, _ = (queues[places % 2] or queues[1 - places % 2]).pop()
             if is_standing and _has_hung_up(client):
                 self._refuse(client, "crowd", now)
-            elif self.divert(client):
-                client.close()
             else:
                 self._opening.add(task := self._loop.create_task(self._open(client)))
                 task.add_done_callback(self._opening.discard)
@@ -138,7 +161,7 @@ class Listener:
             self._close_refused()
         if self._spare is None and self._sockets:
             self._keep_spare()
-        is_busy = any(queues) or self._refused
+        is_busy = any(queues) or self._undiverted or self._refused
         self._next = self._loop.call_later(0 if any(queues) else TARGET_S, self._open_some) if is_busy else None
 
     async def _open(self, client: socket.socket) -> None:
@@ -205,12 +228,6 @@ class _Request:
 
     def on_message_complete(self) -> None:
         self.seen.append(self.parser.should_keep_alive() and self.parser.get_method() != b"HEAD")
-
-
-def _asks_to_read(client: socket.socket) -> bool:
-    with contextlib.suppress(OSError):
-        return client.recv(4, socket.MSG_PEEK | socket.MSG_DONTWAIT) == b"GET "
-    return False
 
 
 def _has_hung_up(client: socket.socket) -> bool:

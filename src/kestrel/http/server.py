@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import socket
 import ssl
 import time
 from collections.abc import Callable, Coroutine, Iterator
@@ -13,7 +12,7 @@ from kestrel import limits, times
 from kestrel.errors import Overloaded
 from kestrel.http.api import Api, Polls
 from kestrel.http.connection import Connection, Mover
-from kestrel.http.listener import Listener, usable_descriptors
+from kestrel.http.listener import Divert, Listener, usable_descriptors
 from kestrel.http.messages import problem
 from kestrel.http.spool import Spool
 from kestrel.http.wire import Wire
@@ -49,8 +48,8 @@ class Server:
         """The time of the last sweep."""
         self.polls: Polls | None = None
         self.mover: Mover | None = None
-        self.divert: Callable[[socket.socket], bool] = lambda _: False
-        """May give another process a copy of a new connection. That costs a sixth of opening it here first."""
+        self.divert: Divert = lambda client, first: False
+        """May answer a new connection, or pass it to another process. That costs a sixth of opening it here."""
         self.informed_until = math.inf
         """After this time it can't tell which tokens are valid, and answers 503."""
         self._revoked = 0
