@@ -4,6 +4,7 @@ import asyncio
 import json
 import pickle
 import time
+import tracemalloc
 from collections.abc import AsyncIterator, Coroutine
 from copy import deepcopy
 from itertools import count, pairwise
@@ -43,6 +44,18 @@ async def test_one_confirmed_fetch_serves_every_poll_that_came_before_it(site: S
     before = site.confirmations
     answers = await asyncio.gather(*(site.poll() for _ in range(500)))
     assert ({*map(clicks, answers)}, site.confirmations - before) == ({2}, 1)
+
+
+async def test_a_stream_before_the_first_cutover_costs_only_its_own_minutes(site: Site) -> None:
+    site.timeline.exact_until = 0
+    tracemalloc.start()
+    try:
+        await site.open_stream()
+        peak = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert clicks(site.messages()[-1]) == 1
+    assert peak < 20 << 20
 
 
 async def test_an_open_stream_ends_with_an_error_when_its_records_are_lost(site: Site) -> None:

@@ -123,11 +123,11 @@ class StreamChannel(Channel):
             self._followed = small, {view: None for view in views if view.large}
         (interest, large), updating, now = self._followed, self._updates_due > self._updates_done, time.monotonic()
         self._updates_asked = self._updates_due
-        provisional = set(range(cache.mark.exact_until, cache.outline.settings.first_unreached(cache.mark.time)))
+        provisional = range(cache.mark.exact_until, cache.outline.settings.first_unreached(cache.mark.time))
         wanted: dict[View, set[int]] = {view: set() for view in large if updating}
         for stream in self._owing:
             if not stream.started or (updating and not stream.congested):
-                wanted.setdefault(stream.view, set()).update(stream.owed & provisional)
+                wanted.setdefault(stream.view, set()).update(filter(provisional.__contains__, stream.owed))
         fetch = Fetch(
             cache.mark.position,
             cache.outline.closed_until,
