@@ -33,7 +33,7 @@ from kestrel.bench.processes import run_loop
 from kestrel.bench.usage import REPLAY, CpuMeter
 
 STAGES = {
-    # The floor in ns on EPYC family 26 (journal/ledger.md), the paths in a node, and the kinds of other processes.
+    # The floor in ns on EPYC family 26 (journal/instruments.md), the paths in a node, and the kinds of other processes.
     "Reading and answering requests": (400, "http/ ingest/", "relay"),
     "Decoding and packing": (170, "counting/decode counting/batches", ""),
     "Log protocol, RPC, event loop": (150, "log/ net/ partition/", ""),

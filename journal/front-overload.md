@@ -15,11 +15,11 @@ idle gateway. The simulator ran none of the controls.
 | `ingest/admission.py` | What waits, and what is refused | 3 |
 | `partition/credits.py`, with `ingest/dispatch.py` | What one partition takes | 6 |
 | `ingest/large.py` | Bodies over 1 MiB, in pieces | 2 |
-| `http/listener.py` | Which new connections are opened | 5 |
+| `http/listener.py` | Which new connections are opened | 6 |
 | `gateway/balance.py` | Which senders are steered away | 7 |
 | `serving/admission.py`, `serving/rounds.py`, `gateway/pools.py` | The same for readers, their pace, and their processes | 10 |
 
-That is 12 controls with 50 constants; the target was 10 and 50. `tests/simulator/front.py` runs the production `Ingest` and
+That is 12 controls with 51 constants; the target was 10 and 50. `tests/simulator/front.py` runs the production `Ingest` and
 `Credits` on virtual time, and nine planted bugs must each break it.
 
 ## How the admission came about
@@ -82,5 +82,6 @@ in use gets 408. The slowest batch beside 400 stalled heads took 0.06 s, against
 
 ## Not reached
 
-The four packages were to be a fifth smaller. They went from 10,164 lines to about 9,950. The lobby, the beat, both bypasses and
+The four packages were to be a fifth smaller. They went from 10,164 lines of Python to 10,089, with 142 more in `overload.py` and `fair.py`.
+So they did not shrink. The lobby, the beat, both bypasses and
 the moving averages went, and about as much came: credits, the window, the listener, conditional polls and new endpoints' shapes.

@@ -78,3 +78,10 @@ median of 50 ms. A longer linger would not reach it either: at 150 ms the nodes 
   unless some connection sends 12 requests a second, which may mean that it waits for each answer. Beside 120 requests a second of
   others, such a sender gets 94 to 136, against 6.6. Alone it gets 135, against 378 on another machine with 0.2.0, because its own
   rate earns it a short linger.
+
+## A bug that only the history check found
+
+The native pass asks the poller for 64 sockets at a time. It marked a socket as waiting only if it had read a repeated POST from it.
+Any other socket could be named again in the same pass, and was then read twice. Two pipelined polls were started together, and **their
+answers came swapped**, once in 270 s with 400 pollers. For a POST in pieces, the second piece would have been dropped. No test had
+input that arrived between two calls of the poller. Every socket that is read is now marked, and a test calls the pass twice.

@@ -41,9 +41,8 @@ A profile of a node, on a crowded machine:
 | Over half | Opening, reading, moving and refusing readers' connections. Clients that wait too long connect again. | The listener passes a reader's socket on unopened. |
 | A seventh | Each poll with a cursor that had waited 2 s became a long read at its leader. | Two in each review may; the others get 503. |
 
-The node also keeps only a tenth of a serving process's reads while it sheds. No quiet run followed these changes. Refusing a
-poll costs most of what answering it does, and refusing a stream brings its client back, so admission alone can't end such a storm. The next
-design to try is a serving process that accepts readers' connections itself.
+The node also keeps only a tenth of a serving process's reads while it sheds. These changes did not end the collapse:
+[a storm of readers](storm-of-readers.md) goes on from here.
 
 ## Tokens
 
