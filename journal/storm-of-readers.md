@@ -40,6 +40,10 @@ One run each, on a shared machine. Most had a wider range of ports. Only the fir
 With what is kept, the full load still collapses. One gateway's counter gave about 45,000 events a second for the cluster, in a run that was not
 checked to its end. That is level with 0.2.0 at best.
 
+The kept changes might have slowed the recovery from a spike of reconnecting senders. Five runs each with and without the bound and the
+deferred accept, in turn on three machines, both took 6 to 8 s, with thousands of time-outs. [An earlier commit](front-overload.md#new-connections)
+had taken 3 s with none, on another machine. I did not find out whether the machines or the commits between make that difference.
+
 ## What to try next
 
 - Serving processes that accept readers themselves, with the native pass in place of a transport, so that a reader costs a tenth.

@@ -6,7 +6,7 @@ import asyncio
 import os
 import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from datetime import timedelta
 from functools import cache
@@ -31,6 +31,7 @@ PART_BYTES = 16 * MIB
 SILENCE_S = 15
 REQUEST_S = 120
 _DELETES_AT_ONCE = 8
+_RUNTIME_DESCRIPTORS = 16
 _NO_SUCH_OBJECT = ("NoSuchKey", "NoSuchVersion")
 """Only these codes are the store's word. A bare 404 may come from a proxy that has lost its way to the store."""
 _URL = re.compile(r"s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])((?:/[\w=-][\w.=-]*)*)/?", re.ASCII)
@@ -81,12 +82,24 @@ def _threads() -> Threads:
 
 
 @cache
+def _start_runtime() -> None:
+    """If the library can't start its threads it panics, and stays broken. That ends the process, so look first."""
+    os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
+    from obstore.store import MemoryStore
+
+    with ExitStack() as spare:
+        for _ in range(_RUNTIME_DESCRIPTORS):
+            spare.callback(os.close, os.open(os.devnull, os.O_RDONLY))
+    MemoryStore().put("first", b"")
+
+
+@cache
 def _client(url: str) -> S3Store:
     """Imported late, since most nodes and commands never need it."""
     if os.environ.get("AWS_EC2_METADATA_DISABLED", "").lower() == "true" and not any(map(os.environ.get, _KEY_SOURCES)):
         # The library does not know that variable, and would ask the cloud's metadata service for keys.
         raise BucketTrouble(f"there are no keys for {url}; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-    os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
+    _start_runtime()
     from obstore.store import S3Store
 
     name, _, prefix = url.removeprefix("s3://").partition("/")
@@ -259,12 +272,6 @@ class Bucket:
                 raise Damaged(f"{self.url}/{name} is shorter than it should be") from error
             TRAFFIC.failures += 1
             raise BucketTrouble(f"the bucket {self.url} failed: {_brief(str(error))}") from error
-        except BaseException as error:
-            # The library panics if it can't start its threads. That class can't be imported, and is no `Exception`.
-            if type(error).__name__ != "PanicException":
-                raise
-            TRAFFIC.failures += 1
-            raise BucketTrouble(f"the client of {self.url} failed: {_brief(str(error))}") from None
         finally:
             TRAFFIC.changed()
 
