@@ -93,7 +93,9 @@ def scene_in(folder, start_cluster, patch):
 
 
 @pytest.fixture
-def scene(start_cluster, tmp_path, monkeypatch):
+def scene(start_cluster, tmp_path, monkeypatch, request):
+    if hasattr(request, "param"):
+        monkeypatch.setenv("FAILING_CALLS_CACHE", str(request.param))
     with scene_in(tmp_path, start_cluster, monkeypatch) as scene:
         yield scene
 
@@ -150,7 +152,19 @@ def test_descriptors_run_out_on_all_nodes(scene):
     scene.check_unharmed()
 
 
+@pytest.mark.parametrize("scene", [0], ids=["no cache"], indirect=True)
+def test_entries_that_no_running_node_can_read_are_joined_up_again(scene):
+    scene.fail((0, 1, 2), "read", "EIO")
+    wait_until(lambda: scene.logs().count("fetching the log again") >= 3, "entries to be set aside")
+    time.sleep(LASTING_S)
+    scene.heal()
+    assert all(map(scene.cluster.running, range(3)))
+    scene.check_whole()
+
+
+@pytest.mark.parametrize("scene", [16 << 20], ids=["a whole cache"], indirect=True)
 def test_logs_that_stay_unreadable_on_all_nodes_are_joined_up_again(scene):
+    """Events go on while no disk can be read, but only if entries stay cached until they are applied."""
     cluster = scene.cluster
     scene.fail((0, 1, 2), "read", "EIO")
     scene.traffic.goes_on()
