@@ -336,30 +336,32 @@ resource away, and no client misbehaved. The front, serving and billing were the
 
 ### Found
 
-None of these lost, doubled or misreported an event.
+No run lost or doubled an event. One gave wrong answers.
 
 | Seed | What clients or operators saw | Cause |
 |---|---|---|
+| 10072 | **Two pipelined polls got each other's answers**, once in 270 s with 400 pollers. | With 64 sockets ready, the native reader asked the kernel again, and could read one socket twice. The same could drop a piece of a POST. |
 | 10011 | A node that ran out of memory hung for good, so nothing restarted it. | `Thread.start` waits for ever if the thread can't get its first frame. |
 | 10031 | A lack of descriptors ended a node with a bucket. | The bucket's client builds its runtime on first use, and its panic is no `Exception`. |
+| 10091 | After the first cure for that, nothing was ever uploaded. | My wrong guess: I advised catching the panic, and had not tried it. The library stays broken afterwards. |
 | 10033, 10051 | Reads got 500 without descriptors. | A time zone's file was opened in the handler. |
 | 10014, 10020, 10040 | Hundreds of reads got their 429 after up to 2.6 s. | Their age left out the wait before the serving process took the connection. |
 | 10022, 10024, 10032, 10050 | Refusals of events took up to 1.03 s. | The deadline left too little for the turn that sends them. |
 | Simulator, 39 and 62 | A repeated invoice got no answer in 2.5 s. | It waited for the slower drafting worker. |
 
-All were mended. Seeds 10031, 10040, 10050 and 10051 then passed with the same options.
+All were mended. Seeds 10031, 10040, 10050, 10051 and 10072 then passed with the same options.
 
 ### Where the check was wrong
 
 | Seed | It demanded | Why that was wrong | Now |
 |---|---|---|---|
-| 10001 | Two pauses for two sightings of a paused epoch | One read overlapped the resume, so both saw one late pause. | One pause explains all the sightings that it can. This is the only change to an older check, and a second model reviewed it. |
+| 10001 | Two pauses for two sightings of a paused epoch | One read overlapped the resume, so both saw one late pause. | One pause explains all the sightings that it can. A second model reviewed this change to an older check. |
 | 10012, 10021 | That one pass of `/v1/changes` brings all that readers had seen | A pass can span pages, and a switch in its middle leaves a window to the next pass. Nothing was skipped. | Two passes |
 | 10022 | That a breakdown of the network lists every row | The floods' campaigns filled its 100,000. | After a flood it groups by other fields. |
 | 10021 | That status never names `trust-disks` while memory is short | Two nodes had really ended, and it advised starting them first. | Only while descriptors are short |
 | 10033, 10034 | That a node without memory has ended a second later | It took 30 s, now 3, and nobody restarted it. | The check supervises until all are healthy, within the same 150 s. |
 
-It also had to learn a stream's closing `event: error`, and the shape of `unavailable`.
+A stream's closing `event: error` now counts as a failed read, which must be a 429 or 503. The faults of workers also hit `books` and `spend`.
 
 ### Changed tests
 
@@ -377,3 +379,44 @@ strict again. That alone exposed three faults: two in admission and credits, and
 | Takeovers during an epoch | Counting the coverage of a seed without a takeover |
 
 That last test and its twin for undoing now try further seeds until each kind of record has met a recount. Their old seeds still run.
+
+## The last check of 0.3.0
+
+The source of `00fabf7` is that of the release, but for the bucket's fix in `73bb677`. `ae5fdc0` is earlier by a change to
+the listener and one to streams. Each run was made once. These had an idle 4-core machine, and about 2,000 events/s beside their floods:
+
+| Seed | Commit | Faults | How many | Durable events; of floods | Verdict |
+|---|---|---|---|---|---|
+| 10112 | 00fabf7 | Drawn from all, with etcd | 21 | 636,860; 1.3 million | Passed |
+| 10113 | 00fabf7 | Drawn from all | 15 | 633,487; 6.5 million | Passed |
+| 10111 | 00fabf7 | Descriptors, memory, hang-ups and the largest rates | 12 | 577,831; 2.0 million | Passed |
+| 10072 | 00fabf7 | Parts, with 400 pollers | 20 | 784,757 | Passed |
+| 10110 | 00fabf7 | Floods | 7 | 520,805; 25.7 million | **Failed** `quick refusals` |
+| 10084 | ae5fdc0 | All 16 strains | 17 | 768,916; 15.9 million | Passed |
+| 10085 | ae5fdc0 | Drawn from all, with etcd and 300 pollers | 24 | 770,418; 0.9 million | **Failed** `quick refusals` |
+| 10086, 10087 | ae5fdc0 | Drawn from all; 600 requests a second, and five nodes with etcd | 24, 22 | 644,652 and 771,862; 3.5 million | Passed |
+
+On a busy machine, seed 10090 with 15 disasters on `ae5fdc0` **failed** `advice`. Seed 10092, with a bucket and no descriptors, passed on `73bb677`.
+
+**The simulator** passed 500 new seeds with `--serving` and 500 without on `00fabf7`, from 3,201,800 up. Another 740 without had
+passed shortly before. A seed with `--serving` takes about 35 s.
+
+### On separate machines
+
+A power cut drops every unsynced write. The control without `fsync` was not repeated, and no link was cut.
+
+| Cluster and load | Faults | Verdict |
+|---|---|---|
+| Five 2-core machines with etcd, 4 partitions; `--seed 10103 --rate 20000 --duration 300`; `ae5fdc0` | Under load, four power cuts of all machines, three of them at a closing, and one of one machine. Disks were capped at 500 operations a second for most. One more cut of all followed the load. | Passed, with 5,850,021 durable events and 17 activated epochs. The longest pause was 6.5 s. |
+| The same; `--seed 10101 --duration 420`; `e8100a2` | Four cuts of all, one of two and one of one | Passed, with 8,194,512 durable events |
+| 250 one-core machines with three nodes each: 12 gateways, 48 stores and 690 history nodes; 16 partitions; etcd on three more; `--seed 10104 --rate 5000 --duration 150`; `00fabf7` | Two leaders' machines were destroyed. Then all 248 lost power at a closing. | Passed, with 728,048 durable events and 3 activated epochs. Saving paused for 0.74 s at each loss, and for 16.5 s at the cut. |
+
+### Still open
+
+- **A 429 can take more than a second.** With three nodes on one core and 4,500 reconnecting clients, 1,713 of 5,076 refusals
+  took up to 1.39 s (10110), and 2,632 of 8,438 up to 1.85 s (10085). Seeds 10060 and 10082 failed alike. With a core for each node,
+  the slowest of the 17,018 refusals of events and reads in 10110 took 0.81 s. Earlier, single ones took 1.06 and 1.08 s (10083, 10080),
+  and through TLS relays 40 took over a second, one of them 2.6 s (10071).
+- **Status went on calling an archive lost for 55 s after it was put back**, although `cluster wait` had passed, and named `accept-loss`
+  as the last resort (10090). It stopped at the next closing. The cause was not traced.
+- **One read got a 500 while memory was short**, because Arrow could start no thread in a worker (10080).
