@@ -24,7 +24,7 @@ That is 12 controls with 51 constants; the target was 10 and 50. `tests/simulato
 
 ## How the admission came about
 
-Three nodes on one core of a lent machine, with 400,000 events/s offered by 3,000 connections. One run each, on machines that
+Three nodes on one core of a separate machine, with 400,000 events/s offered by 3,000 connections. One run each, on machines that
 differ by 30%. 0.2.0 saved 47,000 and 64,000 a second there.
 
 | Design | Saved a second | What went wrong |

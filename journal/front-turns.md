@@ -70,7 +70,7 @@ median of 50 ms. A longer linger would not reach it either: at 150 ms the nodes 
 - **That gateways send evenly.** The generator's idle connections come back grouped by gateway, so one gateway had 270 requests in
   a turn and another 11 or none. Leaders waited their full limit for the empty ones, and wrote 159 times a second with 280 syncs.
   Now a lingering gateway also reports an empty turn: 125 writes and 138 syncs.
-- **That clocks agree.** Lent machines differed by 28 ms, over half a tick. Gateways now go by the clock of one leader, which
+- **That clocks agree.** Separate machines differed by 28 ms, over half a tick. Gateways now go by the clock of one leader, which
   each result carries.
 - **That timers should share the turn's wake-up.** At 1 ms past the tick, a standby's fold held the write up by 2 to 4 ms. They
   now run at 30 ms.
