@@ -502,3 +502,17 @@ Three nodes on three cores, 100,000 events/s and busy dashboards, for 20 s with 
 | `fa266f2` | 20; 0 (no score). Not finished in 120 s. 16; 0 (no score). |
 
 Without the dashboards, acknowledgements took 40 to 42 ms at the median and 72 to 77 at p99, against 119 to 125 and 200 to 314.
+
+## The released source
+
+The figures above end at `ae5fdc0`. After it came changes to the listener, to a stream before the first cutover, and to the bucket's
+start. So the standard load ran once more, for 30 s each and in turn, on an idle 32-core machine. Every count was right.
+
+| | 0.3.0 | 0.2.0 |
+|---|---|---|
+| Saved events per CPU-second | 120,020; 130,573; 125,423 | 109,995; 110,746; 101,149 |
+| Acknowledgement, median and p99, ms | 50.3, 80.5; 49.8, 78.1; 50.3, 83.7 | 141, 252; 140, 217; 138, 217 |
+| Freshness p99, ms | 200; 198; 202 | 232; 221; 223 |
+| Millions replayed a second | 14.1; 14.8; 14.8 | 11.3; 13.1; 13.3 |
+
+That is 1.14 times. Few of these runs had a closing in them, so the manual keeps the 1.07 of the runs of 90 s.
