@@ -22,6 +22,7 @@ from kestrel.archive.index import index_name
 from kestrel.archive.lists import read_list
 from kestrel.counting.lists import read_lists_with
 from kestrel.errors import JobFailed, KestrelError, Unavailable
+from kestrel.shortage import is_shortage
 from kestrel.storage import disk
 from kestrel.storage.ranges import STEP_CACHE_BYTES, RangeCache
 from kestrel.storage.reader import ColdPath
@@ -146,11 +147,11 @@ def _run(store: FileStore, job: list[bytes]) -> tuple[bool, Any]:
         return True, function(store, *arguments)
     except KestrelError as error:
         return False, error
-    except OSError as error:
-        return False, Unavailable(f"a background job could not use the disk: {error}")
-    except MemoryError:
-        return False, Unavailable("a background job ran out of memory")
     except Exception as error:
+        if is_shortage(error):
+            return False, Unavailable(f"a background job lacked memory, threads or descriptors: {error!r}")
+        if isinstance(error, OSError):
+            return False, Unavailable(f"a background job could not use the disk: {error}")
         traceback.print_exc()
         return False, JobFailed(f"a background job failed: {type(error).__name__}: {error}")
 
