@@ -7,7 +7,10 @@ from types import SimpleNamespace
 
 import pytest
 
+from kestrel.backup.folder import Folder
+from kestrel.backup.put_back import Restoration
 from kestrel.client import AsyncClient
+from kestrel.cluster.mirror import Mirror
 from tests.backup import story
 from tests.backup.story import DAY, FLAGS, refusal, run
 from tests.cluster import Cluster, event, wait_until
@@ -47,6 +50,30 @@ def test_a_restoring_cluster_holds_clients_off_and_revives_no_token(old, tmp_pat
         assert story.total(story.counts(new, old.start, old.start + 2 * DAY)) == 240
         assert [new.get("/v1/token", token=token).status for token in stolen + honest] == [401] * 3 + [200] * 2
         assert new.send([event("early")]).status in (200, 202)
+
+
+def test_more_revocations_than_fit_in_one_request_outlast_a_backup_and_a_restore(old, tmp_path):
+    """The first restore is given them by hand. It adds a second name for each, so its cluster's backup has 6 MB."""
+    many = [f"{number:016x}" for number in range(120_000)]
+    first, second = (tmp_path / name for name in ("first", "second"))
+    for folder in first, second:
+        folder.mkdir()
+        shutil.copy(old.cluster.dir / "secret", folder)
+
+    with Cluster(first, *FLAGS, "--restoring") as new:
+        begin = {"backup": Restoration(Folder(old.folder)).id, "settings": new.status()["settings"], "revoked": many}
+        ok(new.post("/v1/restore", begin))
+        run(new, "restore", old.folder)
+        run(new, "backup", tmp_path / "backup")
+        assert len(Mirror.read(new.node_dir(0)).items) < 100
+    with Cluster(second, *FLAGS, "--restoring") as newer:
+        run(newer, "restore", tmp_path / "backup")
+        for node in range(3):
+            wait_until(lambda node=node: newer.get("/v1/token", token=old.revoked, node=node).status == 401)
+        assert newer.get("/v1/token", token=old.kept).status == 200
+        run(newer, "backup", tmp_path / "again")
+    before, after = (Restoration(Folder(tmp_path / name)).manifest.shared.revoked for name in ("backup", "again"))
+    assert set(many) < set(before) < set(after)
 
 
 def test_a_sender_sends_again_what_a_restore_lost(old, start_cluster, tmp_path):

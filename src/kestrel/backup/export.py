@@ -12,7 +12,7 @@ from msgspec import Struct
 from kestrel import times
 from kestrel.backup.host import Host
 from kestrel.backup.wire import BINARY, Outline, Shared, parse_file, parse_number
-from kestrel.cluster import changes
+from kestrel.cluster import changes, revocations
 from kestrel.cluster.records import REVOKED
 from kestrel.epochs import orders
 from kestrel.epochs.orders import Order
@@ -58,7 +58,7 @@ async def stored_orders(node: Host) -> list[Order]:
 async def _get_outline(node: Host, request: Request) -> Response:
     view, began = node.view, times.now_ms()
     positions = await node.leaders.each(AskPosition, int)
-    revoked = [item.key.removeprefix(REVOKED) for item in await view.meta.list(REVOKED)]
+    revoked = [each for item in await view.meta.list(REVOKED) for each in revocations.ids_in(item)]
     shared = Shared(await stored_orders(node), revoked, view.cluster.definition)
     await changes.read(view)
     await view.meta.check()

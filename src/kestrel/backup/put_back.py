@@ -15,6 +15,7 @@ from kestrel.limits import MIB
 from kestrel.timeline.files import FileRef
 
 CHUNK_BYTES = 2 * MIB
+REVOCATIONS_AT_ONCE = 50_000
 SLOWEST_BYTES_PER_S = 2 * MIB
 MOST_RESTARTS = 10
 """Of one file. A new leader, or a node that lost its disk, has none of what was sent before."""
@@ -49,11 +50,13 @@ class Restoration:
             await client.call("POST", "/v1/restore/timeline", query=query, silence=_silence(timeline))
             self.transferred.partitions_done += 1
 
-        begin = Begin(self.id, self.manifest.settings, self.manifest.shared.revoked, self.manifest.cluster)
-        if (await client.call("POST", "/v1/restore", begin, silence=4 * ANSWER_S))["done"]:
-            return False
-        await for_each(self._partitions, restore, PARTITIONS_AT_ONCE)
         shared = self.manifest.shared
+        for start in range(0, len(shared.revoked) or 1, REVOCATIONS_AT_ONCE):
+            revoked = shared.revoked[start : start + REVOCATIONS_AT_ONCE]
+            begin = Begin(self.id, self.manifest.settings, revoked, self.manifest.cluster)
+            if (await client.call("POST", "/v1/restore", begin, silence=4 * ANSWER_S))["done"]:
+                return False
+        await for_each(self._partitions, restore, PARTITIONS_AT_ONCE)
         orders = msgspec.json.Encoder().encode_lines([*shared.orders, *self.rebuilt_orders]).decode()
         finish = Finish(self.id, orders, shared.definition)
         await client.call("POST", "/v1/restore/finish", finish, silence=4 * ANSWER_S)

@@ -14,7 +14,7 @@ from kestrel.backup.adoption import Adopt, AskCondition, Condition, Upload
 from kestrel.backup.export import stored_orders
 from kestrel.backup.host import Host
 from kestrel.backup.wire import Begin, Finish, flags_of, parse_file, parse_number
-from kestrel.cluster.records import CLUSTER, REVOKED
+from kestrel.cluster.records import CLUSTER
 from kestrel.cluster.restore import Restore
 from kestrel.cluster.view import ClusterView
 from kestrel.epochs import orders
@@ -24,13 +24,12 @@ from kestrel.http.messages import Request, Response, decode_json, json_response
 from kestrel.http.tokens import Unauthorized
 from kestrel.limits import MIB
 from kestrel.meta import codec
-from kestrel.meta.store import MAX_KEYS_IN_COMMIT
 from kestrel.timeline.files import FileRef
 
 LONGEST_CALL_S = 1800.0
 """A file's last chunk is answered only when the whole file has been copied to a second machine."""
 _BEGIN_BYTES = 4 * MIB
-"""Room for 200,000 revocations."""
+"""Room for 200,000 revocations. The request is repeated for any more."""
 _ORDER_BYTES = 2 * MIB
 """More than etcd takes in one write."""
 _ORIGIN_DIGITS = 32
@@ -64,6 +63,8 @@ async def _begin(node: Host, request: Request) -> Response:
         if current.backup != begin.backup:
             how = "was restored" if current.stage == "done" else "is being restored"
             raise Conflict(f"this cluster {how} from another backup; a restore needs a new one")
+        if current.stage == "loading":
+            await node.view.revoke(*(barred - node.view.revoked))
         return json_response({"done": current.stage == "done"})
     if current is None or not current.closed:
         # Checked before closing as well, so that a restore aimed at a working cluster never interrupts it.
@@ -73,7 +74,7 @@ async def _begin(node: Host, request: Request) -> Response:
         return await _begin(node, request)
     new = await _is_new(node)
     if new:
-        await _revoke(node.view, barred)
+        await node.view.revoke(*(barred - node.view.revoked))
     decided = Restore(begin.backup, "loading", source=begin.cluster) if new else Restore(begin.backup, "refused")
     await node.restore_lock.write(decided, revision)
     if not new:
@@ -89,12 +90,6 @@ async def _barred(view: ClusterView, revoked: Sequence[str]) -> set[str]:
             raise Invalid("revoked holds something that is not a token's id; use `kestrel restore`")
         barred |= {name for each in some for name in (each, view.cluster.id + each) if len(name) <= _ORIGIN_DIGITS}
     return barred
-
-
-async def _revoke(view: ClusterView, barred: set[str]) -> None:
-    async for names in in_slices(list(barred), MAX_KEYS_IN_COMMIT):
-        if keys := {REVOKED + name: codec.wrap(b"") for name in names if name not in view.revoked}:
-            await view.commit({}, keys)
 
 
 async def _is_new(node: Host) -> bool:

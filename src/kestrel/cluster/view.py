@@ -10,7 +10,7 @@ from functools import partial
 import xxhash
 from msgspec.structs import replace
 
-from kestrel.cluster import identity, recovery
+from kestrel.cluster import identity, recovery, revocations
 from kestrel.cluster.checked_store import PROBE, CheckedStore
 from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.directory import Directory
@@ -172,8 +172,9 @@ class ClusterView:
         """Stores a document if it is still at `revision`."""
         return await self.commit({SHARED + key: revision}, {SHARED + key: codec.wrap(value)})
 
-    async def revoke(self, token_id: str) -> None:
-        await self.commit({}, {REVOKED + token_id: codec.wrap(b"")})
+    async def revoke(self, *ids: str) -> None:
+        for key, value in revocations.records(ids):
+            await self.commit({}, {key: value})
 
     def learn_revoked(self, ids: Iterable[str]) -> None:
         """From a node that has seen them in the store."""
@@ -273,7 +274,7 @@ class ClusterView:
             elif member := self.directory.watched.pop(key.removeprefix(PEERS), None):
                 self.directory.remember(member)
         elif key.startswith(REVOKED):
-            self._take_revoked([key.removeprefix(REVOKED)])
+            self._take_revoked(revocations.ids_in(item))
         elif key == COORDINATOR:
             self.tenure = codec.decode(value, CoordinatorTerm, key)
             self.directory.coordinator = self.tenure.holder
