@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.archive.query import TooMany, too_many
+from kestrel.archive.recent import Recent
 from kestrel.counting.cells import Cells
 from kestrel.errors import Invalid
 from kestrel.serving import source
@@ -27,7 +28,6 @@ from kestrel.serving.counts import Counts, DropRest, ReadCounts, ReadRest, Rest
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.held import HeldAnswers
 from kestrel.serving.host import Host
-from kestrel.serving.recent import Recent
 from kestrel.serving.render import Exact, json_windows
 from kestrel.serving.stream import LAST_HOUR
 from kestrel.serving.tops import ChooseTop, Chosen

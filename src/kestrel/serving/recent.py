@@ -1,42 +1,19 @@
 """Remembers recent exact roll-ups. A dashboard asks for the same past days again and again."""
 
 from bisect import bisect_left, bisect_right
-from collections import OrderedDict
-from collections.abc import Hashable
 from itertools import pairwise
-from typing import Generic, TypeVar
 
 import msgspec
 from xxhash import xxh3_128_digest
 
 from kestrel import limits
 from kestrel.archive.query import read_counts
+from kestrel.archive.recent import ENTRY_BYTES, Recent
 from kestrel.serving.render import Exact
 from kestrel.serving.windows import Capture, rendered
 from kestrel.storage.store import FileStore
 
-T = TypeVar("T")
-
 BUDGET_BYTES = 32 * limits.MIB
-_ENTRY_BYTES = 200
-"""What Python adds to each value."""
-
-
-class Recent(Generic[T]):
-    """Forgets first what was stored longest ago."""
-
-    def __init__(self, budget: int) -> None:
-        self._entries: OrderedDict[Hashable, tuple[T, int]] = OrderedDict()
-        self._room = budget
-
-    def get(self, key: Hashable) -> T | None:
-        return self._entries.get(key, (None, 0))[0]
-
-    def put(self, key: Hashable, value: T, size: int) -> None:
-        self._room += self._entries.pop(key, (None, 0))[1] - size - _ENTRY_BYTES
-        self._entries[key] = value, size + _ENTRY_BYTES
-        while self._room < 0:
-            self._room += self._entries.popitem(last=False)[1][1]
 
 
 class RecentSums:
@@ -56,7 +33,7 @@ class RecentSums:
         # Only the unknown windows get all their blocks, so the other sums that this gives are partial, and unused.
         fresh = read_counts(store, blocks, captured.timeline.schedule, *subject[:2], edges, most_rows)
         sums = {key: known.get(key) or rendered(bucket) for key, bucket in zip(sources, fresh, strict=True)}
-        self._sums.put(subject, sums, sum(_ENTRY_BYTES + len(each.campaigns) for each in sums.values()))
+        self._sums.put(subject, sums, sum(ENTRY_BYTES + len(each.campaigns) for each in sums.values()))
         return [*sums.values()]
 
 
