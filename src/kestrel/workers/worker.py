@@ -27,7 +27,6 @@ from kestrel.storage import disk
 from kestrel.storage.ranges import STEP_CACHE_BYTES, RangeCache
 from kestrel.storage.reader import ColdPath
 from kestrel.storage.store import FileStore
-from kestrel.storage.writeback import WritebackStore
 from kestrel.timeline.files import FileRef
 from kestrel.workers import wire
 from kestrel.workers.forking import end_with_parent, serve_forks
@@ -63,7 +62,7 @@ class _Stopped(BaseException):
     """Unwinds a job whose client has left, as KeyboardInterrupt would."""
 
 
-class JobStore(WritebackStore):
+class JobStore(FileStore):
     """Knows which files the present job has begun."""
 
     def __init__(self, root: str) -> None:
@@ -82,7 +81,6 @@ class JobStore(WritebackStore):
                 self.path(name).unlink()
 
     def end_job(self) -> None:
-        super().end_job()
         self._names.clear()
 
 
