@@ -11,7 +11,8 @@ from kestrel.counting.schedule import number_ranges
 from kestrel.errors import Conflict
 from kestrel.partition.submit import Archived, Outcome
 from kestrel.settings import END_OF_TIME
-from kestrel.slowpath.lost_files import accept_loss
+from kestrel.slowpath.lost_files import accept_loss, describe_absences
+from kestrel.timeline.records import Missing
 from kestrel.timeline.timeline import Timeline
 from tests.simulator.lost_files import lose
 from tests.simulator.oracle import Broken
@@ -148,7 +149,7 @@ def test_a_replay_over_a_lost_archive_can_be_cancelled_before_it_is_activated():
     simulate(SEED, story)
 
 
-async def without_a_recent_archive(world):
+async def lose_a_recent_archive(world):
     """A minute is still open, and no process that folded its events is left."""
     scene = Scene(world)
     await scene.until((scene.minute + 1) * 60_000)
@@ -160,9 +161,51 @@ async def without_a_recent_archive(world):
     restart_all(world)
     await asyncio.wait_for(scene.sender.send([scene.event(name, start_ms) for name in "bc"]), 20)
     assert await scene.reader.read("acme", True, scene.leader.name) is None
-    end = leading(world, scene.number).timeline.absent[archive.name].end
-    await scene.until(end * 60_000 + 10_000)
     return scene, leading(world, scene.number), archive, put_back
+
+
+async def without_a_recent_archive(world):
+    """The same, once its windows have closed."""
+    scene, partition, archive, put_back = await lose_a_recent_archive(world)
+    await scene.until(partition.timeline.absent[archive.name].end * 60_000 + 10_000)
+    return scene, leading(world, scene.number), archive, put_back
+
+
+def test_status_names_accept_loss_only_while_an_archive_of_open_windows_is_away():
+    async def story(world):
+        _, partition, archive, put_back = await lose_a_recent_archive(world)
+
+        def advises_loss():
+            (alarm,) = describe_absences(partition.timeline)
+            return f"accept-loss {archive.name}" in alarm
+
+        assert advises_loss()
+        put_back()
+        await soon(lambda: not advises_loss(), 5)
+        assert f"{archive.name} is back" in describe_absences(partition.timeline)[0]
+        put_back = lose(world, archive)
+        await soon(advises_loss, 5)
+        put_back()
+        await soon(lambda: not partition.timeline.absent, 300)
+
+    simulate(SEED, story)
+
+
+def test_status_names_accept_loss_only_for_the_lost_one_of_two_archives_with_the_same_minutes():
+    async def story(world):
+        scene, files = await with_old_archive(world)
+        partition, first = leading(world, scene.number), files["archive"]
+        await scene.sender.send([scene.event("next", world.start_ms + 60_000)])
+        (second,) = (file for file in partition.timeline.select("archive") if file.name != first.name)
+        put_back = lose(world, first)
+        lose(world, second)
+        await partition.propose(Missing((first.name, second.name)))
+        put_back()
+        await soon(lambda: f"accept-loss {first.name}" not in str(describe_absences(partition.timeline)), 5)
+        assert first.name in partition.timeline.absent
+        assert f"accept-loss {second.name}" in str(describe_absences(partition.timeline))
+
+    simulate(SEED, story)
 
 
 async def recent_archive_returns(world):

@@ -63,7 +63,7 @@ def test_a_lost_archive_is_put_back_from_a_backup_and_another_is_given_up(start_
     audit = cluster.post("/v1/audit", {"from": gone, "to": gone + 60_000})
     assert audit.status == 503 and gone_name in audit.json()["detail"]
     refused = cluster.post("/v1/epochs", {"rules": {"block_publishers": ["p"]}, "replay_from": gone})
-    assert refused.status == 409 and ".parquet" in refused.json()["detail"]
+    assert refused.status == 409 and "accept-loss 0/" in refused.json()["detail"]
 
     assert f"no copy of {gone_name}, so the last backup is unchanged" in cluster.cli("backup", str(backup)).stderr
     partial = cluster.cli("backup", str(backup), "--replace", "--json")

@@ -13,7 +13,7 @@ from kestrel.errors import Conflict, NotFound, Unavailable
 from kestrel.http.api import Api
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.net.rpc import Network
-from kestrel.slowpath.lost_files import ADVICE, Fetch, Led, accept_loss
+from kestrel.slowpath.lost_files import Fetch, Led, accept_loss, advise
 from kestrel.timeline.absences import Absence
 from kestrel.times import format_minute
 
@@ -39,7 +39,7 @@ async def require_archives(leaders: Leaders, start: int) -> None:
     """An activated replay can't be cancelled, so none is activated that is known to be unable to finish."""
     with contextlib.suppress(Unavailable):
         for cause in filter(None, await leaders.each(partial(AskAbsent, start=start), str, ASK_S)):
-            raise Conflict(f"the replay could not finish: {cause}. Begin it later than that, or {ADVICE}")
+            raise Conflict(f"the replay could not finish: {cause}. Or begin the replay after those minutes")
 
 
 def install(
@@ -49,8 +49,11 @@ def install(
         return await accept_loss(fetch, leading(request.partition), request.file)
 
     async def first_absent(request: AskAbsent) -> str:
-        archives = (each for each in leading(request.partition).timeline.absent.values() if each.file.kind == "archive")
-        return next((str(each) for each in archives if not each.accepted and each.file.end > request.start), "")
+        timeline = leading(request.partition).timeline
+        for each in timeline.absent.values():
+            if each.file.kind == "archive" and not each.accepted and each.file.end > request.start:
+                return f"{each}; {advise(timeline, each)}"
+        return ""
 
     async def post(request: Request) -> Response:
         name = request.json(LostFile).file

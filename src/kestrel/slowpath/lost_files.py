@@ -13,20 +13,13 @@ from kestrel.slowpath.replay import count_range, plan_tasks
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.absences import Absence
 from kestrel.timeline.files import FileRef
-from kestrel.timeline.records import AcceptLoss, Backfill, Missing, Record, Rewrite
+from kestrel.timeline.records import AcceptLoss, Backfill, Found, Missing, Record, Rewrite
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
 
 PATIENCE_TRIES = 5
 """A second apart, so that a holder which is only restarting costs nothing."""
 DESCRIBED = 20
-BUCKET_ADVICE = (
-    "that ends by itself once the bucket supplies the file; if its object is lost, put it back from a backup"
-)
-ADVICE = (
-    "bring back a node that holds it, or put it back from a backup; "
-    "failing that, `kestrel cluster accept-loss {file}` gives it up for good"
-)
 
 Fetch = Callable[[Iterable[FileRef]], Awaitable[None]]
 
@@ -106,11 +99,23 @@ class Backfiller:
         new = [f.name for f in files if f.name not in timeline.absent and f.name not in drafts and f.kind != "incoming"]
         if new and (lacking := await unfetchable(self._fetch, timeline, new)):
             return await self._partition.propose(Missing(lacking))
+        if await self._track_copies():
+            return True
         # A bucket that is down must not keep the others waiting.
         for group in sorted(backfillable(timeline), key=lambda group: any(each.file.bucket for each in group)):
             if await self._backfill(group):
                 return True
         return any([await self._count_again(draft) for draft in drafts.values()])
+
+    async def _track_copies(self) -> bool:
+        """Records which absent files are back, or gone again, since their backfill may be many minutes away."""
+        timeline = self._partition.timeline
+        watched = {name: each.found for name, each in timeline.absent.items() if _needs_operator(timeline, each)}
+        lacking = set(await unfetchable(self._fetch, timeline, watched)) if watched else set()
+        if back := tuple(name for name, found in watched.items() if not found and name not in lacking):
+            return await self._partition.propose(Found(back))
+        gone = tuple(name for name, found in watched.items() if found and name in lacking)
+        return bool(gone) and await self._partition.propose(Missing(gone))
 
     async def _count_again(self, draft: FileRef) -> bool:
         timeline, start = self._partition.timeline, max(draft.start, self._partition.timeline.floor)
@@ -148,6 +153,24 @@ class Backfiller:
         return await partition.propose(record)
 
 
+def _needs_operator(timeline: Timeline, absence: Absence) -> bool:
+    """Whether only a copy that someone puts back, or giving the file up, can end the absence."""
+    return not (absence.accepted or absence.file.bucket or can_rebuild(timeline, absence.file))
+
+
+def advise(timeline: Timeline, absence: Absence) -> str:
+    if absence.found:
+        return "it is recounted once those windows have closed, and no other file of theirs is lacking"
+    if _needs_operator(timeline, absence):
+        return (
+            "bring back a node that holds it, or put it back from a backup; "
+            f"failing that, `kestrel cluster accept-loss {absence.file.name}` gives it up for good"
+        )
+    if absence.file.bucket and not absence.accepted:
+        return "that ends by itself once the bucket supplies the file; if its object is lost, put it back from a backup"
+    return "it is being made up for"
+
+
 def describe_absences(timeline: Timeline) -> list[str]:
     """For status."""
     alarms = []
@@ -159,10 +182,6 @@ def describe_absences(timeline: Timeline) -> list[str]:
                     f"its windows from {format_minute(each.uncounted_from)} on have no counts, "
                     "and even with a copy back get none until they have all closed"
                 )
-            with_advice = not each.accepted and not can_rebuild(timeline, each.file)
-            advice = ADVICE.format(file=each.file.name) if with_advice else "it is being made up for"
-            alarms.append(
-                "; ".join([str(each), *effects, BUCKET_ADVICE if each.file.bucket and not each.accepted else advice])
-            )
+            alarms.append("; ".join([str(each), *effects, advise(timeline, each)]))
     more = len(alarms) - DESCRIBED
     return alarms[:DESCRIBED] + ([f"{more:,} more files can't be read"] if more > 0 else [])

@@ -33,6 +33,8 @@ class Absence(Struct, frozen=True):
     """Those of the held records."""
     accepted: bool = False
     """An operator has given the file up."""
+    found: bool = False
+    """A copy is back. Its backfill waits for its windows to close, and for other absent files of the same minutes."""
 
     @classmethod
     def of(cls, file: FileRef, settings: Settings) -> "Absence":
@@ -69,6 +71,8 @@ class Absence(Struct, frozen=True):
     def __str__(self) -> str:
         if self.accepted:
             state = f"the loss of {self.file.name} was accepted"
+        elif self.found:
+            state = f"{self.file.name} is back but not yet recounted"
         else:
             state = f"no copy of {self.file.name} can be read"
         return f"{state}, which affects {format_minute(self.start)} to {format_minute(self.end)}" if self.end else state

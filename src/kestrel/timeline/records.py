@@ -150,6 +150,12 @@ class Missing(_Record, frozen=True):
     """A fold has to be built without them."""
 
 
+class Found(_Record, frozen=True):
+    """These absent files can be read again. They stay absent until their `Backfill`."""
+
+    names: tuple[str, ...]
+
+
 class AcceptLoss(Rewrite, frozen=True):
     """An operator gives up the first of the removed files, which is absent."""
 
@@ -244,7 +250,7 @@ class Restore(_Record, frozen=True):
 
 _EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Exempt | Staged | Activate | Switch | Cancel
 _FileRecord = Rewrite | Emptied | Placed | Uploading | Uploaded | Deleted
-_LossRecord = Missing | AcceptLoss | Backfill
+_LossRecord = Missing | Found | AcceptLoss | Backfill
 _RetentionRecord = Configure | Expire
 Record = (
     Receive | Restore | Cutover | Sealed | _EpochRecord | _LossRecord | _FileRecord | _RetentionRecord | Book | Filed

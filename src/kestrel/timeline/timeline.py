@@ -93,6 +93,10 @@ class Timeline(Prefix):
                 return True
             case records.Missing():
                 return self._miss(record)
+            case records.Found():
+                for name in self.absent.keys() & set(record.names):
+                    self.absent[name] = replace(self.absent[name], found=True)
+                return True
             case records.AcceptLoss():
                 return self._accept_loss(record)
             case records.Backfill():
@@ -197,7 +201,7 @@ class Timeline(Prefix):
             if record.folding and absence.file.kind == "archive" and self.exact_until < absence.end:
                 first = min(absence.uncounted_from, max(absence.start, self.exact_until))
                 absence = replace(absence, uncounted_from=first)
-            self.absent[name] = absence
+            self.absent[name] = replace(absence, found=False)
         if self.absent == before:
             return False
         self.switched = self.position
