@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from kestrel.archive import _kernels
 from kestrel.archive.compression import zstd
 from kestrel.archive.frames import Extent, FrameReader, FrameWriter
+from kestrel.archive.recent import Recent
 from kestrel.archive.series import SEPARATOR, Integers, Series, run_starts
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
 from kestrel.storage.store import FileStore
@@ -66,6 +67,9 @@ _Header = dict[_Contents, dict[int, Extent]]
 
 _encode_page = msgspec.msgpack.Encoder().encode
 _decode_page = msgspec.msgpack.Decoder(_Page).decode
+_recent_pages = Recent[_Page](16 << 20)
+_KEY_BYTES = 50
+"""What Python adds to each key of a decoded page."""
 
 
 def write_block(
@@ -185,19 +189,38 @@ def read_range(path: Path, ref: FileRef, kind: Kind, edges: Integers) -> Iterato
 
 
 class RangeAdder:
-    """Combines a block's rows between some edges with buckets, for one advertiser after another."""
+    """Combines a block's rows between some edges with buckets, for one advertiser after another.
+
+    A page holds about ten advertisers, and costs ten times as much to read as one of them, so recent pages are kept.
+    """
 
     def __init__(self, path: Path, ref: FileRef, kind: Kind, edges: Integers) -> None:
         begin, end, step = _cut(path, ref, kind, edges)
-        self._pages = partial(_pages, path, ref, kind, step)
-        self._edges, self._first_bucket, self._marks = edges[begin:end], begin - 1, kind == "marks"
+        self._path, self._ref, self._kind, self._step = path, ref, kind, step
+        self._last_keys = _section(path, steps[step]).last_keys if (steps := _header(path).get(kind)) else []
+        self._edges, self._first_bucket = edges[begin:end], begin - 1
+        self._name = str(path), ref.version, kind, step
+
+    def __bool__(self) -> bool:
+        """Whether the block has rows of this kind."""
+        return bool(self._last_keys)
 
     def add(self, keys: tuple[bytes, bytes], buckets: list[dict[str, Any]]) -> Iterator[int]:
         """By campaign, and marks under an empty name. Yields how many entries each page adds."""
-        for page, first, last in self._pages(*keys):
-            names = [key[key.index(SEPARATOR) + 1 :].decode() for key in page.keys[first:last]]
-            columns = len(page.keys), page.rows, page.lengths, page.first_minute, page.minutes, page.values
-            yield _kernels.fill_buckets(names, first, columns, self._edges, self._first_bucket, buckets, self._marks)
+        (low, high), last_keys, marks = keys, self._last_keys, self._kind == "marks"
+        for number in range(bisect_left(last_keys, low), min(bisect_left(last_keys, high) + 1, len(last_keys))):
+            page = _recent_pages.get((self._name, number)) or self._read(number)
+            if own := page.keys[(first := bisect_left(page.keys, low)) : bisect_left(page.keys, high)]:
+                skipped = own[0].index(SEPARATOR) + 1
+                names = [key[skipped:].decode() for key in own]
+                columns = len(page.keys), page.rows, page.lengths, page.first_minute, page.minutes, page.values
+                yield _kernels.fill_buckets(names, first, columns, self._edges, self._first_bucket, buckets, marks)
+
+    def _read(self, number: int) -> _Page:
+        last_key = self._last_keys[number]
+        ((page, _, _),) = islice(_pages(self._path, self._ref, self._kind, self._step, last_key, b"\xff"), 1)
+        size = sum(map(len, (*page.keys, page.minutes, *page.values))) + _KEY_BYTES * len(page.keys)
+        return _recent_pages.put((self._name, number), page, size)
 
 
 def read_batches(
