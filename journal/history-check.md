@@ -420,3 +420,11 @@ A power cut drops every unsynced write. The control without `fsync` was not repe
 - **Status went on calling an archive lost for 55 s after it was put back**, although `cluster wait` had passed, and named `accept-loss`
   as the last resort (10090). It stopped at the next closing. The cause was not traced.
 - **One read got a 500 while memory was short**, because Arrow could start no thread in a worker (10080).
+
+## Mended afterwards
+
+- **Seed 10090.** A file stayed *absent* until its backfill, which waits until all its windows have closed and every other file of
+  those minutes is back. Status read "absent" as "no copy can be read". `cluster wait` asks the holders instead, so it passed. Following
+  the advice would have lost nothing, since `accept-loss` reads the file first and refuses. The leader now tries such files each
+  second, and logs a `Found` record, so status and errors agree, also after a takeover.
+- **Seed 10080.** See [errors of shortage](errors-of-shortage.md).
