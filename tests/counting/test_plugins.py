@@ -1,11 +1,13 @@
 """Custom rules and later versions of the definition, with the worked examples."""
 
+import errno
 import os
 import subprocess
 import sys
 from pathlib import Path
 from random import Random
 
+import pyarrow as pa
 import pytest
 
 import examples.anonymous_clicks
@@ -13,6 +15,7 @@ import examples.quick_clicks
 from kestrel.counting.columns import Columns
 from kestrel.counting.custom import rule
 from kestrel.counting.definition import Counter, check
+from kestrel.counting.sandbox import Fault, Sandbox
 from kestrel.counting.versions import definition_of
 from kestrel.errors import Invalid
 from tests.counting.traffic import MINUTE, NOW, any_columns, columns_of, counts_of, epoch, event
@@ -31,6 +34,21 @@ def divides(events):
 def records(events):
     SEEN[:] = events.to_pylist()
     return [False] * len(events)
+
+
+SHORTAGES = [
+    MemoryError(),
+    OSError(errno.EMFILE, "Too many open files"),
+    RuntimeError("can't start new thread"),
+    pa.ArrowException("Unknown error: Failed to launch worker thread: Resource temporarily unavailable"),
+]
+
+
+@rule("test_meets_a_shortage", fields={"n": int})
+def meets_a_shortage(events):
+    if (number := events["n"][0].as_py()) is not None:
+        raise SHORTAGES[number]
+    return [True] * len(events)
 
 
 @rule("test_returns_numbers", fields={"time": int})
@@ -74,6 +92,15 @@ def test_a_rule_that_raises_gives_the_same_verdicts_in_any_batch(size):
     batches = (any_columns(random, events[start : start + size]) for start in range(0, len(events), size))
     verdicts = [verdict for batch in batches for verdict in definition.blocked(batch).tolist()]
     assert verdicts == [each["n"] in (1, 2, 3, 4) for each in events]
+
+
+@pytest.mark.parametrize("number", range(len(SHORTAGES)))
+def test_a_shortage_on_this_machine_lets_no_event_pass_a_rule_and_exempts_none(number):
+    definition = definition_of(epoch(custom={"test_meets_a_shortage": {}}))
+    with pytest.raises(type(SHORTAGES[number])):
+        definition.blocked(columns_of([event(n=number)]))
+    trial = Sandbox().attempt("test_meets_a_shortage", {}, pa.table({"n": [number]}), 30)
+    assert trial.fault is (None if number else Fault.MEMORY)
 
 
 @pytest.mark.parametrize(

@@ -75,7 +75,8 @@ def recount_billable(
     counts = checked_recount(store, settings, files, advertiser, start, end, epoch, through).counts
     table = counts.to_table(Counter().table().schema)
     part = np.array(starts).take(np.searchsorted(starts, table["minute"].to_numpy(), "right") - 1)
-    groups = table.append_column("part", [part]).group_by(["part", "campaign"])
+    # With threads, Arrow waits for ever if the system refuses it one.
+    groups = table.append_column("part", [part]).group_by(["part", "campaign"], use_threads=False)
     parts: _Parts = {}
     for row in groups.aggregate([("impressions", "sum"), ("clicks", "sum")]).to_pylist():
         parts.setdefault(row["part"], {})[row["campaign"]] = row["impressions_sum"], row["clicks_sum"]

@@ -12,6 +12,7 @@ from kestrel.counting.decode import Router
 from kestrel.counting.plugins import Registry
 from kestrel.counting.text import Mask
 from kestrel.errors import Invalid
+from kestrel.shortage import is_shortage
 
 log = logging.getLogger(__name__)
 
@@ -87,9 +88,9 @@ class BoundRule:
         """An event on which the rule raises passes it, and only that event: replicas cut their batches differently."""
         try:
             return self._call(table)
-        except MemoryError:
-            raise  # This machine's trouble, not the event's. Another replica would not agree on a verdict.
-        except (Exception, SystemExit):
+        except (Exception, SystemExit) as error:
+            if is_shortage(error):
+                raise  # This machine's trouble, not the event's. Another replica would not agree on a verdict.
             if len(table) > 1:
                 half = len(table) // 2
                 return np.concatenate([self.judge_table(table.slice(0, half)), self.judge_table(table.slice(half))])

@@ -19,6 +19,7 @@ import pyarrow as pa
 from kestrel import limits
 from kestrel.counting.custom import BoundRule
 from kestrel.errors import Invalid
+from kestrel.shortage import is_shortage
 
 LOOK_EVERY_S = 0.02
 PR_SET_PDEATHSIG = 1
@@ -97,6 +98,10 @@ def _call(name: str, parameters: bytes, table: bytes) -> Fault | None:
         return Fault.MEMORY
     except Invalid as error:
         return Fault.MEMORY if isinstance(error.__cause__, MemoryError) else None
+    except Exception as error:
+        if not is_shortage(error):
+            raise
+        return None  # A lack of threads or descriptors is not the rule's fault, and must exempt no event.
     grown = (resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - peak_kib) * limits.KIB
     return Fault.MEMORY if grown > limits.RULE_MEMORY_BYTES else None
 
