@@ -1,11 +1,14 @@
 """The tables of ids, at sizes where they fill up, expire and give up the interpreter lock."""
 
+from copy import deepcopy
+from pathlib import Path
+
 import numpy as np
 import pytest
 
 from kestrel.counting.decode import partition_of
 from kestrel.counting.definition import DUPLICATE, ECHOES_LATE, id_keys
-from kestrel.counting.ids import Ids
+from kestrel.counting.ids import Ids, Run, zeros
 from kestrel.settings import END_OF_TIME, Settings
 from tests.counting.traffic import MINUTE, columns_of, event
 
@@ -25,6 +28,31 @@ def test_ids_survive_growth_until_they_expire():
         assert minute < 16 or ids.remembered == 800_000 <= ids.memory_bytes / 20 <= 1.5 * ids.remembered
     for minute, keys in enumerate(history):
         assert ids.mark_keys(keys, np.full(len(keys), minute)).sum() == (len(keys) if minute >= 22 else 0)
+
+
+def test_ids_are_found_and_sealed_once_while_they_move_to_a_larger_table():
+    random, ids = np.random.default_rng(5), Ids(Settings())
+    keys, minute = fresh_keys(random, 150_000), MINUTE + random.integers(0, 3, 150_000)
+    late = random.random(150_000) < 0.2
+    for end in range(1000, len(keys) + 1, 1000):
+        new, old = slice(end - 1000, end), random.integers(0, end, 100)
+        assert not ids.flags(keys[new], minute[new], late[new]).any()
+        assert ids.seal(0, 1).ids == ids.remembered == end
+        flags = deepcopy(ids).flags(keys[old], minute[old], None)
+        assert flags.tolist() == (DUPLICATE | ECHOES_LATE * late[old]).tolist()
+
+
+def test_steady_generations_take_under_30_bytes_an_id():
+    random, ids, peaks = np.random.default_rng(6), Ids(Settings()), [0] * 5
+    ids.forget(MINUTE - 16)
+    for generation in range(len(peaks)):
+        ids.forget(MINUTE - 15 + generation)
+        for second in range(60):
+            if second == 3:  # The run of the earlier generations arrives. Its own ids are of no concern here.
+                ids.adopt(Run(Path(), -1, range(MINUTE - 10 + generation), 0, 0, 0, 0, (zeros(0),) * 2, np.zeros(0)))
+            ids.mark_keys(fresh_keys(random, 10_000), np.full(10_000, MINUTE + generation))
+            peaks[generation] = max(peaks[generation], ids.memory_bytes)
+    assert 20 * 600_000 < peaks[-1] < 30 * 600_000
 
 
 def test_memory_returns_after_a_burst():

@@ -29,8 +29,11 @@ YOUNG_GENERATIONS = 6
 IDS_FOR_EACH_READ = 2000
 """A run that is read more often than that gets its second filter back."""
 _LINE_BYTES, _ENTRY_BYTES, _SLOT_BYTES = 64, 20, 4
-_LEAST_IDS, _COPIED_IDS, _MOST_GROWTH = 256, 2**17, 2**22
+_LEAST_IDS, _MOST_GROWTH = 256, 2**22
 _FIRST_SHARE = 8
+"""A generation begins in a table for this fraction of its ids, until a run frees the last generation's table."""
+_MOVED_SHARE, _MOVED_FOR_EACH_ID, _LEAST_MOVED = 4, 4, 4096
+"""A table that is at most a quarter of the next one moves into that, four ids for each that arrives."""
 _PREPARED_FROM_IDS, _PREPARED_AT = 2**15, 7 / 8
 """Once a table of this size is that full, each batch clears a page of the next one."""
 _ENTRY = np.dtype([("key", np.uint64, 2), ("stamp", np.uint32)])
@@ -40,17 +43,18 @@ Bytes = NDArray[np.uint8]
 Integers = NDArray[np.int64]
 
 
-def zeros(size: int) -> Bytes:
+def zeros(size: int, huge_pages: bool = True) -> Bytes:
     """A large array takes memory only as it is used, and gives it back to the system at its end.
 
-    Huge pages make random access quicker, but the first touch of one can take milliseconds.
+    Huge pages make random access quicker, but in a virtual machine the first touch of one can take milliseconds.
     """
     if size < _HUGE_PAGE // 2:
         memory = np.zeros(size + _LINE_BYTES, UINT8)
         return memory[-memory.ctypes.data % _LINE_BYTES :][:size]
     mapped = mmap.mmap(-1, -(-size // _HUGE_PAGE) * _HUGE_PAGE, mmap.MAP_PRIVATE)
-    with contextlib.suppress(OSError):  # A kernel without huge pages.
-        mapped.madvise(mmap.MADV_HUGEPAGE, 0, size // _HUGE_PAGE * _HUGE_PAGE)
+    if huge_pages:
+        with contextlib.suppress(OSError):  # A kernel without them.
+            mapped.madvise(mmap.MADV_HUGEPAGE, 0, size // _HUGE_PAGE * _HUGE_PAGE)
     return np.frombuffer(mapped, UINT8, size)
 
 
@@ -59,8 +63,8 @@ class _Table:
 
     def __init__(self, generation: int, capacity: int) -> None:
         self.capacity, self.size = capacity, (capacity // 12 + 1) * 16
-        self.slots, self.entries = zeros(self.size * _SLOT_BYTES), zeros(capacity * _ENTRY_BYTES)
-        self._cleared = 0
+        self.slots, self.entries = zeros(self.size * _SLOT_BYTES), zeros(capacity * _ENTRY_BYTES, huge_pages=False)
+        self._cleared = self._moved = 0
         self.generation, self.count, self.start, self.end = generation, 0, END_OF_TIME, 0
 
     def clear_some(self) -> None:
@@ -68,10 +72,31 @@ class _Table:
         self.slots[self._cleared : self._cleared + _HUGE_PAGE] = 0
         self._cleared += _HUGE_PAGE
 
+    @property
+    def is_clear(self) -> bool:
+        return self._cleared >= len(self.slots)
+
     def begin(self, generation: int) -> None:
         self.slots[self._cleared :] = 0
-        self._cleared = 0
+        self._cleared = self._moved = 0
         self.generation, self.count, self.start, self.end = generation, 0, END_OF_TIME, 0
+
+    @property
+    def held(self) -> int:
+        """Its ids that have not moved to another table."""
+        return self.count - self._moved
+
+    def held_entries(self) -> Bytes:
+        return self.entries[self._moved * _ENTRY_BYTES : self.count * _ENTRY_BYTES]
+
+    def move_to(self, other: "_Table", most: int, window: int) -> None:
+        entries = self.held_entries().view(_ENTRY)[:most]
+        keys, stamps, flags = entries["key"].copy(), entries["stamp"].astype(np.int64), np.zeros(len(entries), UINT8)
+        other.count = _native.mark_ids([other.layout()], keys, stamps // 2, stamps % 2 > 0, window, 0, flags)
+        other.start, other.end = min(other.start, self.start), max(other.end, self.end)
+        self._moved += len(entries)
+        if not self.held:  # As a spare it will mostly need few of these pages.
+            self.entries, self.count, self._moved = zeros(len(self.entries), huge_pages=False), 0, 0
 
     def layout(self) -> tuple[Bytes, Bytes, int, int, int]:
         return self.slots, self.entries, self.size, self.capacity, self.count
@@ -216,6 +241,8 @@ class Ids:
         if start < 0 or end > END_OF_TIME:
             raise ValueError("a minute is out of range")
         table = self._with_room(generation, len(minute))
+        if len(self._tables) > 1:
+            self._merge_some(self._tables[-2], table, len(minute))
         if end > self._floor:
             table.start, table.end = min(table.start, max(start, self._floor)), max(table.end, end)
         reach = start - self._window, end + self._window
@@ -225,39 +252,43 @@ class Ids:
     def _with_room(self, generation: int, records: int) -> _Table:
         last = self._tables[-1] if self._tables and self._tables[-1].generation == generation else None
         if last and (room := last.capacity - last.count) >= records:
-            if last.capacity >= _PREPARED_FROM_IDS and last.count > _PREPARED_AT * last.capacity:
-                self._next_table(generation, self._held(generation) + room, records).clear_some()
-            return last
-        table = self._next_table(generation, self._held(generation), records)
+            larger = max((table.capacity for table in self._spare), default=0)
+            can_leave_first = _MOVED_SHARE * last.capacity < min(larger, self._expected)
+            if last.capacity < _PREPARED_FROM_IDS or not (can_leave_first or last.count > _PREPARED_AT * last.capacity):
+                return last
+            (table := self._next_table(generation, self._held(generation) + room, records)).clear_some()
+            if not (can_leave_first and table.is_clear):
+                return last
+        else:
+            table = self._next_table(generation, self._held(generation), records)
         self._spare.remove(table)
         table.begin(generation)
-        if last and last.count < min(_COPIED_IDS, table.capacity - records):
-            # So small a table is quicker to copy than to go on asking.
-            entries = self._tables.pop().entries.view(_ENTRY)[: last.count]
-            keys, (minute, late) = entries["key"].copy(), np.divmod(entries["stamp"].astype(np.int64), 2)
-            table.count = _native.mark_ids([table.layout()], keys, minute, late > 0, self._window, 0, zeros(last.count))
-            table.start, table.end = last.start, last.end
         self._tables.append(table)
         return table
 
+    def _merge_some(self, older: _Table, table: _Table, records: int) -> None:
+        """Every id is looked for in every table, and a search of a full one costs more than moving an id once."""
+        if older.generation == table.generation and _MOVED_SHARE * older.count <= table.capacity:
+            most = min(max(_LEAST_MOVED, _MOVED_FOR_EACH_ID * records), table.capacity - table.count - records)
+            older.move_to(table, most, self._window)
+            if not older.held:
+                self._tables.remove(older)
+                self._spare = [older] if older.capacity >= _PREPARED_FROM_IDS else []
+
     def _next_table(self, generation: int, held: int, records: int) -> _Table:
         """The spare table that is to follow so many ids of a generation. It is made if none fits."""
-        if not held and self._expected > _FIRST_SHARE * _COPIED_IDS:
-            # It lasts until a run has come, which frees the previous generation's large table.
-            wanted = self._expected // _FIRST_SHARE
-        elif held < self._expected // 2:
-            wanted = self._expected - held
-        else:
-            wanted = min(16 * held, held + _MOST_GROWTH)
-        capacity = wanted + 2 * records
-        for table in self._spare:
-            if max(records, capacity * 0.85) <= table.capacity <= (4 if self._is_growing else 1.5) * capacity:
-                return table
-        self._spare.append(table := _Table(generation, capacity))
-        return table
+        sizes = [self._expected if held < self._expected // 2 else min(16 * held, held + _MOST_GROWTH)]
+        if not held and self._expected > _FIRST_SHARE * _PREPARED_FROM_IDS:
+            sizes.append(self._expected // _FIRST_SHARE)
+        for capacity in (size + 2 * records for size in sizes):
+            for table in self._spare:
+                if max(records, capacity * 0.92) <= table.capacity <= (4 if self._is_growing else 1.5) * capacity:
+                    return table
+        self._spare = [_Table(generation, capacity)]
+        return self._spare[0]
 
     def _held(self, generation: int) -> int:
-        return sum(table.count for table in self._tables if table.generation == generation)
+        return sum(table.held for table in self._tables if table.generation == generation)
 
     def forget(self, until: int) -> None:
         """Drop the ids of minutes before `until`, and remember none of those from now on."""
@@ -299,12 +330,12 @@ class Ids:
 
     def seal(self, since: int, least: int) -> Contents | None:
         """The ids of the generations from `since` on, or None if they are fewer than `least`."""
-        tables = [table for table in self._tables if table.generation >= since and table.count]
-        if not tables or sum(table.count for table in tables) < least:
+        tables = [table for table in self._tables if table.generation >= since and table.held]
+        if not tables or sum(table.held for table in tables) < least:
             return None
         start, end = max(self._floor, min(table.start for table in tables)), max(table.end for table in tables)
         width = KEY_BYTES + ((2 * (end - start) - 1).bit_length() + 7) // 8
-        entries = [table.entries[: table.count * _ENTRY_BYTES] for table in tables]
+        entries = [table.held_entries() for table in tables]
         sizes = np.zeros(PAGES, np.int64)
         for each in entries:
             _native.deal_ids(each, start, width, sizes)
@@ -318,7 +349,7 @@ class Ids:
 
     @property
     def remembered(self) -> int:
-        return sum(table.count for table in self._tables) + sum(run.ids for run in self.runs)
+        return sum(table.held for table in self._tables) + sum(run.ids for run in self.runs)
 
     @property
     def memory_bytes(self) -> int:

@@ -102,6 +102,8 @@ PyObject *mark_ids(PyObject *module, PyObject *args) {
             size_t count = Py_MIN(first + 2 * LEAD, records) - fetched;
             for (size_t n = 0; n < count; n++) homes[n] = home(&table, keys[fetched++], 0);
             for (size_t n = 0; n < count; n++) __builtin_prefetch(homes[n]);
+            /* In a crowded table, up to a fifth of the paths go on into the next bucket. */
+            for (size_t n = 0; 8 * table.count > 5 * table.size && n < count; n++) __builtin_prefetch(homes[n] + BUCKET);
             for (size_t i = first; i < Py_MIN(first + LEAD, records); i++)
                 flags[i] |= mark(&table, keys[i], minute[i], late && late[i], last);
         }
