@@ -6,8 +6,8 @@ import pytest
 from kestrel.errors import NotFound, Unavailable
 from kestrel.http import server
 from kestrel.http.api import Access, Api, Exchange
-from kestrel.http.batching import SocketBatch
 from kestrel.http.messages import Download, Feed, Request, Response, json_response
+from kestrel.http.sockets import SocketBatch
 from tests.gateway.harness import Running, running
 
 

@@ -123,7 +123,7 @@ def running(
     loop = uvloop.new_event_loop()
     errors: list[dict[str, Any]] = []
     loop.set_exception_handler(lambda _, context: errors.append(context))
-    handle = Running(server, loop, loop.run_until_complete(server.listen("127.0.0.1", 0)))
+    handle = Running(server, loop, loop.run_until_complete(server.listener.listen("127.0.0.1", 0)))
     tasks = [loop.create_task(job()) for job in (server.run, *jobs)]
     thread = threading.Thread(target=loop.run_until_complete, args=[asyncio.wait(tasks)])
     thread.start()

@@ -14,8 +14,8 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.decode import partition_of
 from kestrel.errors import NotLeader, Unconfirmed, Unreachable
 from kestrel.http.api import Access, Api
-from kestrel.http.batching import SocketBatch
 from kestrel.http.server import Server
+from kestrel.http.sockets import SocketBatch
 from kestrel.ingest.answers import Context
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts

@@ -27,7 +27,7 @@ def web(stage):
 
 
 def is_batched(stage):
-    return bool(stage.ingest.batch._sockets)
+    return bool(stage.ingest.batch.sockets)
 
 
 @pytest.fixture
@@ -65,7 +65,7 @@ def test_a_socket_is_not_read_again_while_its_first_bytes_are_in_hand():
         for piece in b"first", b"second":
             theirs.sendall(piece)
             _sockets.read_requests(poller.fileno(), {ours.fileno(): member}, 1000, [], [], others)
-        assert others == [(member, b"first")] and member.leaving
+        assert others == [(member, b"first")] and member.unsettled
         assert ours.recv(100) == b"second"
 
 
@@ -102,7 +102,7 @@ def test_a_request_that_fails_or_goes_another_way_holds_up_no_later_one(batched,
 
 def test_answers_that_a_client_leaves_unread_arrive_whole_and_in_order(web, batched, stage):
     [connection] = web.server.connections
-    connection._transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)
+    connection.raw.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)
     batched.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
     for number in range(60):
         written = len(stage.written[0])

@@ -1,20 +1,18 @@
 """A relay between TLS clients and a plain server, with every buffer on the way filled."""
 
-import asyncio
 import contextlib
 import os
 import socket
 import ssl
 import threading
-from functools import partial
 
 import pytest
 
 from kestrel import limits
 from kestrel.cluster.config import TlsFiles
 from kestrel.http import relay
-from kestrel.http.handover import connect
-from kestrel.http.relay import Encrypted, Relay, address_of
+from kestrel.http.listener import Listener
+from kestrel.http.relay import Relay, address_of
 from tests.gateway.harness import Client, eventually, request, running
 from tests.launch.certificates import make_certificates
 
@@ -24,16 +22,14 @@ class Relayed:
         self.files, self.peers, self.ready = files, [], threading.Event()
 
     async def run(self):
-        loop, tasks = asyncio.get_running_loop(), set()
-
         def deliver(inner):
-            self.peers.append(address_of(inner.getpeername()))
-            tasks.add(loop.create_task(connect(inner.dup(), self.web.server.new_connection)))
+            self.peers.append(address_of(inner))
+            self.web.server.adopt(inner.dup())
             return True
 
         self.relay = Relay(self.files.server_context(), deliver)
-        async with await loop.create_server(partial(Encrypted, self.relay.add), "127.0.0.1", 0) as listener:
-            self.port = listener.sockets[0].getsockname()[1]
+        with contextlib.closing(Listener(self.relay.add, str.encode)) as listener:
+            self.port = await listener.listen("127.0.0.1", 0)
             self.ready.set()
             await self.relay.run()
 

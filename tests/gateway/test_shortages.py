@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import logging
+import os
 import socket
 
 import pytest
@@ -32,14 +33,14 @@ async def until(check):
             await asyncio.sleep(0.01)
 
 
-@pytest.mark.parametrize("first", [b"GET", b"x" * 100_000], ids=["short", "long"])
+@pytest.mark.parametrize("first", [b"GET", b"x" * 150_000], ids=["short", "long"])
 @pytest.mark.parametrize(
     ("owner", "name", "code"),
     [
         (socket, "send_fds", errno.ETOOMANYREFS),
         (socket, "send_fds", errno.ENOMEM),
         (socket, "recv_fds", errno.ENOMEM),
-        (socket.socket, "dup", errno.EMFILE),
+        (os, "dup", errno.EMFILE),
     ],
 )
 async def test_a_connection_arrives_once_the_shortage_ends(monkeypatch, first, owner, name, code):
@@ -47,7 +48,7 @@ async def test_a_connection_arrives_once_the_shortage_ends(monkeypatch, first, o
     ends = [handover.Handover(end, lambda *adopted: arrived.append(adopted)) for end in handover.pair()]
     left = failing(monkeypatch, owner, name, code)
     with served:
-        assert ends[0].send_socket(served, first)
+        assert ends[0].send(served, first)
     await until(lambda: arrived)
     ((adopted, data),) = arrived
     with client, adopted:

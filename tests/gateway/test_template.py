@@ -25,7 +25,7 @@ def regular(stage):
 
 
 def test_a_repeated_head_is_not_parsed(regular, stage, monkeypatch):
-    monkeypatch.setattr(Connection, "data_received", None)
+    monkeypatch.setattr(Connection, "on_input", None)
     assert regular.send(post(*range(100))).read().json["saved"] == 100
     assert regular.send(post("d")).read().json["saved"] == 1
 
@@ -33,7 +33,7 @@ def test_a_repeated_head_is_not_parsed(regular, stage, monkeypatch):
 def test_a_head_with_a_percent_sign_repeats_like_any_other(regular, monkeypatch):
     odd = post("d").replace(b"\r\n", b"\r\nX-Note: 100%d %b\r\n", 1)
     assert [regular.send(odd).read().status for _ in range(2)] == [200] * 2
-    monkeypatch.setattr(Connection, "data_received", None)
+    monkeypatch.setattr(Connection, "on_input", None)
     assert regular.send(odd).read().json["saved"] == 1
 
 

@@ -16,10 +16,10 @@ from hypothesis import strategies as st
 from kestrel import times
 from kestrel.gateway.openapi import QUERY_NAMES
 from kestrel.http.api import Api
-from kestrel.http.batching import SocketBatch
 from kestrel.http.connection import Mover
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.http.server import Server
+from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Kind, Tokens
 from kestrel.keyring import Keyring
 from kestrel.serving.known import KnownPolls
@@ -57,7 +57,7 @@ class Gateway:
 async def gateway(tmp_path: Path) -> AsyncIterator[Gateway]:
     with running_site(tmp_path) as site:
         gateway = Gateway(site)
-        gateway.client = Client(await gateway.server.listen("127.0.0.1", 0))
+        gateway.client = Client(await gateway.server.listener.listen("127.0.0.1", 0))
         site.spawn(gateway.server.run())
         yield gateway
         gateway.client.close()

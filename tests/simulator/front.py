@@ -65,6 +65,9 @@ class Exchange:
     def wait_s(self):
         return self.answered_at - self.sent_at
 
+    def waited_s(self):
+        return 0.0
+
     def respond(self, response):
         require(not self.status, "a request was answered twice", self.number)
         self.status, self.answered_at = response.status, self.world.loop.time()

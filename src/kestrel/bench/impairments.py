@@ -18,9 +18,9 @@ from weakref import WeakKeyDictionary, WeakSet
 import msgspec
 from msgspec import Struct
 
-from kestrel.http.batching import SocketBatch
 from kestrel.http.messages import Feed
 from kestrel.http.responder import Responder
+from kestrel.http.sockets import SocketBatch
 from kestrel.limits import MIB
 from kestrel.net.connection import SILENCE_MS, Connection
 

@@ -6,7 +6,6 @@ While none of a kind is working, the same code runs on the node's own loop.
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import itertools
 import logging
 import socket
@@ -15,17 +14,14 @@ from functools import partial
 
 from kestrel import limits, resources
 from kestrel.cluster.config import Role
-from kestrel.errors import Overloaded
 from kestrel.gateway.briefing import Briefing, Report, Setup
 from kestrel.gateway.host import Host
 from kestrel.gateway.pools import Pool
 from kestrel.gateway.supervisor import Supervisor
-from kestrel.http.batching import SocketBatch
-from kestrel.http.connection import Connection, Mover
-from kestrel.http.handover import connect
+from kestrel.http.connection import Mover
 from kestrel.http.listener import usable_descriptors
-from kestrel.http.relay import Encrypted, Relay
 from kestrel.http.server import Server
+from kestrel.http.sockets import SocketBatch
 from kestrel.serving.known import POLLS, STREAMS, KnownPolls
 from kestrel.serving.reads import Reads
 
@@ -53,10 +49,9 @@ class Readers:
         self._streaming = Pool(serving, self._stop, STREAMS_EACH, cores - 1, least=1)
         self._polling = Pool(serving, self._stop, POLLERS_EACH, cores - 1, least=0)
         self._relays: Pool[Supervisor] | None = None
-        if server.tls is not None:
-            self._own_relay = Relay(server.tls, self._take_plain)
+        if server.relay is not None:
             self._relays = Pool(partial(self._start, "relay"), self._stop, SESSIONS_EACH, cores, least=1)
-            server.tls, server.new_connection = None, partial(Encrypted, self._relay)
+            server.relay_elsewhere = partial(_hand_over, self._relays)
         for source in node.view, node.keyring, node.overload:
             source.on_change(self.brief)
 
@@ -77,7 +72,6 @@ class Readers:
         )
 
     async def run(self) -> None:
-        relaying = [self._node.spawn(self._own_relay.run())] if self._relays else []
         try:
             while True:
                 await asyncio.sleep(_REVIEW_S)
@@ -85,24 +79,13 @@ class Readers:
                     pool.stop_unused(time.monotonic())
                 self.brief()
         finally:
-            for task in *relaying, *self._tasks.values():
+            for task in self._tasks.values():
                 task.cancel()
 
     def brief(self) -> None:
         self._reads.rounds.machine = self._node.overload.level
         for process in self._serving:
             process.brief_on_change()
-
-    def divert(self, client: socket.socket, first: bytes) -> bool:
-        """Passes a reader's new connection to a serving process. See `Divert`."""
-        if not first.startswith((POLLS, STREAMS)):
-            return False
-        pool = self._pool_for(first)
-        with contextlib.suppress(OSError):
-            # A refused poller stays, and asks the node again and again. A refused stream leaves for a while.
-            if first.startswith(STREAMS) and pool.choose().is_backed_up:
-                raise Overloaded("its serving process is behind")
-        return _hand_over(pool, client, b"")
 
     async def gather_metrics(self) -> None:
         await asyncio.gather(*(process.gather_metrics() for process in self._serving))
@@ -114,7 +97,7 @@ class Readers:
         query_names = {operation: set(each) for operation, each in self._server.api.query_names.items()}
         setup = Setup(name, logging.getLogger().level, query_names, config.tls, config.advertise)
         briefing = self._briefing if kind == "serving" else self._blank_briefing
-        process = Supervisor(f"kestrel.gateway.{kind}_process", setup, briefing, self._adopt)
+        process = Supervisor(f"kestrel.gateway.{kind}_process", setup, briefing, self._server.adopt)
         self._tasks[process] = self._node.spawn(process.run())
         return process
 
@@ -132,34 +115,14 @@ class Readers:
     def _blank_briefing(self, _: Supervisor) -> Briefing:
         return Briefing(self._node.view.settings, [], {}, [], None)
 
-    def _adopt(self, client: socket.socket, first: bytes) -> None:
-        if self._relays and client.family != socket.AF_UNIX:
-            self._own_relay.add(client)
-        else:
-            self._node.spawn(connect(client, partial(Connection, self._server, first)))
-
-    def _take_plain(self, inner: socket.socket) -> bool:
-        self._adopt(inner.dup(), b"")
-        return True
-
-    def _relay(self, client: socket.socket) -> None:
-        if self._relays and _hand_over(self._relays, client, b""):
-            client.close()
-        else:
-            self._own_relay.add(client)
-
-    def _send(self, transport: asyncio.Transport, data: bytes) -> bool:
-        if sent := _hand_over(self._pool_for(data), transport.get_extra_info("socket"), data):
-            transport.abort()
-        return sent
-
-    def _pool_for(self, request: bytes) -> Pool[Supervisor]:
+    def _send(self, connection: socket.socket, request: bytes) -> bool:
         first = self._streaming.processes[0]
         is_shared = not self._polling.processes and (first.connections < SHARED_CONNECTIONS or not self._polls_may_part)
-        return self._streaming if is_shared or request.startswith(STREAMS) else self._polling
+        pool = self._streaming if is_shared or request.startswith(STREAMS) else self._polling
+        return _hand_over(pool, connection, request)
 
 
-def _hand_over(pool: Pool[Supervisor], connection: socket.socket, data: bytes) -> bool:
+def _hand_over(pool: Pool[Supervisor], connection: socket.socket, data: bytes = b"") -> bool:
     try:
         process = pool.choose()
     except OSError:

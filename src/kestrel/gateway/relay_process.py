@@ -17,7 +17,7 @@ class RelayProcess:
             raise ValueError("a relay needs a certificate")
         certificates = Certificates(setup.tls, setup.host)
         self._handover = Handover(end, self._adopt)
-        self._relay = Relay(certificates.server_context(), self._handover.send_socket)
+        self._relay = Relay(certificates.server_context(), self._handover.send)
         tasks.create_task(certificates.run())
         tasks.create_task(self._relay.run())
 

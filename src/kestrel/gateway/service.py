@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import os
 import shutil
-import socket
 from collections.abc import Iterator
 from itertools import starmap
 
@@ -25,17 +24,13 @@ from kestrel.gateway.readers import Readers
 from kestrel.gateway.readings import readings
 from kestrel.gateway.serving_metrics import with_totals
 from kestrel.http.api import Access, Api
-from kestrel.http.batching import SocketBatch
-from kestrel.http.messages import Request, Response, json_response, problem
+from kestrel.http.messages import Request, Response, json_response
 from kestrel.http.server import Server
+from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Tokens
 from kestrel.ingest.answers import Context
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts
-from kestrel.overload import Level
-
-_PROBE = b"GET /readyz HTTP/1.1\r\n"
-_READY = json_response({"ready": True})
 
 
 async def serve(node: Host) -> None:
@@ -64,9 +59,7 @@ class Front:
         node.keyring.on_change(self.server.review_tokens)
         issuing.install(api, api.tokens, view)
         retiring.install(api, node.keyring, view, lambda: node.control.status(all_nodes=True))
-        self._readers = readers = Readers(node, self.server)
-        if not node.certificates:
-            self.server.divert = lambda *new: self._answer_probe(*new) or readers.divert(*new)
+        self._readers = Readers(node, self.server)
         receipts = Receipts(node.keyring, node.leaders, view.cluster.id, node.restore_lock.source)
         context, server = Context(view.settings, receipts.issue, node.rejections), self.server
         self._ingest = Ingest(node, context, SocketBatch(server), lambda: len(server.connections) - server.streams)
@@ -79,7 +72,7 @@ class Front:
     async def run(self) -> None:
         config = self._node.config
         try:
-            await self.server.listen(config.host, config.port)
+            await self.server.listener.listen(config.host, config.port)
         except OSError as error:
             cause = os.strerror(error.errno) if error.errno and error.errno > 0 else error
             raise Conflict(f"can't listen on {config.host}:{config.port} ({cause}); choose another --port") from None
@@ -139,33 +132,17 @@ class Front:
 
     async def _readiness(self, request: Request) -> Response:
         """It leaves out what all gateways share, since a balancer that drops them all helps nobody."""
-        if cause := self._why_unready():
-            raise Unavailable(cause)
-        if not (self._is_in_touch() or await self._reach.any_of(self._node.view.routes)):
-            raise Unavailable("this gateway can't reach the replicas of any partition")
-        return _READY
-
-    def _why_unready(self) -> str | None:
         node = self._node
         if node.api is None:
-            return "this node lacks the gateway role"
+            raise Unavailable("this node lacks the gateway role")
         if node.control.leaving:
-            return "this node is stopping"
-        return f"this gateway's machine has a slow {node.pulse.slow}; use another" if node.pulse.slow else None
-
-    def _is_in_touch(self) -> bool:
-        return any(partition.caught_up for partition in self._node.partitions.values())
-
-    def _answer_probe(self, client: socket.socket, first: bytes) -> bool:
-        """A reader whose stream is late asks `/readyz` on a new connection. Opening those would delay all streams."""
-        is_probe = first.startswith(_PROBE) and first.find(b"\r\n\r\n") == len(first) - 4
-        if not is_probe or self._node.overload.level is Level.NONE or not self._is_in_touch():
-            return False
-        response = problem(Unavailable(cause)) if (cause := self._why_unready()) else _READY
-        with contextlib.suppress(OSError):
-            client.recv(len(first), socket.MSG_DONTWAIT)
-            client.send(self.server.wire.whole(response, False, False, True), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
-        return True
+            raise Unavailable("this node is stopping")
+        if node.pulse.slow:
+            raise Unavailable(f"this gateway's machine has a slow {node.pulse.slow}; use another")
+        is_in_touch = any(partition.caught_up for partition in node.partitions.values())
+        if not (is_in_touch or await self._reach.any_of(node.view.routes)):
+            raise Unavailable("this gateway can't reach the replicas of any partition")
+        return json_response({"ready": True})
 
     async def _dedup_window(self, request: Request) -> Response:
         return json_response({"milliseconds": self._node.view.settings.dedup_window_ms})

@@ -6,7 +6,6 @@ import socket
 import sys
 import time
 from collections.abc import Coroutine
-from functools import partial
 from typing import Any, TypeVar
 
 from kestrel import limits
@@ -17,10 +16,10 @@ from kestrel.gateway.briefing import TRUSTED_S, Briefing, Report, Setup
 from kestrel.gateway.grants import GRANTS
 from kestrel.gateway.serving_metrics import running_totals
 from kestrel.http.api import Api
-from kestrel.http.batching import SocketBatch
-from kestrel.http.connection import Connection, Mover
-from kestrel.http.handover import Handover, connect
+from kestrel.http.connection import Mover
+from kestrel.http.handover import Handover
 from kestrel.http.server import Server
+from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Tokens
 from kestrel.keyring import Keyring
 from kestrel.log.route import Route
@@ -81,7 +80,8 @@ class ServingProcess:
         api.grants = GRANTS
         self._reads, self._server = Reads(self, _CACHE_BYTES), Server(api)
         self._reads.install(api)
-        self._handover, self._polls = Handover(end, self._adopt), KnownPolls(self._reads, SocketBatch(self._server))
+        self._handover = Handover(end, self._server.adopt)
+        self._polls = KnownPolls(self._reads, SocketBatch(self._server))
         self._answered = POLLS, STREAMS
         server = self._server
         server.polls, server.half_closes = self._polls, setup.tls is None
@@ -109,9 +109,6 @@ class ServingProcess:
         samples = running_totals() if briefing.with_metrics else []
         held = len(server.connections), server.streams, len(server.tasks), self._reads.cached_bytes
         return Report(self._handover.adopted, *held, samples)
-
-    def _adopt(self, client: socket.socket, first: bytes) -> None:
-        self.spawn(connect(client, partial(Connection, self._server, first)))
 
     async def _watch_node(self) -> None:
         while True:

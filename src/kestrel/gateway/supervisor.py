@@ -51,13 +51,9 @@ class Supervisor:
         """With those on their way, or taken since its last report."""
         return self.report.connections + max(0, self._sent - self.report.adopted)
 
-    @property
-    def is_backed_up(self) -> bool:
-        return self.is_ready and self._handover.is_backed_up
-
     def send(self, connection: socket.socket, data: bytes = b"") -> bool:
-        """Gives it a copy."""
-        if sent := self._accepts and self._handover.send_socket(connection, data):
+        """See `Handover.send`."""
+        if sent := self._accepts and self._handover.send(connection, data):
             self._sent, self.sent_at = self._sent + 1, time.monotonic()
         return sent
 

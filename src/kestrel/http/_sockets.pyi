@@ -1,33 +1,35 @@
 """Reading and answering many sockets at once, built from `native/sockets.c`."""
 
-from typing import Any, TypeVar
+from typing import Any
 
 class Socket:
-    before: bytes
-    after: bytes
-    """The head that the client repeats, around the digits of its Content-Length."""
+    before: bytes | None
+    after: bytes | None
+    """The template: the head that the client repeats, around the digits of its Content-Length."""
     descriptor: int
     waiting: bool
-    """For the answer to a request. Nothing more is read until then."""
-    leaving: bool
-    """Its answer must go through its connection, which then takes the socket back."""
+    """Its last input is still in hand. Nothing more is read until this is cleared."""
+    unsettled: bool
+    """Its answer must go through Python: input was left in the kernel, or the connection has changed."""
     used: bool
-    """Set by each request."""
+    """Set by each request that matches the template."""
 
-_S = TypeVar("_S", bound=Socket)
+    def send(self, data: bytes, /) -> int:
+        """Returns how much the kernel took. 0 after any error."""
 
 def read_requests(
     poller: int,
-    sockets: dict[int, _S],
+    sockets: dict[int, Any],
     most_bytes: int,
     senders: list[Any],
     bodies: list[bytes],
-    others: list[tuple[_S, bytes]],
+    others: list[tuple[Any, bytes | None]],
     /,
 ) -> bool:
     """Reads each socket that an edge-triggered epoll names. Returns whether it stopped early, at about `most_bytes`.
 
     A read that is exactly one request with the socket's head goes to `senders` and `bodies`, and any other to `others`.
+    There, None stands for an error.
     """
 
 def write_answers(exchanges: list[Any], answers: list[bytes], /) -> list[tuple[int, int]]:

@@ -15,8 +15,8 @@ from kestrel.http.messages import BadRequest, Caller, Forbidden, MethodNotAllowe
 from kestrel.http.tokens import Kind, Token, Tokens, Unauthorized
 
 if TYPE_CHECKING:
-    from kestrel.http.batching import SocketBatch
     from kestrel.http.head import Head
+    from kestrel.http.sockets import SocketBatch
 
 
 class Access(Enum):
@@ -38,6 +38,9 @@ class Exchange(Protocol):
     """The head's, one step nearer."""
 
     def respond(self, response: Response) -> None: ...
+
+    def waited_s(self) -> float:
+        """Since it reached the kernel."""
 
 
 class Sender(NamedTuple):

@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import io
 import itertools
 import logging
+import socket
 import time
 from collections.abc import Callable
 from functools import partial
@@ -16,8 +16,7 @@ import httptools
 
 from kestrel import limits, metrics
 from kestrel.errors import KestrelError, Overloaded, Unavailable
-from kestrel.http.api import Access, Sender
-from kestrel.http.batching import BatchedSocket, SocketBatch
+from kestrel.http.api import Access, Endpoint, Sender
 from kestrel.http.head import (
     SMALL_BYTES,
     Fields,
@@ -30,9 +29,10 @@ from kestrel.http.head import (
     template_of,
     without_upgrade,
 )
-from kestrel.http.messages import BadRequest, TooSlow
+from kestrel.http.messages import BadRequest, Request, Response, TooSlow
 from kestrel.http.relay import address_of
 from kestrel.http.responder import OPEN, Phase, Responder
+from kestrel.http.sockets import Socket, SocketBatch
 
 if TYPE_CHECKING:
     from kestrel.http.server import Server
@@ -52,25 +52,27 @@ class Mover(NamedTuple):
 
     belongs_elsewhere: Callable[[bytes], bool]
     """By the request's first bytes."""
-    send: Callable[[asyncio.Transport, bytes], bool]
-    """Returns False if the other process can't take it now."""
+    send: Callable[[socket.socket, bytes], bool]
+    """See `Handover.send`."""
     only_reads: bool
     """This process answers nothing else, so it takes a pipeline's requests one by one, and can part with it at any."""
 
 
-class Connection(asyncio.Protocol):
+class Connection(Socket):
     """Parses requests, holds them to the limits, and passes each to its `Responder`.
 
-    The parser hands the address and body straight to methods of built-in types, so that a request runs few
-    Python callbacks. Sizes are therefore checked after each read, whose own size the event loop bounds.
+    A client that repeats its head joins its endpoint's batch, where requests skip the parser and the responder. The
+    connection is then their `Exchange` or `Waiter`, for one at a time. Any other input comes back to `on_input`.
     """
 
-    def __init__(self, server: Server, first: bytes = b"") -> None:
-        """`first` is what another process has read from it."""
-        self._server = server
-        self._unread = bytearray(first)
-        self._ended = False
-        """The client has finished sending, after what is in `_unread`."""
+    __slots__ = ("form", "head")
+    head: Head
+
+    def __init__(self, server: Server, raw: socket.socket) -> None:
+        super().__init__(raw)
+        self._server, self._number, self.out = server, next(_numbers), Responder(server, self)
+        self._unread = bytearray()
+        self._ended = self._refusing = False
         self._reads_to_stay = 0
         self._target = bytearray()
         self._fields: Fields = {}
@@ -80,111 +82,155 @@ class Connection(asyncio.Protocol):
         """The body in the current read. Most bodies are one piece, which is passed on without a copy."""
         self._body = io.BytesIO()
         """The body in earlier reads. `getvalue` makes no copy, which for the largest would take over 100 ms."""
-        self.on_url = self._target.extend
-        self.on_body = self._pieces.append
+        # The parser calls these built-in methods without running Python. So sizes are checked after each read.
+        self.on_url, self.on_body = self._target.extend, self._pieces.append
         self._parser = httptools.HttpRequestParser(self)
         self._in_body = False
         self._head: Head | None = None
         """Of the body being read. None while a refused request's body is thrown away."""
-        self._repeatable: Head | None = None
         self._opening = b""
         """The current read, if a request began with it and its head has not ended yet."""
         self._whole = b""
         """That read, from the end of its first head until the end of the request."""
         self._template: Template | None = None
-        """Of `_repeatable`, once it has come twice and until anything else does."""
-        self._batched: BatchedSocket | None = None
+        """Of the last request, if that was direct."""
+        self._batch: SocketBatch | None = None
+        """The one to join between requests."""
         self._welcome = True
         self._reparse = b""
         self._must_continue = False
-        self._framing_bytes = 0
-        self._reserved_bytes = 0
-        self._received_bytes = 0
+        self._framing_bytes = self._reserved_bytes = self._received_bytes = 0
         self._started_at: float | None = None
         """When the unfinished request began."""
         self._grew_at = 0.0
-        self.out: Responder
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = transport = cast(asyncio.Transport, transport)
-        self.out = Responder(self._server, transport)
-        self._client = Sender(address_of(transport.get_extra_info("peername")), next(_numbers))
-        self._server.connections.add(self)
-        if not self._server.has_room(transport.get_extra_info("socket").fileno()):
-            metrics.DROPPED_CONNECTIONS.labels("too_many").inc()
-            self._fail(Overloaded("this gateway has as many connections as it can hold; use another, or share them"))
-        if first := bytes(self._unread):
-            self._unread.clear()
-            self.data_received(first)
-            asyncio.get_running_loop().call_soon(self.out.update_reading)  # The loop starts reading after this call.
+    # What the socket reports
 
-    def connection_lost(self, exc: Exception | None) -> None:
+    def on_input(self, data: bytes | None) -> None:
+        self.waiting, mover = False, self._server.mover
+        if data is None or self.closed:
+            self.close()
+        elif not data:
+            self._ended = True
+        elif self.out.phase is not OPEN:
+            pass
+        elif mover is not None and mover.only_reads:
+            self._unread += data
+        elif not (mover is not None and self._should_move(mover, data) and self._move(mover, data)):
+            self._take(data)
+        self.settle()
+
+    def on_congestion(self, congested: bool) -> None:
+        self.out.set_congested(congested)
+
+    def on_closed(self) -> None:
         self._server.connections.discard(self)
         self._drop_body()
-        if self._batched is not None:
-            self._batched.close()
-            self._batched = None
         self.out.lost()
-        del self._parser  # It refers back to this object, which need not wait for the cycle collector.
+        del self._parser, self.out  # They refer back to this object, which need not wait for the cycle collector.
 
-    def pause_writing(self) -> None:
-        self.out.pause()
-
-    def resume_writing(self) -> None:
-        self.out.resume()
-
-    def eof_received(self) -> bool:
-        self._ended = True
-        if self._unread and self.out.phase is OPEN:
-            return True
-        self._drop_body()
-        return self.out.client_finished()
-
-    def data_received(self, data: bytes) -> None:
-        if self.out.phase is not OPEN:
+    def settle(self) -> None:
+        """Goes on with the input, and chooses who reads next. Call it whenever a request has begun or ended."""
+        if self.waiting or self.closed:
             return
-        if (mover := self._server.mover) is not None and mover.only_reads:
-            self._unread += data
+        out = self.out
+        if self._unread:
             self._take_unread()
+        if self._ended and not (out.at_end or self.waiting or self._unread):
+            self._drop_body()
+            out.client_finished()
+        if self.waiting or self.closed:
             return
-        if mover is not None and self.idle and mover.belongs_elsewhere(data):
-            self._reads_to_stay -= 1
-            if (self._reads_to_stay < 0 or b"/stream" in data[:32]) and self._move(mover, data):
-                return
-        self._take(data)
+        is_plain = self._welcome and self._started_at is None and not self._unread and out.is_plain
+        batch = self._batch if is_plain else None
+        self.before, self.after = self._template if batch and self._template else (None, None)
+        try:
+            self.read_with(None if out.held or self._ended else batch or self._server.others)
+        except OSError:
+            out.abort("no_memory")
+
+    # As a batch's exchange
+
+    def respond(self, response: Response) -> None:
+        if not (self.unsettled or response.rest):
+            data = self._server.wire.whole(response, True, False, False)
+            self.finish_answer(data[self.send(data) :])
+        elif not self.closed:
+            self.waiting = False
+            self.out.next_turn().respond(response)
+
+    def finish_answer(self, rest: bytes) -> None:
+        self.waiting = False
+        if rest:
+            self.write(rest)
+            self.settle()
+
+    def delegate(self, endpoint: Endpoint, request: Request) -> None:
+        if not self.closed:
+            self.waiting = False
+            self.out.next_turn().delegate(endpoint, request)
+            self.settle()
+
+    def _leave_batch(self) -> None:
+        self._batch, self._template, self.unsettled = None, None, True
+        self.settle()
+
+    # From input to the parser
+
+    def _should_move(self, mover: Mover, data: bytes) -> bool:
+        if not (self.idle and mover.belongs_elsewhere(data)):
+            return False
+        self._reads_to_stay -= 1
+        return self._reads_to_stay < 0 or b"/stream" in data[:32]
+
+    def _move(self, mover: Mover, data: bytes) -> bool:
+        self.read_with(None)
+        if moved := not self.unsent_bytes and mover.send(self.raw, data):
+            self.out.phase = Phase.GONE
+            self.close()
+        return moved
 
     def _take_unread(self) -> None:
         """The parser can't say where a request ends, so it is given no more than one head at a time."""
         unread, out, mover = self._unread, self.out, cast(Mover, self._server.mover)
-        while unread and out.phase is OPEN:
+        while unread and out.phase is OPEN and not self.waiting:
             is_between = self._started_at is None
             if is_between and not out.idle:
-                out.on_idle = self._take_unread
                 if len(unread) > limits.HEADER_BYTES:
                     out.hold_input()
-                return
+                break
             if is_between and mover.belongs_elsewhere(bytes(unread[:32])):
                 if not self._move(mover, bytes(unread)):
                     out.hold_input()
-                    asyncio.get_running_loop().call_later(_MOVE_AGAIN_S, self._take_unread)
-                return
+                    asyncio.get_running_loop().call_later(_MOVE_AGAIN_S, self.settle)
+                break
             before, end, _ = unread.partition(_HEAD_END if is_between else b"\n")
             del unread[: len(before) + len(end)]
             self._take(bytes(before + end))
-        if self._ended and not out.at_end and not self.eof_received():
-            self._transport.close()
-
-    def _move(self, mover: Mover, data: bytes) -> bool:
-        transport = self._transport
-        if moved := not (transport.is_closing() or transport.get_write_buffer_size()) and mover.send(transport, data):
-            self.out.phase = Phase.GONE
-        return moved
+        if out.phase is not OPEN:
+            unread.clear()
 
     def _take(self, data: bytes) -> None:
+        """A new request waits its turn for the parser, unless it is long: then parsing is the least of its cost."""
         self._server.enforce_expiry()
-        is_read = len(data) <= limits.HEADER_BYTES and data.startswith(b"GET ")
-        if is_read and self.idle and time.monotonic() < self._server.informed_until and self._take_poll(data):
-            return
+        is_new, is_read = self._started_at is None and len(data) <= limits.HEADER_BYTES, data.startswith(b"GET ")
+        is_known = is_new and is_read and self.idle and time.monotonic() < self._server.informed_until
+        self.waiting = True
+        if is_known and self._take_poll(data):
+            self.waiting = False
+        elif is_new:
+            self._server.arrivals.add(partial(self._take_arrival, data), is_read, self.waited_s())
+        else:
+            self._parse(data)
+
+    def _take_arrival(self, data: bytes, refusing: bool) -> None:
+        if not self.closed:
+            self._refusing = refusing
+            self._parse(data)
+            self._refusing = False
+            self.settle()
+
+    def _parse(self, data: bytes) -> None:
         self._opening = data if self._started_at is None else b""
         self.on_message_begin()
         self._framing_bytes += len(data)
@@ -194,44 +240,17 @@ class Connection(asyncio.Protocol):
             self._recover(error, data)
         if self._started_at is not None:
             self._check_unfinished()
-        elif self._template and (head := self._repeatable) and (direct := head.endpoint.direct):
-            self.out.on_idle = lambda: self._join(direct.batch, head, self._template) if self._template else None
+        self.waiting = False
 
     def _take_poll(self, data: bytes) -> bool:
         if (polls := self._server.polls) is None or (start := polls.find(data)) is None:
             return False
-        self._template = self._repeatable = None
-        if (mover := self._server.mover) is not None and mover.only_reads:
-            self.out.on_idle = partial(self._join, polls.batch, None, None)
+        mover = self._server.mover
+        self._template, self._batch = None, polls.batch if mover is not None and mover.only_reads else None
         start(self.out.next_turn())
         return True
 
-    def _join(self, batch: SocketBatch, head: Head | None, template: Template | None) -> None:
-        """Only for a socket without TLS, whose bytes are the client's."""
-        if self._server.tls is None and self.is_plain and not (self._unread or self._ended or self._batched):
-            with contextlib.suppress(OSError):
-                self._batched = batch.add(self, self._transport.get_extra_info("socket").fileno(), head, template)
-                self.out.before_abort, self.out.batched = self._batched.close, True
-                self.out.update_reading()
-
-    @property
-    def is_plain(self) -> bool:
-        """It is between requests and nothing is left to write, so an answer may go straight to the socket."""
-        transport = self._transport
-        is_clear = self._started_at is None and not (transport.is_closing() or transport.get_write_buffer_size())
-        return is_clear and self._welcome and self.out.is_plain
-
-    def resume_after_batch(self, unparsed: bytes) -> None:
-        self._batched, self.out.before_abort, self.out.batched = None, None, False
-        self.out.note_activity(self._server.now)
-        self.out.update_reading()
-        if unparsed:
-            self.data_received(unparsed)
-
-    def _leave_batch(self) -> None:
-        self._template = None
-        if self._batched is not None:
-            self._batched.leave()
+    # What the parser reports
 
     def on_message_begin(self) -> None:
         if self._started_at is None:
@@ -243,18 +262,19 @@ class Connection(asyncio.Protocol):
         self._fields[name] = value
 
     def on_headers_complete(self) -> None:
-        parser, head = self._parser, self._repeatable
-        self._in_body, self._template = True, None
+        parser, last = self._parser, self._template
+        self._in_body, self._template, self._batch = True, None, None
         self._framing_bytes = 0
-        if head is not None and not self._replaced and head.repeat(parser.get_method(), self._target, self._fields):
-            self._head = head
-            self._template = template_of(head, self._opening) if head.length <= SMALL_BYTES else None
-        elif parser.should_upgrade():
+        if parser.should_upgrade():
             self._reparse = without_upgrade(
                 parser.get_method(), bytes(self._target), parser.get_http_version(), self._lines()
             )
         else:
-            self._accept_new_head()
+            self._accept_head()
+        if (head := self._head) and (direct := head.endpoint.direct) and not self._must_continue:
+            self.head, self.form, self._template = head, head.form, template_of(head, self._opening)
+            if last is not None and last == self._template and head.length <= SMALL_BYTES:
+                self._batch = direct.batch
         self._whole, self._opening = self._opening, b""
         self._target.clear()
         self._fields.clear()
@@ -290,14 +310,16 @@ class Connection(asyncio.Protocol):
         polls.accept(head, data)
         return self._take_poll(data)
 
+    # What the server asks
+
     @property
     def idle(self) -> bool:
         """It is between requests, and has answered them all."""
-        return self._started_at is None and self.out.idle and not (self._batched and self._batched.waiting)
+        return self._started_at is None and self.out.idle and not self.waiting
 
     @property
     def sends_events(self) -> bool:
-        return self._repeatable is not None and self._welcome
+        return self._reads_to_stay == READS_BEFORE_MOVING and self._welcome
 
     def dismiss(self) -> None:
         """The answer to the next request will close the connection."""
@@ -313,13 +335,12 @@ class Connection(asyncio.Protocol):
         """A repeated head and an open stream rest on a check that was made earlier."""
         if not self._server.api.is_valid(self.out.stream_token):
             self.out.abort("revoked")
-        elif self._repeatable is not None and not self._server.api.is_valid(self._repeatable.request.token):
-            self._repeatable = None
+        elif self._template is not None and not self._server.api.is_valid(self.head.request.token):
             self._leave_batch()
 
     def check_time(self, now: float) -> None:
-        if (batched := self._batched) is not None and (batched.used or batched.waiting):
-            batched.used = False
+        if self.used or self.waiting:
+            self.used = False
             self.out.note_activity(now)
             return
         if self._started_at is None or self.out.phase is not Phase.OPEN or self.out.held:
@@ -333,26 +354,28 @@ class Connection(asyncio.Protocol):
         else:
             self.out.check_reader(now)
 
+    # Heads and bodies
+
     def _lines(self) -> list[tuple[bytes, bytes]]:
         return [*self._replaced, *self._fields.items()]
 
-    def _accept_new_head(self) -> None:
+    def _accept_head(self) -> None:
         method = self._parser.get_method()
-        self._repeatable = None
         self.out.chunked = self._parser.get_http_version() == "1.1"
         self._must_continue = self.out.chunked and expects_continue(self._fields)
         if (mover := self._server.mover) is not None and mover.only_reads and has_body(self._fields):
             self._welcome = False  # There is no telling where the next request would begin.
         try:
+            if self._refusing:
+                metrics.SHED_REQUESTS.labels("crowd").inc()
+                raise Overloaded("new requests are coming faster than this gateway can read them; try again")
             if time.monotonic() > self._server.informed_until:
                 raise Unavailable("this gateway's node has stopped answering; use another")
             check_lines(bytes(self._target), self._parser.get_http_version(), self._lines())
-            self._head = Head(self._server.api, self._client, method, bytes(self._target), self._fields)
+            client = Sender(address_of(self.raw), self._number)
+            self._head = Head(self._server.api, client, method, bytes(self._target), self._fields)
         except KestrelError as error:
             self._refuse(error, method == b"HEAD")
-            return
-        if self._head.endpoint.direct is not None and not self._must_continue:
-            self._repeatable = self._head
 
     def _check_unfinished(self) -> None:
         received = self._received_bytes + sum(map(len, self._pieces))

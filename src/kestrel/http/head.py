@@ -3,7 +3,6 @@
 import re
 import sys
 from functools import lru_cache
-from hmac import compare_digest
 
 from kestrel import limits
 from kestrel.errors import KestrelError
@@ -21,11 +20,7 @@ _LENGTH = re.compile(rb"\r\ncontent-length: *([0-9]+)\r\n", re.IGNORECASE)
 
 
 class Head:
-    """An accepted head. The constructor raises the reason if there is none.
-
-    An ad server sends the same head again and again, but for its length. `repeat` recognises that in a few
-    comparisons, which spares routing, parsing and the token's signature.
-    """
+    """An accepted head. The constructor raises the reason if there is none."""
 
     def __init__(self, api: Api, client: Sender, method: bytes, target: bytes, fields: Fields) -> None:
         try:
@@ -44,14 +39,6 @@ class Head:
             raise
         self.sender = Sender(sys.intern(f"{client.origin} {caller.token}"), client.connection)
 
-        names = {name.lower(): name for name in fields}
-        self._line = (method, bytearray(target))
-        self._length_name = names.get(b"content-length", b"")
-        self._token_name = names.get(b"authorization", b"")
-        self._fields = dict(fields)
-        self._fields.pop(self._length_name, None)
-        self._authorization = self._fields.pop(self._token_name, b"")
-
     def _read_framing(self, headers: dict[str, str]) -> None:
         if headers.get("transfer-encoding", "chunked").lower() != "chunked":
             raise BadRequest("the only Transfer-Encoding is chunked; compress with Content-Encoding: gzip")
@@ -64,27 +51,6 @@ class Head:
         self.length = int(headers.pop("content-length", "").lstrip("0") or 0)
         if self.length > self.endpoint.body_bytes:
             raise self.too_large()
-
-    def repeat(self, method: bytes, target: bytearray, fields: Fields) -> bool:
-        """Whether these are the same head, with an acceptable length. If not, `fields` is left as it was."""
-        length = fields.pop(self._length_name, None)
-        authorization = fields.pop(self._token_name, None)
-        if (
-            length is not None
-            and authorization is not None
-            and len(length) < 8
-            and fields == self._fields
-            and (method, target) == self._line
-            and compare_digest(authorization, self._authorization)
-        ):
-            self.length = int(length)
-            if self.length <= self.endpoint.body_bytes:
-                return True
-        if length is not None:
-            fields[self._length_name] = length
-        if authorization is not None:
-            fields[self._token_name] = authorization
-        return False
 
     def too_large(self) -> TooLarge:
         return TooLarge(f"the body is over the limit of {self.endpoint.body_bytes} bytes; send it in smaller parts")

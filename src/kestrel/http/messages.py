@@ -179,7 +179,7 @@ class Feed:
         self.congested = False
         """The reader is behind. Hold changes back and merge them, if that is possible."""
         self.write_chunk: Callable[[bytes], None] | None = None
-        """The transport's `write`. Among thousands of feeds, each object on the way to it is a cache miss."""
+        """The socket's `write`. Among thousands of feeds, each object on the way to it is a cache miss."""
         self.takes_advice = False
         """Its reader asked for comments. Others may expect every message to begin with its id."""
         self._outlet: Outlet | None = None
@@ -188,11 +188,8 @@ class Feed:
     def send(self, data: bytes) -> None:
         if self.write_chunk is None or self.congested or not data:
             self.send_pieces([data])
-            return
-        try:  # noqa: SIM105
+        else:
             self.write_chunk(b"%x\r\n%b\r\n" % (len(data), data))
-        except RuntimeError:  # The transport has closed, and its connection is about to hear of that.
-            pass
 
     def send_pieces(self, pieces: list[bytes]) -> None:
         """They are not copied, so many feeds can share large ones."""

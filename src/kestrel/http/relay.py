@@ -14,7 +14,6 @@ import ssl
 import time
 from collections.abc import Callable
 from enum import Enum, IntEnum, auto
-from typing import cast
 
 from kestrel import limits
 
@@ -43,8 +42,12 @@ class Stage(Enum):
     """The server has sent all. The client's input is dropped until either closes, since closing now could reset it."""
 
 
-def address_of(peer: object) -> str:
-    """The client's address, from a socket's peer name. A relay names its end of each socket after its client."""
+def address_of(client: socket.socket) -> str:
+    """A relay names its end of each local socket after its client."""
+    try:
+        peer = client.getpeername()
+    except OSError:
+        return ""
     if isinstance(peer, bytes):
         return peer.rpartition(b" ")[2].decode() if peer.startswith(_NAMED) else ""
     return str(peer[0]) if isinstance(peer, tuple) else ""
@@ -60,18 +63,6 @@ class _Session:
         """What has been read and not yet written. Nothing more is read meanwhile."""
         self.deadline = time.monotonic() + limits.SLOW_REQUEST_S
         self.watched: dict[int, int] = {}
-
-
-class Encrypted(asyncio.Protocol):
-    """A new connection to a gateway with TLS. It leaves for a relay before anything is read."""
-
-    def __init__(self, relay: Callable[[socket.socket], None]) -> None:
-        self._relay = relay
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        with contextlib.suppress(OSError):
-            self._relay(socket.socket(fileno=os.dup(transport.get_extra_info("socket").fileno())))
-        cast(asyncio.Transport, transport).abort()
 
 
 class Relay:

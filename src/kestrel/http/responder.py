@@ -6,12 +6,11 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
-import socket
-import sys
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator
 from enum import Enum, auto
+from socket import SHUT_WR
 from typing import TYPE_CHECKING
 
 from kestrel import limits, metrics
@@ -25,6 +24,7 @@ from kestrel.http.unzip import unzip
 from kestrel.overload import REFUSE_AFTER_S
 
 if TYPE_CHECKING:
+    from kestrel.http.connection import Connection
     from kestrel.http.server import Server
 
 log = logging.getLogger(__name__)
@@ -41,7 +41,7 @@ class Phase(Enum):
 
     | Phase     | Input                     | Output                  | Ends when                                 |
     |-----------|---------------------------|-------------------------|-------------------------------------------|
-    | OPEN      | Parsed, batched or `held` | Answers, in order       | Either side asks to close, or input fails |
+    | OPEN      | Parsed, or `held`         | Answers, in order       | Either side asks to close, or input fails |
     | CLOSING   | Dropped                   | The answers that remain | They are written                          |
     | LINGERING | Dropped                   | Shut down               | The client closes, or `_LINGER_S` passes  |
     | GONE      | None                      | None                    | It was lost, aborted or handed over       |
@@ -89,26 +89,25 @@ class DirectTurn(Turn):
         super().__init__(responder, keep_alive)
         self.head, self.form = head, head.form
 
+    def waited_s(self) -> float:
+        return self._responder.socket.waited_s()
+
 
 class Responder:
     """Direct requests run as they arrive. Any other waits until all before it are answered, and sees their effects."""
 
-    def __init__(self, server: Server, transport: asyncio.Transport) -> None:
+    def __init__(self, server: Server, socket: Connection) -> None:
         self.phase = Phase.OPEN
         self.stream_token: Token | None = None
         """The token of the feed or download being sent."""
         self.chunked = True
         """False for HTTP/1.0, where a body of unknown length ends with the connection."""
         self.congested = False
-        self.held = self.batched = False
-        """The loop reads no input: until the requests in hand are answered, or while a `SocketBatch` does."""
+        self.held = False
+        """No input is read until the requests in hand are answered."""
         self.at_end = False
         """The client will send no more."""
-        self.on_idle: Callable[[], None] | None = None
-        """Called once, when it has next answered every request."""
-        self.before_abort: Callable[[], object] | None = None
-        self._server = server
-        self._transport = transport
+        self._server, self.socket = server, socket
         self._turns: deque[Turn] = deque()
         self._running: tuple[Endpoint, Request, asyncio.Task[None]] | None = None
         self._feed: Feed | None = None
@@ -117,10 +116,6 @@ class Responder:
         self._unsent = 0
         self._owes_continue = False
         self._outstayed = self._head_only = False
-
-    @property
-    def unsent_bytes(self) -> int:
-        return self._transport.get_write_buffer_size() if self.congested else 0
 
     @property
     def idle(self) -> bool:
@@ -180,13 +175,15 @@ class Responder:
         if self._feed is not None and self._feed.takes_advice and not self.congested:
             self._feed.send(advice + b"\n")
 
-    def client_finished(self) -> bool:
-        """The client will send no more. Returns whether to stay open for answers that it may still be waiting for."""
+    def client_finished(self) -> None:
+        """The client will send no more, but may still be waiting for answers."""
         self.at_end = True
         if not self.congested:
             self._active_at = self._server.now
-        self._take_no_more()
-        return bool(self._turns) and self._feed is None and self._server.half_closes
+        if self._feed is not None or self.phase is Phase.LINGERING or not self._server.half_closes:
+            self.socket.close()
+        else:
+            self.close_after_answers()
 
     def _enqueue(self, turn: Turn) -> None:
         self._turns.append(turn)
@@ -217,23 +214,19 @@ class Responder:
                 if self._outstayed and not turns:
                     turn.keep_alive = False
                     self._take_no_more()
-                self.write(self._server.wire.whole(turn.answer, turn.keep_alive, turn.head_only, turn.public))
-                if turn.answer.rest and not (turn.head_only or self._transport.is_closing()):
-                    self._transport.writelines(turn.answer.rest)
-        if self.held:
-            self.held = False
-            self.update_reading()
-        if self.phase is not Phase.OPEN:
+                self.socket.write(self._server.wire.whole(turn.answer, turn.keep_alive, turn.head_only, turn.public))
+                if turn.answer.rest and not turn.head_only:
+                    self.socket.write_pieces(turn.answer.rest)
+        self.held = False
+        if self.phase is Phase.CLOSING and not self.congested:
             self._linger()
         elif self._owes_continue:
             self._owes_continue = False
-            self.write(_CONTINUE)
-        elif self.on_idle is not None:
-            on_idle, self.on_idle = self.on_idle, None
-            on_idle()
+            self.socket.write(_CONTINUE)
+        self.socket.settle()
 
     async def _run(self, turn: Turn, endpoint: Endpoint, request: Request, body: bytes) -> None:
-        request = dataclasses.replace(request, waited_s=self._since_input_s() if endpoint.only_reads else 0.0)
+        request = dataclasses.replace(request, waited_s=self.socket.waited_s() if endpoint.only_reads else 0.0)
         started = time.monotonic() - request.waited_s
         try:
             reply = await self._handle(endpoint, request, body)
@@ -256,14 +249,6 @@ class Responder:
         except Exception:
             log.exception("the handler of %s %s failed", endpoint.method, endpoint.path)
             turn.respond(problem(KestrelError("the gateway met a bug; its log has the details")))
-
-    def _since_input_s(self) -> float:
-        """By the kernel's clock, which also counts the time before this process had the connection. 0 under TLS."""
-        try:
-            info = self._transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
-        except (OSError, AttributeError):
-            return 0.0
-        return int.from_bytes(info[52:], sys.byteorder) / 1000  # tcpi_last_data_recv
 
     async def _handle(self, endpoint: Endpoint, request: Request, body: bytes) -> Reply:
         if endpoint.handler is None:
@@ -296,9 +281,10 @@ class Responder:
         self._feed = feed
         feed.congested = self.congested
         if self.chunked and not feed.closed:
-            feed.write_chunk = self._transport.write
+            feed.write_chunk = self.socket.write
         if self.held:
             self.hold_input()
+            self.socket.settle()
         if turn.head_only or self.at_end:
             feed.close()
         feed.attach(self)
@@ -316,7 +302,8 @@ class Responder:
             try:
                 while chunk is not None and not turn.head_only:
                     self.push(chunk)
-                    await (self._drained.wait() if self._drained else asyncio.sleep(0))
+                    self._drained = asyncio.Event()
+                    await (self._drained.wait() if self.congested else asyncio.sleep(0))
                     chunk = await anext(chunks, None)
             except Exception as error:
                 log.warning("%s was cut short: %s", request.path, error, exc_info=not isinstance(error, KestrelError))
@@ -333,13 +320,13 @@ class Responder:
             turn.keep_alive = False
             self._take_no_more()
         self.stream_token, self._head_only = request.token, turn.head_only
-        self.write(self._server.wire.stream_head(content_type, headers, self.chunked, turn.keep_alive))
+        self.socket.write(self._server.wire.stream_head(content_type, headers, self.chunked, turn.keep_alive))
 
     def push(self, *pieces: bytes) -> None:
-        if self.congested and self._transport.get_write_buffer_size() > limits.STREAM_BACKLOG_BYTES:
+        if self.socket.unsent_bytes > limits.STREAM_BACKLOG_BYTES:
             self.abort("stalled_reader")
-        elif (size := sum(map(len, pieces))) and not (self._head_only or self._transport.is_closing()):
-            self._transport.writelines((b"%x\r\n" % size, *pieces, b"\r\n") if self.chunked else pieces)
+        elif (size := sum(map(len, pieces))) and not self._head_only:
+            self.socket.write_pieces((b"%x\r\n" % size, *pieces, b"\r\n") if self.chunked else pieces)
 
     def end_stream(self) -> None:
         if self._feed is not None:
@@ -348,60 +335,41 @@ class Responder:
         self.stream_token = None
         turn = self._turns[0]
         if self.chunked and not turn.head_only:
-            self.write(b"0\r\n\r\n")
+            self.socket.write(b"0\r\n\r\n")
         turn.respond(_STREAMED)
 
-    def write(self, data: bytes) -> None:
-        if not self._transport.is_closing():
-            self._transport.write(data)
-
-    def pause(self) -> None:
-        self._set_congested(True)
-        self._drained = asyncio.Event()
-        self._unsent = self._transport.get_write_buffer_size()
-
-    def resume(self) -> None:
-        self._set_congested(False)
-        if self._drained is not None:
-            self._drained.set()
-            self._drained = None
-        self.advance()
-
-    def _set_congested(self, congested: bool) -> None:
-        self.congested, self._active_at = congested, self._server.now
+    def set_congested(self, congested: bool) -> None:
+        self.congested, self._active_at, self._unsent = congested, self._server.now, self.socket.unsent_bytes
         if self._feed is not None:
             self._feed.congested = congested
+        if not congested:
+            if self._drained is not None:
+                self._drained.set()
+            self.advance()
 
     def hold_input(self) -> None:
         self.held = self._feed is None
         if not self.held:  # A feed may never end, and only by reading can the server see its client leave.
             self._take_no_more()
-        self.update_reading()
-
-    def update_reading(self) -> None:
-        if not (self.at_end or self._transport.is_closing()):
-            self._transport.pause_reading() if self.held or self.batched else self._transport.resume_reading()
 
     def _take_no_more(self) -> None:
         if self.phase is Phase.OPEN:
             self.phase = Phase.CLOSING
 
     def _linger(self) -> None:
-        if self.phase is not Phase.CLOSING or self._transport.is_closing():
-            return
-        self.phase = Phase.LINGERING
-        self._active_at = self._server.now
-        if self.at_end or not self._transport.can_write_eof():
-            self._transport.close()
+        self.phase, self._active_at = Phase.LINGERING, self._server.now
+        if self.at_end:
+            self.socket.close()
         else:
-            self._transport.write_eof()
+            with contextlib.suppress(OSError):
+                self.socket.raw.shutdown(SHUT_WR)
 
     def check_time(self, now: float) -> None:
         quiet = now - self._active_at
         if self.congested:
             self.check_reader(now)
         elif self.phase is Phase.LINGERING and quiet > _LINGER_S:
-            self._transport.abort()
+            self.socket.close()
         elif not self._turns and quiet > limits.IDLE_CONNECTION_S:
             self.abort("idle")
         elif self.at_end and quiet > _PROBE_AFTER_S:
@@ -414,12 +382,12 @@ class Responder:
         endpoint, request, task = self._running
         if endpoint.only_reads and request.token is not None and not task.done():
             if self.chunked:
-                self.write(_CONTINUE)
+                self.socket.write(_CONTINUE)
             else:  # HTTP/1.0 has no interim answer.
                 self.abort("client_left")
 
     def check_reader(self, now: float) -> None:
-        unsent, before = self.unsent_bytes, self._unsent
+        unsent, before = self.socket.unsent_bytes, self._unsent
         self._unsent = unsent
         if unsent < before:
             self._active_at = now
@@ -430,13 +398,10 @@ class Responder:
         if self.phase is not Phase.GONE:
             metrics.DROPPED_CONNECTIONS.labels(cause).inc()
             self.phase = Phase.GONE
-            if self.before_abort is not None:
-                self.before_abort()
-            self._transport.abort()
+            self.socket.close()
 
     def lost(self) -> None:
         self.phase = Phase.GONE
-        self.on_idle = self.before_abort = None
         if self._feed is not None:
             self._feed.close()
         # A change runs to its end whether or not anyone hears the answer.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import socket
 import ssl
 import time
 from collections.abc import Callable, Coroutine, Iterator
@@ -11,16 +12,20 @@ from typing import Any
 from kestrel import limits, times
 from kestrel.errors import Overloaded
 from kestrel.http.api import Api, Polls
+from kestrel.http.arrivals import Arrivals
 from kestrel.http.connection import Connection, Mover
-from kestrel.http.listener import Divert, Listener, usable_descriptors
+from kestrel.http.listener import Listener, usable_descriptors
 from kestrel.http.messages import problem
+from kestrel.http.relay import Relay
+from kestrel.http.sockets import SocketBatch
 from kestrel.http.spool import Spool
 from kestrel.http.wire import Wire
 
 _SWEEP_S = 1.0
 _SWEEP_SLICE = 2000
+_READ_BYTES = 2 * limits.MIB
 _REFUSALS = {
-    "crowd": "clients are connecting faster than this gateway can take them; try again, and keep connections open",
+    "too_many": "this gateway has as many connections as it can hold; use another, or share them",
     "descriptors": "this gateway has no file descriptor to spare; use another, or share connections",
 }
 
@@ -30,13 +35,17 @@ class Server:
 
     def __init__(self, api: Api, tls: ssl.SSLContext | None = None) -> None:
         self.api = api
-        self.tls = tls
-        self._encrypted = tls is not None
+        self.relay = None if tls is None else Relay(tls, self._take_decrypted)
+        self.relay_elsewhere: Callable[[socket.socket], bool] = lambda client: False
+        """Offers a new connection with TLS to another process."""
         self.half_closes = tls is None
         """A client that has finished sending may still wait for answers. Under TLS it has left."""
         if tls:
             tls.set_alpn_protocols(["http/1.1"])
-        self.new_connection: Callable[[], asyncio.Protocol] = lambda: Connection(self)
+        self.listener = Listener(self._take_new, self._refusal)
+        self.others = SocketBatch(self)
+        """The connections that repeat no request. They are read at once."""
+        self.arrivals = Arrivals(time.monotonic, lambda serve: asyncio.get_running_loop().call_soon(serve))
         self.wire = Wire()
         self.spool = Spool()
         self.connections: set[Connection] = set()
@@ -48,28 +57,35 @@ class Server:
         """The time of the last sweep."""
         self.polls: Polls | None = None
         self.mover: Mover | None = None
-        self.divert: Divert = lambda client, first: False
-        """May answer a new connection, or pass it to another process. That costs a sixth of opening it here."""
         self.informed_until = math.inf
         """After this time it can't tell which tokens are valid, and answers 503."""
         self._revoked = 0
-        self.listener: Listener | None = None
 
-    async def listen(self, host: str, port: int) -> int:
-        """Starts accepting connections. Returns the port, for a caller who passed 0."""
-        self.listener = Listener(self.new_connection, self.tls, self._refusal)
-        self.listener.divert = self.divert
-        return await self.listener.listen(host, port)
+    def adopt(self, client: socket.socket, first: bytes = b"") -> None:
+        """`first` is what another process has read from it."""
+        if self.relay is not None and client.family != socket.AF_UNIX:
+            self.relay.add(client)
+        elif client.fileno() >= usable_descriptors():  # The kernel gives out the lowest free number.
+            self.listener.refuse(client, "descriptors")
+        elif len(self.connections) >= limits.CONNECTIONS:
+            self.listener.refuse(client, "too_many")
+        else:
+            self.connections.add(connection := Connection(self, client))
+            connection.on_input(first) if first else connection.settle()
 
     async def run(self) -> None:
-        """Watches over the connections until cancelled, and then ends them."""
+        """Serves the connections until cancelled, and then ends them."""
+        (loop := asyncio.get_running_loop()).add_reader(self.others.fileno(), self.others.read, [], [], _READ_BYTES)
         try:
-            while True:
-                await asyncio.sleep(_SWEEP_S)
-                await self.sweep()
+            async with asyncio.TaskGroup() as tasks:
+                if self.relay is not None:
+                    tasks.create_task(self.relay.run())
+                while True:
+                    await asyncio.sleep(_SWEEP_S)
+                    await self.sweep()
         finally:
-            if self.listener is not None:
-                self.listener.close()
+            loop.remove_reader(self.others.fileno())
+            self.listener.close()
             for connection in list(self.connections):
                 connection.out.abort("shutdown")
             for task in self.tasks:
@@ -88,12 +104,11 @@ class Server:
                     if self.avoided:
                         connection.advise(True)
             await asyncio.sleep(0)
-        behind = sorted((c.out for c in self.connections if c.out.congested), key=lambda out: out.unsent_bytes)
         room = limits.OUTGOING_BYTES
-        for responder in behind:
-            room -= responder.unsent_bytes
+        for connection in sorted((c for c in self.connections if c.unsent_bytes), key=lambda c: c.unsent_bytes):
+            room -= connection.unsent_bytes
             if room < 0:
-                responder.abort("stalled_reader")
+                connection.out.abort("stalled_reader")
 
     def avoid(self, avoided: bool) -> None:
         """Tells clients that other gateways are better. It is only advice: every request is still served."""
@@ -122,9 +137,6 @@ class Server:
         for connection in list(self.connections):
             connection.review_token()
 
-    def has_room(self, descriptor: int) -> bool:
-        return len(self.connections) <= limits.CONNECTIONS and descriptor < usable_descriptors()
-
     def start(self, handling: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(handling)
         self.tasks.add(task)
@@ -151,8 +163,15 @@ class Server:
         finally:
             self.incoming_bytes -= size
 
-    def _refusal(self, cause: str, keep_alive: bool) -> bytes:
-        """For a connection that is not opened. With TLS, there is no way to answer without a handshake."""
-        return (
-            b"" if self._encrypted else self.wire.whole(problem(Overloaded(_REFUSALS[cause])), keep_alive, False, False)
-        )
+    def _take_new(self, client: socket.socket) -> None:
+        if self.relay is not None and client.fileno() >= usable_descriptors():
+            client.close()
+        elif not self.relay_elsewhere(client):
+            self.adopt(client)
+
+    def _take_decrypted(self, inner: socket.socket) -> bool:
+        self.adopt(inner.dup())
+        return True
+
+    def _refusal(self, cause: str) -> bytes:
+        return self.wire.whole(problem(Overloaded(_REFUSALS[cause])), False, False, False)

@@ -75,7 +75,7 @@ class Admission:
 
     def _add(self, arrival: Arrival, now: float) -> None:
         origin, connection = arrival[0].head.sender
-        self._fresh.add(arrival, REQUEST_WORK + len(arrival[1]), now, connection, origin)
+        self._fresh.add(arrival, REQUEST_WORK + len(arrival[1]), now - arrival[0].waited_s(), connection, origin)
         self._waiting_bytes += len(arrival[1])
 
     def _put_off(self, arrival: Arrival, arrived: float) -> None:

@@ -12,8 +12,8 @@ from kestrel import limits, metrics, resources
 from kestrel.counting.decode import Router
 from kestrel.errors import KestrelError
 from kestrel.http.api import Exchange
-from kestrel.http.batching import SocketBatch
 from kestrel.http.messages import Caller, Request, problem
+from kestrel.http.sockets import SocketBatch
 from kestrel.http.unzip import unzip_small
 from kestrel.ingest import bodies
 from kestrel.ingest.admission import REQUEST_WORK, Admission

@@ -12,9 +12,9 @@ from functools import partial
 from kestrel import limits
 from kestrel.errors import KestrelError
 from kestrel.http.api import Endpoint, Waiter
-from kestrel.http.batching import SocketBatch
 from kestrel.http.head import Head
 from kestrel.http.messages import Request
+from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Token
 from kestrel.serving.admission import LONG_READ
 from kestrel.serving.poll import Poll, Question

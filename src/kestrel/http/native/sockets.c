@@ -1,6 +1,7 @@
-/* Reads and answers many sockets in one call each. `batching.py` owns them, and `_sockets.pyi` has the signatures. */
+/* Reads and answers many sockets in one call each. `sockets.py` owns them, and `_sockets.pyi` has the signatures. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <errno.h>
 #include <stdbool.h>
 #include <structmember.h>
 #include <sys/epoll.h>
@@ -8,13 +9,14 @@
 
 #define READ_BYTES (128 * 1024)
 #define MOST_READY 64
+#define COST_OF_READ 2048 /* In bytes, so that small requests fill a pass too. */
 
 typedef struct {
     PyObject_HEAD
     /* The head that the client repeats, before and after the digits of its Content-Length. */
     PyObject *before, *after;
     int descriptor;
-    char waiting, leaving, used;
+    char waiting, unsettled, used;
 } Socket;
 
 static void socket_dealloc(Socket *self) {
@@ -25,13 +27,25 @@ static void socket_dealloc(Socket *self) {
 #define MEMBER(name, type) {#name, type, offsetof(Socket, name), 0, NULL}
 static PyMemberDef members[] = {
     MEMBER(before, T_OBJECT_EX), MEMBER(after, T_OBJECT_EX), MEMBER(descriptor, T_INT),
-    MEMBER(waiting, T_BOOL), MEMBER(leaving, T_BOOL), MEMBER(used, T_BOOL), {0},
+    MEMBER(waiting, T_BOOL), MEMBER(unsettled, T_BOOL), MEMBER(used, T_BOOL), {0},
 };
+
+/* An error counts as nothing sent. Python finds it again when it retries. */
+static ssize_t send_bytes(const Socket *socket, PyObject *data) {
+    if (!PyBytes_Check(data)) return 0;
+    ssize_t sent = send(socket->descriptor, PyBytes_AS_STRING(data), Py_SIZE(data), MSG_DONTWAIT | MSG_NOSIGNAL);
+    return Py_MAX(sent, 0);
+}
+
+static PyObject *socket_send(Socket *self, PyObject *data) { return PyLong_FromSsize_t(send_bytes(self, data)); }
+
+static PyMethodDef methods[] = {{"send", (PyCFunction)socket_send, METH_O, NULL}, {0}};
 
 static PyTypeObject SocketType = {
     PyVarObject_HEAD_INIT(NULL, 0)
     .tp_name = "kestrel.http._sockets.Socket", .tp_basicsize = sizeof(Socket), .tp_new = PyType_GenericNew,
     .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE, .tp_dealloc = (destructor)socket_dealloc, .tp_members = members,
+    .tp_methods = methods,
 };
 
 /* Where `expected` ends, if the input begins with it. It takes constant time, since a head holds a token. */
@@ -77,17 +91,19 @@ static PyObject *read_requests(PyObject *module, PyObject *args) {
             if (PyErr_Occurred()) return NULL;
             if (!found || !PyObject_TypeCheck(found, &SocketType)) continue;
             Socket *socket = (Socket *)found;
-            socket->leaving |= socket->waiting || ready[i].events != EPOLLIN;
+            socket->unsettled |= socket->waiting || ready[i].events != EPOLLIN;
             if (socket->waiting) continue;
-            socket->waiting = true; /* Later input stays in the kernel, behind what is read now. */
             ssize_t size = recv(socket->descriptor, input, sizeof input, MSG_DONTWAIT);
+            if (size < 0 && errno == EAGAIN) continue;
+            socket->waiting = true; /* Later input stays in the kernel, behind what is read now. */
+            socket->unsettled |= size == READ_BYTES;
             const char *body = size > 0 && size < READ_BYTES ? find_body(socket, input, input + size) : NULL;
-            room -= size;
+            room -= size + COST_OF_READ;
             if (body) {
                 socket->used = true;
                 if (!append(bodies, PyBytes_FromStringAndSize(body, input + size - body))) return NULL;
                 if (!append(senders, Py_NewRef(found))) return NULL;
-            } else if (!append(others, Py_BuildValue("Oy#", found, input, Py_MAX(size, 0)))) {
+            } else if (!append(others, Py_BuildValue("Oy#", found, size < 0 ? NULL : input, size))) {
                 return NULL;
             }
         }
@@ -103,12 +119,12 @@ static PyObject *write_answers(PyObject *module, PyObject *args) {
         Socket *socket = (Socket *)PyList_GET_ITEM(exchanges, i);
         PyObject *answer = PyList_GET_ITEM(answers, i);
         ssize_t sent = 0;
-        if (PyObject_TypeCheck(socket, &SocketType) && !socket->leaving && PyBytes_Check(answer)) {
-            sent = send(socket->descriptor, PyBytes_AS_STRING(answer), Py_SIZE(answer), MSG_DONTWAIT | MSG_NOSIGNAL);
+        if (PyObject_TypeCheck(socket, &SocketType) && !socket->unsettled && PyBytes_Check(answer)) {
+            sent = send_bytes(socket, answer);
             socket->waiting = sent != Py_SIZE(answer);
             if (!socket->waiting) continue;
         }
-        if (!append(left, Py_BuildValue("nn", i, Py_MAX(sent, 0)))) Py_CLEAR(left);
+        if (!append(left, Py_BuildValue("nn", i, sent))) Py_CLEAR(left);
     }
     return left;
 }

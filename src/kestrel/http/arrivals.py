@@ -1,0 +1,61 @@
+"""New requests wait here for the parser, which takes the newest first. The caller supplies the clock.
+
+In a queue that is served oldest first, every client may have timed out by its turn, and then none is ever served. So
+a request that has waited too long gets a 429, which costs far less.
+"""
+
+import bisect
+import math
+from collections.abc import Callable
+from operator import itemgetter
+
+from kestrel.overload import REFUSE_AFTER_S, TARGET_S
+
+_SHORTEST_SLICE_S = TARGET_S / 10
+
+Take = Callable[[bool], None]
+"""Parses a request. Its argument says whether to refuse it."""
+
+
+class Arrivals:
+    def __init__(self, clock: Callable[[], float], call_soon: Callable[[Callable[[], None]], object]) -> None:
+        self._clock, self._call_soon = clock, call_soon
+        self._queues: list[list[tuple[float, Take]]] = [[], []]
+        """By time of arrival. Readers and all others take turns, so that a crowd of either can't shut the other out."""
+        self._rested_at = -math.inf
+        self._planned = False
+
+    def add(self, take: Take, is_read: bool, waited_s: float) -> None:
+        bisect.insort(self._queues[is_read], (self._clock() - waited_s, take), key=itemgetter(0))
+        self._plan()
+
+    def serve(self) -> None:
+        """Takes a slice of time for the newest, and another for refusals. Each is half of what other work took."""
+        queues, clock = self._queues, self._clock
+        if not any(queues):
+            return
+        slice_s = min(max((clock() - self._rested_at) / 2, _SHORTEST_SLICE_S), 2 * TARGET_S)
+        until = clock() + slice_s
+        while any(queues) and clock() < until:
+            for queue in filter(None, queues):
+                queue.pop()[1](False)
+        until = clock() + slice_s
+        while (now := clock()) < until and (late := [each for each in queues if _is_overdue(each, now)]):
+            for queue in late:
+                queue.pop(0)[1](True)
+        self._rested_at = clock()
+        if any(queues):
+            self._plan()
+
+    def _plan(self) -> None:
+        if not self._planned:
+            self._planned = True
+            self._call_soon(self._serve_as_planned)
+
+    def _serve_as_planned(self) -> None:
+        self._planned = False
+        self.serve()
+
+
+def _is_overdue(queue: list[tuple[float, Take]], now: float) -> bool:
+    return bool(queue) and queue[0][0] < now - REFUSE_AFTER_S
