@@ -41,7 +41,7 @@ STAGES = {
     "Two folds": (200, "fastpath/ counting/", ""),
     "Steps": (300, "", "step"),
     "Files, and replays' bookkeeping": (70, "files/ slowpath/ epochs/ timeline/ storage/ archive/ workers/ audit/", ""),
-    "Streams and polls": (310, "fastpath/feed", "serving"),
+    "Streams and polls": (310, "fastpath/feed serving/publish", "serving"),
     "Queries": (50, "serving/", "read"),
     "Control plane and timers": (20, "control/ cluster/ meta/ node/ gateway/ billing/ configure/", "supervisor"),
     "Other workers": (50, "", ""),

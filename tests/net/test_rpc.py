@@ -5,6 +5,7 @@ import socket
 import ssl
 import struct
 import subprocess
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -176,6 +177,14 @@ async def test_a_node_with_another_secret_or_name_hears_nothing(start, other):
     with pytest.raises(Unreachable):
         await a.call("b", Echo(), Echo, 30)
     assert (b.counters.messages_received, b.counters.malformed) == (0, 1)
+
+
+async def test_a_peer_that_keeps_being_refused_is_logged_once_a_minute(start, caplog):
+    connection._log_refusal.cache_clear()
+    a, b, began = await start("a"), await start("b", "another"), time.monotonic()
+    await until(lambda: a.send("b", Note(1)) or b.counters.malformed >= 5)
+    minutes = int(time.monotonic()) // 60 - int(began) // 60 + 1
+    assert 1 <= caplog.text.count("another cluster secret") <= minutes
 
 
 @pytest.mark.parametrize("order", [(0, 1), (1, 0)])

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator
+from itertools import islice
 from typing import Literal
 
 from msgspec import Struct
@@ -16,6 +17,8 @@ from kestrel.meta import codec
 TOKENS_IN_TURN = 500
 STORE_PATIENCE_S = 2.0
 """Tokens work without the store, so nothing waits longer than this for their list."""
+_IN_ONE_COMMIT = 100
+"""etcd takes 128 operations in a transaction."""
 _REMEMBERED = 1024
 
 _authors: dict[str, Author] = {}
@@ -30,6 +33,29 @@ class Issued(Struct, frozen=True, gc=False):
     format: Literal[1] = 1
     cut_short: bool = False
     """It expires with its issuer, sooner than was asked for."""
+
+
+class Register:
+    """Tokens that are issued together share a commit, since each commit is a sync and wakes every node."""
+
+    def __init__(self, view: ClusterView) -> None:
+        self._view, self._turn = view, asyncio.Lock()
+        self._unwritten: dict[str, bytes] = {}
+
+    async def add(self, record: Issued) -> bool:
+        """Returns whether the store has it."""
+        self._unwritten[key := TOKENS + record.token.id] = codec.encode(record)
+        try:
+            async with asyncio.timeout(STORE_PATIENCE_S), self._turn:
+                if key in self._unwritten:  # It is the oldest, since the lock is fair.
+                    await self._view.meta.commit({}, records := dict(islice(self._unwritten.items(), _IN_ONE_COMMIT)))
+                    for written in records:
+                        self._unwritten.pop(written, None)
+        except (Unavailable, TimeoutError):
+            return False
+        finally:
+            self._unwritten.pop(key, None)
+        return True
 
 
 async def issued(view: ClusterView) -> AsyncIterator[Issued]:

@@ -11,14 +11,12 @@ import msgspec
 from msgspec import Meta, Struct
 
 from kestrel import limits, times
-from kestrel.cluster.issued import STORE_PATIENCE_S, TOKENS_IN_TURN, Issued, issued
-from kestrel.cluster.records import TOKENS
+from kestrel.cluster.issued import TOKENS_IN_TURN, Issued, Register, issued
 from kestrel.cluster.view import ClusterView
-from kestrel.errors import Conflict, Invalid, NotFound, Unavailable
+from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import JSON, Download, Request, Response, json_response
 from kestrel.http.tokens import Kind, Token, Tokens
-from kestrel.meta import codec
 
 
 class TokenRequest(Struct, forbid_unknown_fields=True):
@@ -81,6 +79,8 @@ def _state(token: Token, view: ClusterView, now_ms: int) -> str:
 
 
 def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
+    register = Register(view)
+
     async def issue(request: Request) -> Response:
         order, issuer, now_ms = request.json(TokenRequest), request.token or Token("", Kind.ADMIN), times.now_ms()
         origin = issuer.origin_of_offspring(view.cluster.id)
@@ -90,11 +90,7 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
         text = tokens.mint(order.kind, order.advertiser, origin, expires, issuer.secret)
         token = tokens.read(text)
         answer = {"token": text, **_claims(token)} | ({"cut_short": True} if expires != asked else {})
-        record = codec.encode(Issued(token, order.name, now_ms, issuer.id, cut_short=expires != asked))
-        try:
-            async with asyncio.timeout(STORE_PATIENCE_S):
-                await view.meta.commit({}, {TOKENS + token.id: record})
-        except (Unavailable, TimeoutError):
+        if not await register.add(Issued(token, order.name, now_ms, issuer.id, cut_short=expires != asked)):
             answer["listed"] = False  # An outage is when a token is needed most.
         return json_response(answer, 201)
 

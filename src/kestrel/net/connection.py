@@ -10,8 +10,10 @@ import hmac
 import logging
 import secrets
 import socket
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import Any, cast
 
 from msgspec import Struct
@@ -29,6 +31,12 @@ SILENCE_MS = 2000
 BULK_SILENCE_MS = 10_000
 REPLY_BUFFER_BYTES = 16 * 1024 * 1024
 _MOST_PROOFS = 8
+
+
+@lru_cache(maxsize=4096)
+def _log_refusal(peer: str, reason: str, minute: int) -> None:
+    """The cache keeps it to once a minute: a peer with another release or secret is refused ten times a second."""
+    log.warning("dropping the connection with %s: %s", peer or "an unproven peer", reason)
 
 
 @dataclass(slots=True)
@@ -103,7 +111,7 @@ class Connection(asyncio.Protocol):
         except Malformed as error:
             self._counters.malformed += 1
             self.other_release = isinstance(error, frames.OtherRelease) and not self.proven
-            log.warning("dropping the connection with %s: %s", self.peer or "an unproven peer", error)
+            _log_refusal(self.peer, str(error), minute=int(time.monotonic()) // 60)
             self.abort()
 
     def write(self, kind: Kind, topic: int, call: int, body: bytes) -> None:

@@ -94,9 +94,9 @@ class Network:
         """`listen`, for a handler that answers on the session that the message came by."""
         _register(self._listeners, message_type, handler)
 
-    def session_with(self, node: str) -> Session | None:
+    def session_with(self, node: str, bulk: bool = False) -> Session | None:
         """None while there is no connection, or the peer is not reading. It dials, and `on_connect` follows."""
-        return self._loopback if node == self.name else self._link(node, False).session()
+        return self._loopback if node == self.name else self._link(node, bulk).session()
 
     def on_connect(self, observer: Callable[[], None]) -> None:
         self._connect_observers.append(observer)
