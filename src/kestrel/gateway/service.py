@@ -24,13 +24,15 @@ from kestrel.gateway.readers import Readers
 from kestrel.gateway.readings import readings
 from kestrel.gateway.serving_metrics import with_totals
 from kestrel.http.api import Access, Api
-from kestrel.http.messages import Request, Response, json_response
+from kestrel.http.messages import Request, Response, json_response, problem
 from kestrel.http.server import Server
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Tokens
 from kestrel.ingest.answers import Context
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts
+
+_READY = json_response({"ready": True})
 
 
 async def serve(node: Host) -> None:
@@ -48,7 +50,7 @@ class Front:
         self._reach = Reach(node.network)
         api.query_names = openapi.QUERY_NAMES
         api.route("GET", "/healthz", self._health, Access.PUBLIC)
-        api.route("GET", "/readyz", self._readiness, Access.PUBLIC)
+        api.route("GET", "/readyz", self._readiness, Access.PUBLIC, probe=self._known_readiness)
         api.route("GET", "/metrics", self._metrics, Access.PUBLIC)
         if node.api is None:
             return
@@ -128,21 +130,25 @@ class Front:
             raise Unavailable("this node is still rejoining or catching up; /v1/status says what it waits for")
         if missing := self._node.files.holdings.missing:
             raise Unavailable(f"this node lacks {missing:,} of its files; /v1/status says whether they can be fetched")
-        return json_response({"ready": True})
+        return _READY
 
     async def _readiness(self, request: Request) -> Response:
         """It leaves out what all gateways share, since a balancer that drops them all helps nobody."""
+        if response := self._known_readiness():
+            return response
+        if not await self._reach.any_of(self._node.view.routes):
+            raise Unavailable("this gateway can't reach the replicas of any partition")
+        return _READY
+
+    def _known_readiness(self) -> Response | None:
         node = self._node
         if node.api is None:
-            raise Unavailable("this node lacks the gateway role")
+            return problem(Unavailable("this node lacks the gateway role"))
         if node.control.leaving:
-            raise Unavailable("this node is stopping")
+            return problem(Unavailable("this node is stopping"))
         if node.pulse.slow:
-            raise Unavailable(f"this gateway's machine has a slow {node.pulse.slow}; use another")
-        is_in_touch = any(partition.caught_up for partition in node.partitions.values())
-        if not (is_in_touch or await self._reach.any_of(node.view.routes)):
-            raise Unavailable("this gateway can't reach the replicas of any partition")
-        return json_response({"ready": True})
+            return problem(Unavailable(f"this gateway's machine has a slow {node.pulse.slow}; use another"))
+        return _READY if any(partition.caught_up for partition in node.partitions.values()) else None
 
     async def _dedup_window(self, request: Request) -> Response:
         return json_response({"milliseconds": self._node.view.settings.dedup_window_ms})

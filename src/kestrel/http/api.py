@@ -107,6 +107,9 @@ class Endpoint:
     direct: Direct | None = None
     only_reads: bool = False
     """Its handler is cancelled when the client leaves."""
+    probe: Callable[[], Response | None] | None = None
+    """The handler's answer, if that is known at once. A new connection that repeats a request gets it, and is closed.
+    That costs a quarter of opening it, and thousands of readers probe a gateway that is late."""
 
     def match(self, segments: list[str]) -> dict[str, str] | None:
         pattern = self.path.split("/")
@@ -155,11 +158,12 @@ class Api:
         access: Access = Access.ADMIN,
         only_reads: bool = False,
         body_bytes: int = limits.BODY_BYTES,
+        probe: Callable[[], Response | None] | None = None,
     ) -> None:
         """Adds an endpoint. `path` may hold `{names}`, each standing for one segment. GET also serves HEAD."""
         takes_body = method != "GET" and access != Access.PUBLIC
         size = body_bytes if takes_body else limits.KIB
-        self._add(Endpoint(method, path, access, size, handler, only_reads=only_reads or method == "GET"))
+        self._add(Endpoint(method, path, access, size, handler, None, only_reads or method == "GET", probe))
 
     def route_direct(self, method: str, path: str, direct: Direct, access: Access) -> None:
         self._add(Endpoint(method, path, access, limits.BODY_BYTES, direct=direct))

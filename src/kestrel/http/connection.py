@@ -303,11 +303,13 @@ class Connection(Socket):
 
     def _accept_poll(self, head: Head) -> bool:
         data, polls = self._whole, self._server.polls
-        if polls is None or head.request.method != "GET" or not (self.out.idle and self.out.chunked):
+        is_alone = data.find(_HEAD_END) + len(_HEAD_END) == len(data) and self.out.idle and self.out.chunked
+        if head.request.method != "GET" or not is_alone:
             return False
-        if data.find(_HEAD_END) + len(_HEAD_END) != len(data):
-            return False
-        polls.accept(head, data)
+        if head.endpoint.probe is not None:
+            self._server.probes[data] = head.endpoint.probe
+        elif polls is not None:
+            polls.accept(head, data)
         return self._take_poll(data)
 
     # What the server asks

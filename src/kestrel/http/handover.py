@@ -16,7 +16,7 @@ _MESSAGE_BYTES = 192 * limits.KIB
 """Room for one read behind the longest head."""
 _LEAD = b"-"
 """An empty message would read as the end."""
-_AT_ONCE = 128
+_AT_ONCE = 512
 _RETRY_S = 0.05
 _SHORTAGES = errno.ENOMEM, errno.ENOBUFS, errno.ETOOMANYREFS
 

@@ -42,6 +42,7 @@ class Listener:
         for each in self._sockets:
             each.setblocking(False)
             each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Its connections inherit that.
+            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)  # Most then come with their request.
             each.listen(_BACKLOG)
             self._watch(each)
         return int(self._sockets[0].getsockname()[1])

@@ -172,7 +172,7 @@ class Feed:
 
     __slots__ = ("_early", "_outlet", "closed", "congested", "content_type", "on_close", "takes_advice", "write_chunk")
 
-    def __init__(self, on_close: Callable[[], None] | None = None, content_type: str = EVENT_STREAM) -> None:
+    def __init__(self, on_close: Callable[[], object] | None = None, content_type: str = EVENT_STREAM) -> None:
         self.content_type = content_type
         self.on_close = on_close
         self.closed = False

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import dataclasses
 import logging
 import time
 from collections import deque
@@ -226,7 +225,7 @@ class Responder:
         self.socket.settle()
 
     async def _run(self, turn: Turn, endpoint: Endpoint, request: Request, body: bytes) -> None:
-        request = dataclasses.replace(request, waited_s=self.socket.waited_s() if endpoint.only_reads else 0.0)
+        request.waited_s = self.socket.waited_s() if endpoint.only_reads else 0.0
         started = time.monotonic() - request.waited_s
         try:
             reply = await self._handle(endpoint, request, body)

@@ -15,7 +15,7 @@ from kestrel.http.api import Api, Polls
 from kestrel.http.arrivals import Arrivals
 from kestrel.http.connection import Connection, Mover
 from kestrel.http.listener import Listener, usable_descriptors
-from kestrel.http.messages import problem
+from kestrel.http.messages import Response, problem
 from kestrel.http.relay import Relay
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.spool import Spool
@@ -57,6 +57,8 @@ class Server:
         """The time of the last sweep."""
         self.polls: Polls | None = None
         self.mover: Mover | None = None
+        self.probes: dict[bytes, Callable[[], Response | None]] = {}
+        """Requests that the parser has accepted lately, each with its endpoint's `probe`."""
         self.informed_until = math.inf
         """After this time it can't tell which tokens are valid, and answers 503."""
         self._revoked = 0
@@ -95,6 +97,7 @@ class Server:
     async def sweep(self) -> None:
         self.now = time.monotonic()
         self.wire.next_second(self.avoided)
+        self.probes.clear()
         self.enforce_expiry()
         connections = list(self.connections)
         for start in range(0, len(connections), _SWEEP_SLICE):
@@ -164,10 +167,21 @@ class Server:
             self.incoming_bytes -= size
 
     def _take_new(self, client: socket.socket) -> None:
-        if self.relay is not None and client.fileno() >= usable_descriptors():
-            client.close()
-        elif not self.relay_elsewhere(client):
-            self.adopt(client)
+        if self.relay is not None:
+            if client.fileno() >= usable_descriptors():
+                client.close()
+            elif not self.relay_elsewhere(client):
+                self.relay.add(client)
+            return
+        try:
+            first = client.recv(limits.HEADER_BYTES, socket.MSG_DONTWAIT)
+        except OSError:
+            first = b""
+        if (probe := self.probes.get(first)) and (response := probe()):
+            with client, contextlib.suppress(OSError):
+                client.send(self.wire.whole(response, False, False, True), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+        else:
+            self.adopt(client, first)
 
     def _take_decrypted(self, inner: socket.socket) -> bool:
         self.adopt(inner.dup())

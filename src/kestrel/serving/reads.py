@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -26,6 +27,7 @@ from kestrel.serving.rounds import Rounds
 from kestrel.serving.stream import LAST_HOUR, Stream
 from kestrel.serving.streaming import StreamChannel
 from kestrel.serving.tops import LARGEST_TOP, Tops
+from kestrel.serving.windows import Top
 from kestrel.settings import MINUTE_MS
 from kestrel.times import now_ms
 
@@ -119,25 +121,36 @@ class Reads:
             raise Invalid(f"a stream's top may be {LARGEST_TOP:,} at most; leave it out to get every campaign")
         hours = 0 if start == LAST_HOUR else min(now_ms() // MINUTE_MS - start, limits.WINDOWS_IN_ANSWER) // 60
         arrived = time.monotonic() - request.waited_s
-        await _in_time(partial(self._admit, advertiser, LONG_READ + max(0, hours)), arrived)
-        channel = self._stream_channel(partition := self._partition(advertiser), False)
-        if after is not None and channel.is_stalled:
-            channel = self._stream_channel(partition, True)
-        crowded = sum(each.streams for each in self._streams.values()) >= limits.STREAMS * 3 // 4
-        if crowded and channel.streams_of[advertiser] >= FEW_STREAMS:
-            raise Overloaded(
-                f"this gateway keeps its last streams for advertisers with under {FEW_STREAMS}; use another"
-            )
+        if stream.takes_advice:
+            # A refused stream comes back on a new connection, which costs as much as to open it. So it may wait.
+            asyncio.get_running_loop().call_later(REFUSE_AFTER_S - request.waited_s, stream.keep_waiting)
+            arrived = -math.inf
+        opening = self._host.spawn(self._open(stream, advertiser, top, LONG_READ + max(0, hours), arrived))
+        stream.on_close = opening.cancel
         try:
-            if top is not None:
-                await _in_time(partial(self._tops.add, stream, partition, top.count, channel.redirect), arrived)
-            channel.add(stream)
             if error := await stream.ready:
                 raise error
         except asyncio.CancelledError:
             stream.close()
             raise
         return stream
+
+    async def _open(self, stream: Stream, advertiser: str, top: Top | None, cost: int, arrived: float) -> None:
+        try:
+            await _in_time(partial(self._admit, advertiser, cost), arrived)
+            channel = self._stream_channel(partition := self._partition(advertiser), False)
+            if stream.after is not None and channel.is_stalled:
+                channel = self._stream_channel(partition, True)
+            crowded = sum(each.streams for each in self._streams.values()) >= limits.STREAMS * 3 // 4
+            if crowded and channel.streams_of[advertiser] >= FEW_STREAMS:
+                raise Overloaded(
+                    f"this gateway keeps its last streams for advertisers with under {FEW_STREAMS}; use another"
+                )
+            if top is not None:
+                await _in_time(partial(self._tops.add, stream, partition, top.count, channel.redirect), arrived)
+            channel.add(stream)
+        except KestrelError as error:
+            stream.fail(error)
 
     def end_streams(self, error: KestrelError) -> None:
         for channel in self._streams.values():
@@ -169,7 +182,7 @@ async def _in_time(read: Callable[[], Awaitable[T]], arrived: float) -> T:
         try:
             return await read()
         except Overloaded:
-            await asyncio.sleep(arrived + REFUSE_AFTER_S + _TIMER_ERROR_S - time.monotonic())
+            await asyncio.sleep(max(0.0, arrived + REFUSE_AFTER_S + _TIMER_ERROR_S - time.monotonic()))
             if time.monotonic() < arrived + _LAST_REFUSAL_S:
                 raise
         await asyncio.sleep(REFUSE_AFTER_S)

@@ -22,6 +22,9 @@ from kestrel.settings import END_OF_TIME, MINUTE_MS
 LAST_HOUR = -1
 """A `Stream.start` that log time resolves, because the gateway's clock may be wrong."""
 
+HEARTBEAT_S = 0.7
+"""A silent stream gets a message at the first review after this long."""
+
 _PIECE_BYTES = 16 * limits.KIB
 _CAMPAIGN_BYTES = limits.KIB
 """No campaign's name and counts take more."""
@@ -133,6 +136,14 @@ class Stream(Feed):
         moment = self._held if self.lacking else current
         if moment is not None and self.started and not self.congested:
             self._send(moment, [])
+
+    def keep_waiting(self) -> None:
+        """Until its first message, comments show its reader that the gateway is alive."""
+        if not (self.started or self.closed):
+            if not self.ready.done():
+                self.ready.set_result(None)
+            self.send(b": wait\n\n")
+            asyncio.get_running_loop().call_later(HEARTBEAT_S, self.keep_waiting)
 
     def fail(self, error: KestrelError) -> None:
         if self.ready.done():

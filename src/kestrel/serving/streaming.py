@@ -31,14 +31,12 @@ from kestrel.serving.messages import (
     selection_of,
 )
 from kestrel.serving.render import MESSAGE_END
-from kestrel.serving.stream import Stream, difference
+from kestrel.serving.stream import HEARTBEAT_S, Stream, difference
 from kestrel.settings import END_OF_TIME
 
 Pool = dict[Stream, None]
 """A set that keeps its order."""
 
-HEARTBEAT_S = 0.7
-"""A silent stream gets a message at the first review after this long."""
 BYTES_PER_S = 16 * limits.MIB
 """A subject with large windows is fetched less often, rather than take over its leader's loop."""
 TURN_BYTES = 2 * limits.MIB
