@@ -22,7 +22,7 @@ class Level(IntEnum):
 
     NONE = 0
     BACKGROUND = 1
-    """Replays, audits, moves, compaction and repair slow. The first three pause once events are shed."""
+    """While live work waits, replays, audits and moves pause, and compaction and repair slow."""
     READS = 2
     """Reads above a fair share are refused, and streams slow."""
     EVENTS = 3
@@ -32,7 +32,8 @@ class Level(IntEnum):
 class Overload:
     def __init__(self) -> None:
         self.level = Level.NONE
-        self._standing = False
+        self.standing = False
+        """Whether live work is waiting now. The level outlasts that."""
         self._since = -math.inf
         """When waits last crossed the target, or the level last changed."""
         self._queues: list[Callable[[float], float]] = []
@@ -48,8 +49,8 @@ class Overload:
     def observe(self, lag_s: float, now: float) -> None:
         """Call it about ten times a second, with how late the timer for this call has fired."""
         before, standing = self.level, lag_s > TARGET_S or any(wait_s(now) > TARGET_S for wait_s in self._queues)
-        if standing != self._standing:
-            self._standing, self._since = standing, now
+        if standing != self.standing:
+            self.standing, self._since = standing, now
         elif now - self._since >= (RAISE_AFTER_S if standing else LOWER_AFTER_S) - TARGET_S:
             self.level = Level(min(before + 1, Level.EVENTS) if standing else max(before - 1, Level.NONE))
             self._since = now

@@ -15,7 +15,7 @@ HELLO = request("GET", "/open", token=None)
 
 def test_a_crowd_of_clients_is_accepted_in_one_iteration_of_the_loop(web):
     def connect():
-        web.clients += [Client(web.port) for _ in range(120)]
+        web.clients += [Client(web.port).send(HELLO[:1]) for _ in range(120)]
         web.server.listener._accept(*web.server.listener._sockets)
         return len(web.server.connections)
 
