@@ -19,7 +19,6 @@ from kestrel.errors import Unavailable
 from kestrel.limits import MIB
 from kestrel.log.timing import Now
 from kestrel.overload import Level, Overload
-from kestrel.storage import writeback as writeback
 from kestrel.storage.bucket import TRAFFIC, Bucket
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
@@ -38,15 +37,6 @@ def hang(store):
 
 
 def hang_while_writing(store):
-    """Real looks at the file add a tick of CPU time only now and then. These do so each time."""
-
-    def look(path, sent):
-        end = time.thread_time() + 0.02
-        while time.thread_time() < end:
-            pass
-        return sent
-
-    writeback.send_on, writeback.SLOWEST_S = look, 0.2
     store.new(0, ".block")[1].write_bytes(b"half")
     threading.Event().wait()
 

@@ -49,8 +49,9 @@ def fuzz_pages(random: Random) -> None:
     count = random.choice([1, 2, 9, 65, 257, random.randint(1, 1500)])
     table = pa.table([random_column(random, field, count) for field in SCHEMA], schema=SCHEMA)
     small = {"max_rows_per_page": 100, "write_batch_size": 50, "dictionary_pagesize_limit": random.choice([50, 2**30])}
+    older = {"column_encoding": archive.WRITING["column_encoding"] | {"user": "PLAIN"}}
     sink = pa.BufferOutputStream()
-    with pq.ParquetWriter(sink, SCHEMA, **archive.WRITING | random.choice([{}, small])) as writer:
+    with pq.ParquetWriter(sink, SCHEMA, **archive.WRITING | older | random.choice([{}, small])) as writer:
         writer.write_table(table)
     data = sink.getvalue().to_pybytes()
     footer = data[-8 - int.from_bytes(data[-8:-4], "little") : -8]

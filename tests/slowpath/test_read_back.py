@@ -13,6 +13,7 @@ from tests.slowpath.traffic import Traffic
 from tests.slowpath.world import MIDNIGHT, World
 
 OLD = MIDNIGHT - 100
+TEXTS = ("id_text", "user", "ip_text", "extra")
 
 
 def send_some(world: World, seed: int = 0) -> None:
@@ -26,14 +27,19 @@ def test_every_column_has_a_named_encoding_that_spark_reads(world: World) -> Non
     world.settle()
     group = pq.read_metadata(world.store.path(world.files("archive")[0].name)).row_group(0)
     special = dict.fromkeys(DICTIONARIES, "RLE_DICTIONARY") | dict.fromkeys(("position", "time"), "DELTA_BINARY_PACKED")
+    special |= dict.fromkeys(TEXTS, "DELTA_LENGTH_BYTE_ARRAY")
     for place, name in enumerate(SCHEMA.names):
         assert set(group.column(place).encodings) - {"RLE", "PLAIN"} == {special.get(name)} - {None}, name
 
 
-def test_format_1_is_read_and_joined_with_format_2(world: World, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("old", [1, 2])
+def test_an_older_format_is_read_and_joined_with_this_one(world: World, monkeypatch: pytest.MonkeyPatch, old) -> None:
     with monkeypatch.context() as older:
-        older.setattr(archive, "FORMAT", 1)
-        older.setitem(archive.WRITING["column_encoding"], "ip_v4", "BYTE_STREAM_SPLIT")
+        older.setattr(archive, "FORMAT", old)
+        for name, encoding in (
+            dict.fromkeys(TEXTS, "PLAIN") | ({"ip_v4": "BYTE_STREAM_SPLIT"} if old == 1 else {})
+        ).items():
+            older.setitem(archive.WRITING["column_encoding"], name, encoding)
         send_some(world)
         world.settle()
     send_some(world, 1)
@@ -41,8 +47,9 @@ def test_format_1_is_read_and_joined_with_format_2(world: World, monkeypatch: py
     archive._contents.cache_clear()
     joined, _ = splice.splice(world.store, 0, world.files("archive"), 1)
     path = world.store.path(joined.name)
-    own = [archive.GroupReader(path, number).column("ip_v4") for number in range(len(archive.groups_of(path)))]
-    assert pa.chunked_array(own).equals(pq.read_table(path)["ip_v4"])
+    for name in "ip_v4", *TEXTS:
+        own = [archive.GroupReader(path, number).column(name) for number in range(len(archive.groups_of(path)))]
+        assert pa.chunked_array(own).equals(pq.read_table(path)[name])
 
 
 @pytest.mark.parametrize("fault", ["another encoding", "another value"])

@@ -11,6 +11,7 @@ from xxhash import xxh3_64_digest
 from kestrel.errors import KestrelError, Unavailable
 from kestrel.storage.ranges import Remote
 from kestrel.storage.store import DamagedFile, Source, reading
+from kestrel.storage.writeback import Writeback
 
 CHECKSUM_BYTES = 8
 _WRITE_BYTES = 2**16
@@ -43,6 +44,7 @@ def check_format(path: Source, found: int, *known: int) -> None:
 class FrameWriter:
     def __init__(self, path: Path) -> None:
         self._file = path.open("wb", buffering=_WRITE_BYTES)
+        self._writeback = Writeback(self._file.fileno())
         self.offset = 0
 
     def __enter__(self) -> Self:
@@ -54,12 +56,14 @@ class FrameWriter:
     def write(self, data: bytes | memoryview) -> Extent:
         offset = self.offset
         self.offset += self._file.write(data) + self._file.write(xxh3_64_digest(data))
+        self._writeback.reach(self.offset)
         return offset, len(data)
 
     def copy(self, source: "FrameReader", offset: int, size: int) -> int:
         """Some whole frames, as they are. Returns their new offset."""
         start = self.offset
         self.offset += self._file.write(source.unchecked(offset, size))
+        self._writeback.reach(self.offset)
         return start
 
     def finish(self, header: bytes, magic: bytes, version: int) -> None:

@@ -13,6 +13,7 @@ from kestrel.archive.records import Records
 from kestrel.archive.schema import whole
 from kestrel.archive.series import Integers, sort_order
 from kestrel.storage.store import FileStore
+from kestrel.storage.writeback import Writeback
 from kestrel.timeline.files import FileRef
 
 GROUP_ROWS = 2**17
@@ -38,10 +39,16 @@ def write_archive(
     order, cuts = _arrange(records, rows)
     records, filters, tables = records.take(order, in_place=last_use), [], []
     record_bytes = records.size // len(records)
-    with open_writer(path, record_bytes) as writer, FrameWriter(store.path(index.index_name(name))) as index_file:
+    with (
+        pa.OSFile(str(path), "w") as file,
+        open_writer(file, record_bytes) as writer,
+        FrameWriter(store.path(index.index_name(name))) as index_file,
+    ):
+        writeback = Writeback(file.fileno())
         for members in starmap(slice, pairwise(cuts)):
             table, minute, position = records.stored(members), records.minute[members], records.position[members]
             writer.write_table(table)
+            writeback.reach(file.tell())
             tables.append(table)
             group = Group(
                 rows=len(table),

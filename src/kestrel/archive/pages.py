@@ -2,7 +2,7 @@
 
 Arrow's reader hashes every dictionary again, makes a zstd context for every page and expands levels that are all
 ones, which together cost a replay more than judging does. It can also return wrong values from a page whose header is
-damaged. This one knows only the encodings that `archive.py` asks for, and accounts for every byte.
+damaged. This one knows only the encodings of the archive's formats, and checks every size.
 """
 
 import zlib
@@ -22,7 +22,7 @@ from kestrel.counting.text import Mask
 # Numbers in parquet.thrift.
 _ZSTD = 6
 _DICTIONARY_PAGE = 2
-_PLAIN, _RLE, _DELTA_BINARY_PACKED, _RLE_DICTIONARY, _BYTE_STREAM_SPLIT = 0, 3, 5, 8, 9
+_PLAIN, _RLE, _DELTA_BINARY_PACKED, _DELTA_LENGTH_BYTE_ARRAY, _RLE_DICTIONARY, _BYTE_STREAM_SPLIT = 0, 3, 5, 6, 8, 9
 _PAGE_TYPE, _PAGE_RAW_SIZE, _PAGE_SIZE, _PAGE_CRC = 1, 2, 3, 4
 _DICTIONARY_DETAILS, _DATA_DETAILS = 7, 8
 _VALUES, _DICTIONARY_ENCODING, _NULLS, _DATA_ENCODING, _LEVEL_BYTES, _IS_COMPRESSED = 1, 2, 2, 4, 5, 7
@@ -130,6 +130,18 @@ def _values(kind: pa.DataType, page: _Page, count: int, dictionary_size: int = 0
         values = np.frombuffer(body, np.uint8).reshape(count, kind.byte_width).copy()
     elif encoding == _PLAIN and kind == _TEXT:
         return pa.Array.from_buffers(kind, count, [None, *map(pa.py_buffer, _kernels.read_texts(body, count))])
+    elif encoding == _DELTA_LENGTH_BYTE_ARRAY and kind == _TEXT:
+        return _texts(body, count)
     else:
         raise ValueError("a page has an unexpected encoding")
     return pa.Array.from_buffers(kind, count, [None, pa.py_buffer(values)])
+
+
+def _texts(body: memoryview, count: int) -> pa.Array:
+    """All their lengths come first, so the text can stay where it is."""
+    offsets = np.zeros(count + 1, np.int64)
+    _kernels.read_deltas(body, offsets[1:])
+    if offsets.view(np.uint64).max() > len(body) or (size := int(offsets.cumsum(out=offsets)[-1])) > len(body):
+        raise ValueError("a page's texts are longer than the page")
+    buffers = [None, pa.py_buffer(offsets.astype(np.int32)), pa.py_buffer(body[len(body) - size :])]
+    return pa.Array.from_buffers(_TEXT, count, buffers)

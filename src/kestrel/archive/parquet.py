@@ -27,8 +27,8 @@ from kestrel.storage.store import DamagedFile, Source
 if TYPE_CHECKING:
     import pyarrow.parquet as pq
 
-FORMAT = 2
-"""Format 1 differs only in that `ip_v4` is BYTE_STREAM_SPLIT, which Spark's vectorised reader refuses."""
+FORMAT = 3
+"""Formats differ only in encodings. In 1 and 2 text is PLAIN, and in 1 `ip_v4` is BYTE_STREAM_SPLIT."""
 FILE_GROUPS, FILE_METADATA, GROUP_COLUMNS = 4, 5, 1
 """Field numbers in parquet.thrift."""
 _LISTING, _CHECKSUM = "kestrel.listing", "kestrel.checksum"
@@ -39,7 +39,7 @@ _NEIGHBOURS = {
     for name in SCHEMA.names[_FIELDS[first][0] : _FIELDS[last][0] + 1]
 }
 _READ_WHOLE_ROWS = 2**14
-_BATCH_ROWS, _BATCH_BYTES = 8192, 2**20
+_BATCH_ROWS, _BATCH_BYTES = 2**17, 2**24
 _INCOMPRESSIBLE = ("id_uuid", "position", "time")
 WRITING = {
     "compression": {name: "none" if name in _INCOMPRESSIBLE else "zstd" for name in SCHEMA.names},
@@ -49,7 +49,9 @@ WRITING = {
         "position": "DELTA_BINARY_PACKED",
         "time": "DELTA_BINARY_PACKED",
         "duplicate": "RLE",
-        **dict.fromkeys(("id_uuid", "id_text", "user", "ip_v4", "ip_text", "extra"), "PLAIN"),
+        **dict.fromkeys(("id_uuid", "ip_v4"), "PLAIN"),
+        # PLAIN puts a length before each value, and zstd then takes three times as long.
+        **dict.fromkeys(("id_text", "user", "ip_text", "extra"), "DELTA_LENGTH_BYTE_ARRAY"),
     },
     "data_page_version": "2.0",
     "write_statistics": ["position", "time", "advertiser"],
@@ -59,7 +61,7 @@ WRITING = {
     "dictionary_pagesize_limit": 2**30,  # Past this a column is stored as text, and a replay must judge every row.
     "max_rows_per_page": 2**20,  # Readers take whole row groups, and would only have to join the pages.
 }
-"""Arrow's options, which name every column's encoding. `pages.py` reads only what these and format 1's produce."""
+"""Arrow's options, which name every column's encoding. `pages.py` reads only what these and the older formats' produce."""
 
 
 class Group(Struct, frozen=True, array_like=True, gc=False):
@@ -95,10 +97,10 @@ def arrow_parquet() -> ModuleType:
     return importlib.import_module("pyarrow.parquet")
 
 
-def open_writer(path: Path, record_bytes: int) -> "pq.ParquetWriter":
+def open_writer(file: pa.NativeFile, record_bytes: int) -> "pq.ParquetWriter":
     """Arrow ends a page only between batches. One page of 8,192 large events takes twice as long as many small ones."""
     batch = max(1, min(_BATCH_ROWS, _BATCH_BYTES // record_bytes))
-    return arrow_parquet().ParquetWriter(path, SCHEMA, **{**WRITING, "write_batch_size": batch})
+    return arrow_parquet().ParquetWriter(file, SCHEMA, **{**WRITING, "write_batch_size": batch})
 
 
 @contextmanager
@@ -131,7 +133,7 @@ def _contents(path: Source) -> tuple[list[Group], NDArray[np.int64]]:
         if xxh3_64_hexdigest(text).encode() != metadata[_CHECKSUM.encode()]:
             raise ValueError("the list of row groups fails its checksum")
         listing = msgspec.json.decode(text, type=_Listing)
-        check_format(path, listing.format, 1, FORMAT)
+        check_format(path, listing.format, 1, 2, FORMAT)
         groups = msgspec.json.decode(listing.groups, type=list[Group])
         columns = (each for group in thrift.items(footer, FILE_GROUPS) for each in thrift.items(group, GROUP_COLUMNS))
         chunks = np.array([*map(pages.chunk_of, columns)], np.int64).reshape(len(groups), len(SCHEMA), -1)

@@ -19,6 +19,7 @@ from kestrel.archive.parquet import (
 )
 from kestrel.archive.thrift import BINARY, I64, LIST, STRUCT, Fields
 from kestrel.storage.store import FileStore
+from kestrel.storage.writeback import Writeback
 from kestrel.timeline.files import FileRef
 
 _MAGIC = b"PAR1"
@@ -60,11 +61,12 @@ def splice(store: FileStore, partition: int, archives: Sequence[FileRef], level:
 
 def _append(path: Path, out: BinaryIO) -> Fields:
     """Copies a file's row groups, and returns its footer as it reads for their new place."""
-    shift = out.tell() - len(_MAGIC)
+    shift, writeback = out.tell() - len(_MAGIC), Writeback(out.fileno())
     with path.open("rb") as source:
         footer, footer_start = read_footer(source)
         for offset in range(source.seek(len(_MAGIC)), footer_start, _COPY_BYTES):
             out.write(source.read(min(_COPY_BYTES, footer_start - offset)))
+            writeback.reach(out.tell())
     for group in thrift.items(footer, FILE_GROUPS):
         group.pop(_GROUP_ORDINAL, None)
         _shift(group, _GROUP_OFFSETS, shift)

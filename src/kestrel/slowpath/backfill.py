@@ -1,6 +1,5 @@
 """Makes up for files that were absent: counts what was left uncounted, and builds lost blocks and indexes again."""
 
-import shutil
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
@@ -19,6 +18,7 @@ from kestrel.counting.schedule import epoch_ranges
 from kestrel.settings import Settings
 from kestrel.slowpath.raw import recount
 from kestrel.storage.store import FileStore, partition_of_file
+from kestrel.storage.writeback import EVERY_BYTES, Writeback
 from kestrel.timeline.absences import Absence, Range, joined, outside
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
@@ -76,7 +76,10 @@ def reindex(store: FileStore, archive: FileRef) -> tuple[FileRef, FileRef]:
     parts = Selection().parts(store, [archive])
     store.verify(archive)
     name, path = store.new(partition_of_file(archive.name), ".parquet")
-    shutil.copyfile(store.path(archive.name), path)
+    with store.path(archive.name).open("rb") as source, path.open("wb") as copy:
+        writeback = Writeback(copy.fileno())
+        while copy.write(source.read(EVERY_BYTES)):
+            writeback.reach(copy.tell())
     store.verify(FileRef(name, "archive", archive.size, archive.checksum, archive.rows, archive.start, archive.end))
     with FrameWriter(store.path(index.index_name(name))) as file:
         filters = [index.write_filter(file, p.group, id_keys(Reading(p).events()), index.RICH_BITS) for p in parts]

@@ -1,11 +1,8 @@
 """Tells a worker process that is working from one that hangs."""
 
 import time
-from pathlib import Path
 
 import psutil
-
-from kestrel.storage.writeback import THREAD_NAME
 
 
 def signs_of_life(pid: int) -> tuple[float, ...]:
@@ -13,11 +10,7 @@ def signs_of_life(pid: int) -> tuple[float, ...]:
     try:
         process = psutil.Process(pid)
         counters = process.io_counters()
-        cpu = [
-            thread.user_time + thread.system_time
-            for thread in process.threads()
-            if Path(f"/proc/{pid}/task/{thread.id}/comm").read_text().strip() != THREAD_NAME
-        ]
+        cpu = process.cpu_times()[:2]
         is_runnable = process.status() == psutil.STATUS_RUNNING
     except (psutil.Error, OSError):
         return ()
