@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 
 from kestrel.archive import _kernels, pages, thrift
 from kestrel.archive import parquet as archive
+from kestrel.archive.records import _take_texts
 from kestrel.archive.schema import SCHEMA
 from kestrel.archive.series import Series, sort_order
 from kestrel.counting.columns import Columns
@@ -92,12 +93,23 @@ def fuzz_broken_pages(random: Random) -> None:
         pa.Array.from_buffers(pa.binary(), count, [None, pa.py_buffer(offsets), pa.py_buffer(data)]).validate(full=True)
 
 
+def fuzz_taking(random: Random) -> None:
+    texts = [random.choice([each] * 9 + [None]) for each in random_texts(random, random.randrange(1, 300))]
+    rows = np.array(random.sample(range(len(texts)), random.randint(0, len(texts))), np.int32)
+    taken = _take_texts(array := pa.array(["skipped", *texts], pa.string())[1:], rows)
+    taken.validate(full=True)
+    assert taken == array.take(rows)
+    with contextlib.suppress(ValueError):
+        _take_texts(array, np.array(random.choices(range(-2, len(texts) + 2), k=400), np.int32)).validate(full=True)
+
+
 def fuzz_coding(random: Random) -> None:
-    coder, numbers = _kernels.Coder(), {}
+    coder, numbers, by_value = _kernels.Coder(), {}, random.random() < 0.5
     for _ in range(3):
         texts = [random.choice([each] * 9 + [None]) for each in random_texts(random, random.randrange(300))]
-        text = Text.from_arrow(pa.array(texts, pa.string()))
-        coder.add(text._replace(data=exactly(bytes(text.data))), codes := np.empty(len(texts), np.int32))
+        array = pa.array(texts, pa.string())
+        text = Text.from_arrow(random.choice([array, array.dictionary_encode()]))
+        coder.add(text._replace(data=exactly(bytes(text.data))), codes := np.empty(len(texts), np.int32), by_value)
         assert codes.tolist() == [-1 if each is None else numbers.setdefault(each, len(numbers)) for each in texts]
     count, bounds, data = coder.values()
     values = Text(data, bounds, 0, 1, count).to_arrow()
@@ -173,7 +185,7 @@ def fuzz_buckets(random: Random) -> None:
 
 def run(seed: int) -> None:
     random = Random(seed)
-    for target in (fuzz_pages, fuzz_coding, fuzz_series, fuzz_sums, fuzz_buckets):
+    for target in (fuzz_pages, fuzz_coding, fuzz_series, fuzz_sums, fuzz_buckets, fuzz_taking):
         target(random)
     for _ in range(20):
         fuzz_broken_pages(random)

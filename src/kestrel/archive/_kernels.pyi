@@ -17,10 +17,15 @@ def pack_uuids(text: Text, out: Any, packed: Mask, /) -> None: ...
 def unpack_uuids(values: Any, offsets: Any, text: Any, /) -> None: ...
 def pack_ips(text: Text, out: Any, packed: Mask, /) -> None: ...
 def unpack_ips(values: Any, offsets: Any, text: Any, /) -> None: ...
+def join_texts(text: Text, ends: NDArray[np.int32], out: NDArray[np.uint8], /) -> None:
+    """The records' texts end to end. `out` has the size of the text's data."""
 
 class Coder:
-    def add(self, text: Text, out: NDArray[np.int32], /) -> None:
-        """Number the distinct values from 0. An absent one gets -1."""
+    def add(self, text: Text, out: NDArray[np.int32], by_value: bool = False, /) -> None:
+        """Number the distinct values from 0. An absent one gets -1.
+
+        `by_value` looks each of the text's values up once, those that no record has too.
+        """
     def values(self) -> tuple[int, bytes, bytes]:
         """How many there are, their bounds and their bytes."""
 

@@ -47,15 +47,15 @@ def _pages_of(keys: Keys, pages: int) -> Integers:
     return ((mixed >> np.uint64(32)) * np.uint64(pages) >> np.uint64(32)).view(np.int64)
 
 
-def _bits_of(keys: Keys) -> NDArray[np.uint16]:
-    quarters: NDArray[np.uint16] = np.ascontiguousarray(keys, "<u8").view("<u2")
-    return quarters & np.uint16(_PAGE_BITS - 1)
+def _quarters(keys: Keys) -> NDArray[np.uint16]:
+    """The low bits of each give a bit of the key's page."""
+    return np.ascontiguousarray(keys, "<u8").view("<u2")
 
 
 def write_filter(file: FrameWriter, group: Group, keys: Keys, bits_per_key: int) -> Filter:
     pages = -(-len(keys) * bits_per_key // _PAGE_BITS)
     bits, offset = np.zeros((pages, _PAGE_BYTES), np.uint8), file.offset
-    _kernels.fill_filter(_pages_of(keys, pages), _bits_of(keys), bits)
+    _kernels.fill_filter(_pages_of(keys, pages), _quarters(keys), bits)
     for page in bits:
         file.write(page.data)
     return Filter(group, offset, pages)
@@ -87,7 +87,7 @@ def probe(file: FrameReader, each: Filter, keys: Keys) -> Mask:
     page = _pages_of(keys, each.pages)
     wanted = np.bincount(page).astype(np.bool_)
     data = b"".join([file.read(each.offset + at * _STRIDE, _PAGE_BYTES) for at in wanted.nonzero()[0].tolist()])
-    bits = _bits_of(keys)
+    bits = _quarters(keys) & np.uint16(_PAGE_BITS - 1)
     found = np.frombuffer(data, np.uint8).take(((wanted.cumsum() - 1).take(page) * _PAGE_BYTES)[:, None] + (bits >> 3))
     result: Mask = np.asarray((found >> (bits & 7) & 1).all(axis=1))
     return result

@@ -12,6 +12,7 @@ from kestrel.archive.parquet import Group, describe, open_writer, read_back
 from kestrel.archive.records import Records
 from kestrel.archive.schema import whole
 from kestrel.archive.series import Integers, sort_order
+from kestrel.settings import MINUTE_MS
 from kestrel.storage.store import FileStore
 from kestrel.storage.writeback import Writeback
 from kestrel.timeline.files import FileRef
@@ -34,10 +35,10 @@ def write_archive(
     level: int = 0,
     last_use: bool = False,
 ) -> tuple[FileRef, FileRef]:
-    """Writes some of the records, given as indexes in log order. After their `last_use`, they are in disorder."""
+    """Writes some of the records, given as indexes in log order. After their `last_use`, they are gone."""
     name, path = store.new(partition, ".parquet")
     order, cuts = _arrange(records, rows)
-    records, filters, tables = records.take(order, in_place=last_use), [], []
+    records, filters, tables = records.take(order, last_use), [], []
     record_bytes = records.size // len(records)
     with (
         pa.OSFile(str(path), "w") as file,
@@ -46,7 +47,7 @@ def write_archive(
     ):
         writeback = Writeback(file.fileno())
         for members in starmap(slice, pairwise(cuts)):
-            table, minute, position = records.stored(members), records.minute[members], records.position[members]
+            table, time, position = records.stored(members), records.time[members], records.position[members]
             writer.write_table(table)
             writeback.reach(file.tell())
             tables.append(table)
@@ -54,8 +55,8 @@ def write_archive(
                 rows=len(table),
                 size=table.nbytes,
                 clicks=bool(records.click[members.start]),
-                start=int(minute.min()),
-                end=int(minute.max()) + 1,
+                start=int(time.min()) // MINUTE_MS,
+                end=int(time.max()) // MINUTE_MS + 1,
                 first=int(position.min()),
                 last=int(position.max()),
                 lowest_advertiser=table["advertiser"][0].as_py(),

@@ -5,13 +5,15 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import DTypeLike, NDArray
 
 from kestrel.archive import _kernels, schema
-from kestrel.archive.series import Integers, rank_texts
+from kestrel.archive.series import Integers
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import id_keys
 from kestrel.counting.text import Keys, Mask, Text
+from kestrel.settings import MINUTE_MS
 
 _TYPES = pa.array(["impression", "click"])
 _CODED = [name for name in schema.DICTIONARIES if name != "type"]
@@ -22,7 +24,7 @@ _TEXTS = (*_PLAIN, *(packing.text for packing in schema.PACKED.values()))
 _PACKED_FROM = {packing.binary: field for field, packing in schema.PACKED.items()}
 _NUMBERS: dict[str, DTypeLike] = {
     "keys": (np.uint64, 2),
-    **dict.fromkeys(("time", "minute", "position"), np.int64),
+    **dict.fromkeys(("time", "position"), np.int64),
     **dict.fromkeys(_CODED, np.int32),
     **{packing.binary: (np.uint8, packing.width) for packing in schema.PACKED.values()},
     **dict.fromkeys(("click", "duplicate"), np.bool_),
@@ -50,9 +52,9 @@ class Packer:
                 numbers[:start] = old[name][:start]
         room = {name: numbers[start : self._count] for name, numbers in self._numbers.items()}
         room["time"][:], room["click"][:], room["position"][:] = columns.time, columns.click, position
-        room["keys"][:], room["minute"][:], room["duplicate"][:] = id_keys(columns), columns.minute, False
+        room["keys"][:], room["duplicate"][:] = id_keys(columns), False
         for name, coder in self._coders.items():
-            _code(coder, columns.text(name), room[name])
+            coder.add(text := columns.text(name), room[name], text.values < text.records)
         for field, packing in schema.PACKED.items():
             if field == "ip" and (addresses := columns.ipv4()) is not None:
                 room[packing.binary].view(np.uint32)[:, 0], room[field][:] = addresses, True
@@ -83,12 +85,31 @@ class Records:
     ) -> None:
         """A text column that nobody has is left out. One with a dictionary has its codes among the numbers."""
         self._numbers, self._texts, self._dictionaries = numbers, texts, dictionaries
-        self.keys: Keys = numbers["keys"]
-        self.click: Mask = numbers["click"]
-        self.position: Integers = numbers["position"]
-        self.duplicate: Mask = numbers["duplicate"]
+
+    @property
+    def keys(self) -> Keys:
+        return self._numbers["keys"]
+
+    @property
+    def click(self) -> Mask:
+        return self._numbers["click"]
+
+    @property
+    def position(self) -> Integers:
+        return self._numbers["position"]
+
+    @property
+    def time(self) -> Integers:
+        return self._numbers["time"]
+
+    @property
+    def duplicate(self) -> Mask:
         """For the caller to fill in."""
-        self.minute: Integers = numbers["minute"]
+        return self._numbers["duplicate"]
+
+    @cached_property
+    def minute(self) -> Integers:
+        return self.time // MINUTE_MS
 
     def __len__(self) -> int:
         return len(self.position)
@@ -100,21 +121,17 @@ class Records:
     @cached_property
     def advertisers(self) -> tuple[pa.Array, Integers]:
         """Their names in byte order, and each record's place among them."""
-        return rank_texts(self._column("advertiser", slice(None)))
+        names = self._dictionaries["advertiser"]
+        order = pc.sort_indices(names).to_numpy()
+        ranks = np.empty(len(names), np.int32)
+        ranks[order] = np.arange(len(names))
+        return names.take(order), ranks.take(self._numbers["advertiser"])
 
-    def take(self, rows: Integers, in_place: bool = False) -> "Records":
-        """`in_place` spares a second copy of them all, and leaves this object useless."""
-        numbers = (
-            {name: each[: len(rows)] for name, each in self._numbers.items()} if in_place else _allocate(len(rows))
-        )
-        for name, values in self._numbers.items():
-            if values.dtype == np.bool_ and values.all():
-                numbers[name].fill(True)
-            elif in_place:
-                numbers[name][:] = values.take(rows, axis=0, mode="clip")
-            else:
-                values.take(rows, axis=0, out=numbers[name], mode="clip")  # The default mode copies twice.
-        texts = {name: array.take(rows) for name, array in self._texts.items()}
+    def take(self, rows: Integers, last_use: bool = False) -> "Records":
+        """No row may come twice. For their `last_use`, each column is let go as it is taken, and the next reuses it."""
+        own, own_texts = (self._numbers, self._texts) if last_use else (dict(self._numbers), dict(self._texts))
+        texts = {name: _take_texts(own_texts.pop(name), rows.astype(np.int32)) for name in list(own_texts)}
+        numbers = {name: _take_numbers(own.pop(name), rows) for name in list(own)}
         return Records(numbers, texts, self._dictionaries)
 
     def stored(self, rows: slice) -> pa.Table:
@@ -125,7 +142,7 @@ class Records:
     def columns(self, rows: slice = slice(None)) -> Columns:
         """Some of the records, for the definition."""
         fields = schema.Fields(lambda name: self._column(name, rows))
-        return fields.columns(lambda: self._numbers["time"][rows], self.minute[rows], self.click[rows])
+        return fields.columns(lambda: self.time[rows], self.minute[rows], self.click[rows])
 
     def _column(self, name: str, rows: slice, only_used: bool = False) -> pa.Array:
         """Parquet stores a whole dictionary in every row group, so unless it is small, unused values are dropped."""
@@ -149,14 +166,21 @@ class Records:
         return pa.DictionaryArray.from_arrays(codes, dictionary, safe=False)
 
 
-def _code(coder: _kernels.Coder, text: Text, out: NDArray[np.int32]) -> None:
-    """A value that its batch repeats is looked up once."""
-    if text.codes is None or text.values >= text.records:
-        coder.add(text, out)
-    else:
-        numbers = np.full(text.values + 1, -1, np.int32)  # The last place is for -1, an absent value.
-        coder.add(text._replace(codes=None), numbers[:-1])
-        numbers.take(text.codes, out=out, mode="wrap")
+def _take_numbers(values: NDArray[Any], rows: Integers) -> NDArray[Any]:
+    if values.dtype == np.bool_ and values.all():
+        return np.ones(len(rows), np.bool_)
+    return values.take(rows, axis=0, mode="clip")
+
+
+def _take_texts(array: pa.Array, rows: NDArray[np.int32]) -> pa.Array:
+    """Arrow's `take` waits for each value's cache misses in turn. No row may come twice."""
+    _, bounds, data = array.buffers()
+    offsets, out = np.zeros(len(rows) + 1, np.int32), np.empty(data.size, np.uint8)
+    _kernels.join_texts(Text(data, bounds, array.offset, 1, len(array), rows), offsets[1:], out)
+    valid = schema.validity(offsets[1:] > offsets[:-1]) if array.null_count else None
+    return pa.Array.from_buffers(
+        pa.string(), len(rows), [valid, pa.py_buffer(offsets), pa.py_buffer(out[: offsets[-1]])]
+    )
 
 
 def _allocate(count: int) -> dict[str, NDArray[Any]]:

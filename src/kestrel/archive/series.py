@@ -45,14 +45,15 @@ def distinct(values: Integers) -> Integers:
 
 def sort_order(values: Integers) -> Integers:
     """A stable argsort of non-negative values. Sorting value and index as one word is several times quicker."""
-    index_bits, highest = len(values).bit_length(), int(values.max(initial=0))
+    index_bits, highest = (len(values) - 1).bit_length(), int(values.max(initial=0))
     if highest.bit_length() + index_bits > 63:
         return np.argsort(values, kind="stable")
-    words = np.left_shift(values, index_bits, dtype=np.int64)
-    words |= np.arange(len(values))
+    kind = np.uint32 if highest.bit_length() + index_bits <= 32 else np.int64
+    words = np.left_shift(values, index_bits, dtype=kind, casting="unsafe")
+    words |= np.arange(len(values), dtype=kind)
     words.sort()
     words &= (1 << index_bits) - 1
-    return words
+    return words.astype(np.int64, copy=False)
 
 
 def group_rows(values: Integers) -> Iterator[tuple[int, Integers]]:

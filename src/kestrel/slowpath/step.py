@@ -46,10 +46,11 @@ from kestrel.workers.memory import release_freed_memory
 
 MOST_PACKED_BYTES = 384 * 1024 * 1024
 """A step holds its records in memory, so it stops early after this much of the log."""
-SLICE_BYTES = 512 * 1024
+SLICE_BYTES = 2 * 1024 * 1024
 """A slice of the log stays in the processor's cache while it is packed."""
 FOLD_ROWS = 2**19
-_ORDERED_BITS = 18
+_ORDERED_BITS = 13
+"""With a row's index they fit 32 bits, which sort twice as fast."""
 _USUAL_ROW_BYTES = 200
 MOST_DEFERRED = 500_000
 """Each step that defers writes the last one's deferred records again. Beyond this many, they are held instead."""

@@ -75,12 +75,18 @@ static bool code_all(Coder *self, const Text text, uint32_t *restrict codes) {
 }
 
 static PyObject *coder_add(Coder *self, PyObject *args) {
-    PyObject *source, *output;
-    if (!PyArg_ParseTuple(args, "OO", &source, &output)) return NULL;
+    PyObject *source, *output, *by_value = Py_False;
+    if (!PyArg_ParseTuple(args, "OO|O", &source, &output, &by_value)) return NULL;
     SCOPED_VIEWS(views);
     Text text = view_text(&views, source);
     uint32_t *codes = view_output(&views, output, text.records * sizeof *codes);
-    return !views.failed && code_all(self, text, codes) ? Py_NewRef(Py_None) : NULL;
+    SCOPED_BUFFER numbers = {0}; /* Of the values, each looked up once. The one past the last is absent. */
+    Text values = {text.data, text.bounds, NULL, text.stride, text.values, text.values + 1};
+    if (views.failed) return NULL;
+    if (by_value != Py_True) return code_all(self, text, codes) ? Py_NewRef(Py_None) : NULL;
+    if (!buffer_reserve(&numbers, values.records * 4) || !code_all(self, values, (uint32_t *)numbers.at)) return NULL;
+    for (size_t i = 0; i < text.records; i++) codes[i] = ((uint32_t *)numbers.at)[text_code(&text, i)];
+    Py_RETURN_NONE;
 }
 
 static PyObject *coder_values(Coder *self, PyObject *unused) {

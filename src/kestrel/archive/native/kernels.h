@@ -11,6 +11,7 @@ PyObject *pack_uuids(PyObject *module, PyObject *args);
 PyObject *unpack_uuids(PyObject *module, PyObject *args);
 PyObject *pack_ips(PyObject *module, PyObject *args);
 PyObject *unpack_ips(PyObject *module, PyObject *args);
+PyObject *join_texts(PyObject *module, PyObject *args);
 PyObject *read_struct(PyObject *module, PyObject *args);
 PyObject *read_runs(PyObject *module, PyObject *args);
 PyObject *read_deltas(PyObject *module, PyObject *args);

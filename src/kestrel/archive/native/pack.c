@@ -47,3 +47,21 @@ PyObject *pack_uuids(PyObject *module, PyObject *args) { return pack(&UUID, args
 PyObject *unpack_uuids(PyObject *module, PyObject *args) { return unpack(&UUID, args); }
 PyObject *pack_ips(PyObject *module, PyObject *args) { return pack(&IP, args); }
 PyObject *unpack_ips(PyObject *module, PyObject *args) { return unpack(&IP, args); }
+
+/* (text, ends out, text out). The records may lie anywhere, so their bounds and then their bytes are fetched ahead. */
+PyObject *join_texts(PyObject *module, PyObject *args) {
+    PyObject *source, *bounds, *output;
+    if (!PyArg_ParseTuple(args, "OOO", &source, &bounds, &output)) return NULL;
+    SCOPED_VIEWS(views);
+    const Text text = view_text(&views, source);
+    uint32_t *ends = view_output(&views, bounds, text.records * sizeof *ends);
+    uint8_t *out = view_output(&views, output, text.data.size);
+    for (size_t i = 0, end = 0, last = text.records - 1; !views.failed && i < text.records; i++) {
+        prefetch_at(text.bounds, text_code(&text, Py_MIN(i + 48, last)) * text.stride * sizeof *text.bounds);
+        __builtin_prefetch(text_at(&text, Py_MIN(i + 24, last)).at);
+        Slice value = text_at(&text, i);
+        if (value.size > text.data.size - end) return none_if(false, "the texts have no room");
+        memcpy(out + end, value.at, value.size), ends[i] = (uint32_t)(end += value.size);
+    }
+    return views.failed ? NULL : Py_NewRef(Py_None);
+}
