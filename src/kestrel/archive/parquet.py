@@ -61,7 +61,7 @@ WRITING = {
     "dictionary_pagesize_limit": 2**30,  # Past this a column is stored as text, and a replay must judge every row.
     "max_rows_per_page": 2**20,  # Readers take whole row groups, and would only have to join the pages.
 }
-"""Arrow's options, which name every column's encoding. `pages.py` reads only what these and the older formats' produce."""
+"""Arrow's options, which name every column's encoding. `pages.py` reads only these and the older formats'."""
 
 
 class Group(Struct, frozen=True, array_like=True, gc=False):
