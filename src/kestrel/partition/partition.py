@@ -41,6 +41,9 @@ RECOUNTING = "recounting open windows"
 APPLYING = "applying the log"
 APPLY_BYTES = 512 << 10
 APPLY_SLICE_S = 0.01
+STANDBY_LAG_S, STANDBY_LAG_BYTES = 0.25, 2 << 20
+"""A standby lets this much log gather, since entries folded in a row find the caches warm. It has caught up before a
+silent leader's takeover can begin. See `journal/cold-folds.md`."""
 ONE_FOLLOWER_S = 0.005
 """A check of leadership that one follower has not answered by then goes to the others too."""
 WARM_ON_DEMAND_S = 60.0
@@ -87,6 +90,7 @@ class Partition:
         """Looks up the next entry's ids on the disk. No entry is applied meanwhile."""
         self._recounting: tuple[int, asyncio.Task[None]] | None = None
         self._wanted_warm_until = self._checkpointed = self._stepped = self._shunned_until = self._led_at = 0.0
+        self._fold_due_at, self._fold_due_bytes = 0.0, 0
         self._proposals: dict[int, asyncio.Future[bool]] = {}
         self._changing: Change | None = None
         """The last change of settings that this leader has written. It may not be committed yet."""
@@ -212,7 +216,9 @@ class Partition:
             self._stop_serving()
         if self.log.base > self.state.position:
             self._restart_from_snapshot()
-        behind = self._apply(now.monotonic + APPLY_SLICE_S)
+        behind = not self._folds_later(now) and self._apply(now.monotonic + APPLY_SLICE_S)
+        if behind or self._reading:
+            self._fold_due_at = 0.0
         if self._warming and self._warming.done():
             self._warming = None
         # A fold that is warming up still needs the log that a checkpoint would drop.
@@ -250,6 +256,15 @@ class Partition:
 
     def _applied_own_term(self) -> bool:
         return self.state.position >= self.replica.route.start
+
+    def _folds_later(self, now: Now) -> bool:
+        replica, size = self.replica, self.log.unarchived_bytes
+        if replica.leader or not self.state.folding or self.state.position >= replica.commit:
+            return False
+        if now.monotonic < self._fold_due_at and size < self._fold_due_bytes and replica.is_steady(now):
+            return True
+        self._fold_due_at, self._fold_due_bytes = now.monotonic + STANDBY_LAG_S, size + STANDBY_LAG_BYTES
+        return False
 
     def _apply(self, deadline: float) -> bool:
         commit = self.replica.commit
