@@ -13,6 +13,7 @@ from kestrel.serving import direct, publish, source
 from kestrel.serving.messages import Fetches
 from kestrel.serving.reads import Reads
 from kestrel.settings import MINUTE_MS
+from tests.serving.sessions import Sessions, as_call
 from tests.serving.world import START, World
 
 
@@ -34,13 +35,14 @@ class Reader:
         return [json.loads(each.partition(b"data: ")[2]) for each in self.received.split(b"\n\n")[:-1]]
 
 
-class Site(Reader):
+class Site(Reader, Sessions):
     """Stands for a serving process's surroundings, and for the node that leads. All its partitions share one state."""
 
     name, closed = "leader", ""
 
     def __init__(self, world: World) -> None:
-        super().__init__()
+        Reader.__init__(self)
+        Sessions.__init__(self)
         self.world, self.state, self.fold = world, world.state, world.fold
         self.view, self.files = SimpleNamespace(settings=world.settings, routes={}), SimpleNamespace(store=world.store)
         self.leaders = self.network = self.workers = self
@@ -53,11 +55,14 @@ class Site(Reader):
         self.reads = Reads(self, 2**28)
 
     timeline = property(lambda self: self.state.timeline)
-    doubt = prepare = listen = lambda *_: None
+    doubt = prepare = lambda *_: None
     turn = turn_in_group = lambda *_: nullcontext()
 
     def handle(self, kind: type, handler: Any, **_: Any) -> None:
         self.handlers[kind] = handler
+
+    def converse(self, kind: type, take: Any) -> None:
+        self.handlers[kind] = as_call(take)
 
     def spawn(self, work: Any) -> Any:
         self.tasks.append(asyncio.create_task(work))

@@ -14,9 +14,10 @@ from kestrel.errors import KestrelError
 from kestrel.http.messages import Request
 from kestrel.names import partition_of
 from kestrel.serving import publish, source
-from kestrel.serving.messages import Fetched, Update
+from kestrel.serving.messages import Fetched, Fetches, Update
 from kestrel.serving.reads import COUNTS, STREAM, Reads
 from kestrel.times import parse_minute, parse_time
+from tests.serving.sessions import Sessions, as_call
 from tests.simulator.clients import ADVERTISERS, HISTORY_MINUTES, Reader
 from tests.simulator.oracle import SLACK_MS, require
 from tests.simulator.process import Background, Process, call
@@ -29,10 +30,11 @@ class Poll(SimpleNamespace):
     pass
 
 
-class ServingProcess:
+class ServingProcess(Sessions):
     """It shares its node's fate and network, and may also die alone."""
 
     def __init__(self, node):
+        super().__init__()
         self.node, self.view, self.network = node, node.view, self
         self.handle = node.network.handle
         self.tasks = {}
@@ -43,7 +45,7 @@ class ServingProcess:
 
     async def call(self, node, request, reply_type, timeout, bulk=False):
         reply = await self.node.network.call(node, request, reply_type, timeout)
-        return msgpack.decode(msgpack.encode(reply), type=reply_type) if reply_type in (Update, Fetched) else reply
+        return msgpack.decode(msgpack.encode(reply), type=reply_type) if reply_type in (Update, list[Fetched]) else reply
 
     def spawn(self, work):
         task = self.node.spawn(work)
@@ -85,6 +87,7 @@ def installed():
         start(node, world, name)
         source.install(node)
         publish.install(node)
+        node.network.handlers[Fetches] = as_call(node.network.handlers[Fetches])
         node.serving = ServingProcess(node)
 
     with contextlib.ExitStack() as stack:

@@ -39,10 +39,10 @@ def a_cached_window_that_outlives_an_epoch():
 
 
 def an_answer_from_a_deposed_leaders_feed():
-    async def unchecked(_, numbers):
-        return numbers
+    async def unchecked(*_):
+        return True
 
-    return patch.object(publish, "_confirm", unchecked)
+    return patch.object(publish, "_still_leads", unchecked)
 
 
 BUGS = [

@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import filterfalse
-from operator import itemgetter
+from operator import add
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
@@ -104,14 +104,13 @@ class Cache:
         self._views: dict[Subject, View] = {}
         self._selections: dict[str, list[View]] = {}
         self._advertisers: list[str] | None = None
-        self._openings: dict[int, bytes] = {}
-        self._amended_openings: dict[tuple[int, int, int], bytes] = {}
+        self._closed_openings: dict[int, bytes] = {}
 
     def _move_to(self, mark: Watermark, sent: float) -> None:
         self.mark, self.moment = mark, Moment(mark, sent)
         self.outline.position, self.outline.time = mark.position, mark.time
         self.open_version = b'"closed":false,"version":%d' % mark.position
-        self._templates: dict[Sequence[int], bytes] = {}
+        self._open_openings: dict[int, bytes] = {}
 
     def __iter__(self) -> Iterator[View]:
         return iter(self._views.values())
@@ -143,10 +142,8 @@ class Cache:
         effects, before, was = Effects(self.moment), self.outline, self.mark
         self.outline = update.outline or before
         self._move_to(update.watermark, sent)
-        closed_until = self.outline.closed_until
-        self._openings = {minute: text for minute, text in self._openings.items() if minute < closed_until}
-        if update.outline is not None or len(self._openings) + len(self._amended_openings) > _OPENINGS:
-            self._openings, self._amended_openings = {}, {}
+        if update.outline is not None or len(self._closed_openings) > _OPENINGS:
+            self._closed_openings = {}
         self._begin_minutes(was.time)
         if update.outline is not None:
             self._relabelled_at = self.mark.position
@@ -167,36 +164,40 @@ class Cache:
             self.view(subject).large = True
         for minute, subjects, windows in update.windows:
             self.held_until = max(self.held_until, minute + 1)
-            for view, campaigns in zip(map(self.view, subjects), windows, strict=True):
-                view.counts[minute] = campaigns
+            for subject, campaigns in zip(subjects, windows, strict=True):
+                (self._views.get(subject) or self.view(subject)).counts[minute] = campaigns
             self.added_bytes += sum(map(len, windows))
         return effects
 
     def install(self, view: View, start: int, windows: list[Exact], unchanged: Collection[int]) -> None:
-        for minute, window in enumerate(windows, start):
-            if minute in unchanged:
-                view.counts[minute], view.answer = window.campaigns, None
-                view.large = view.large or len(window.campaigns) > LARGE_BYTES
-                self.added_bytes += len(window.campaigns) + _WINDOW_BYTES
-                if window.version:
-                    view.amendments[minute] = window
+        counts = {minute: window.campaigns for minute, window in enumerate(windows, start) if minute in unchanged}
+        view.amendments |= {
+            minute: each for minute, each in enumerate(windows, start) if each.version and minute in counts
+        }
+        view.counts |= counts
+        view.answer, view.large = None, view.large or max(map(len, counts.values()), default=0) > LARGE_BYTES
+        self.added_bytes += sum(map(len, counts.values())) + _WINDOW_BYTES * len(counts)
 
-    def opening(self, view: View, minute: int) -> bytes:
-        """A window's JSON up to the value of `campaigns`."""
-        if (amendment := view.amendments.get(minute)) is None:
-            return self._opening(minute)
-        if (opening := self._amended_openings.get(key := (minute, amendment.version, amendment.through))) is None:
-            opening = self._amended_openings[key] = label_minute(self.outline, minute, amendment).opening()
-        return opening
+    def opening(self, minute: int) -> bytes:
+        """A window's JSON up to the value of `campaigns`, unless its advertiser has been amended there."""
+        known = self._closed_openings if minute < self.outline.closed_until else self._open_openings
+        return known.get(minute) or known.setdefault(minute, label_minute(self.outline, minute).opening())
+
+    def openings(self, view: View, minutes: Iterable[int]) -> list[bytes]:
+        closed, amendments = self._closed_openings, view.amendments
+        return [
+            label_minute(self.outline, minute, amendments[minute]).opening()
+            if minute in amendments
+            else closed.get(minute) or self.opening(minute)
+            for minute in minutes
+        ]
 
     def render(self, view: View, minutes: Sequence[int]) -> bytes:
         """The windows as JSON, without brackets. Raises `KeyError` if one is unknown."""
-        campaigns = itemgetter(*minutes)(view.counts) if minutes else ()
-        if view.amendments and not view.amendments.keys().isdisjoint(minutes):
-            template = b"%b},".join([self.opening(view, minute) for minute in minutes]) + b"%b}"
-        elif not (template := self._templates.get(minutes, b"")):
-            template = self._templates[minutes] = b",".join([self._opening(minute) + b"%b}" for minute in minutes])
-        return template % campaigns
+        if len(minutes) == 1 and not view.amendments:  # Nearly every update of a stream.
+            return b"%b%b}" % (self.opening(minutes[0]), view.counts[minutes[0]])
+        campaigns = [*map(view.counts.__getitem__, minutes)]
+        return b"},".join(map(add, self.openings(view, minutes), campaigns)) + b"}"
 
     def answer(self, view: View, minutes: range) -> Rendered:
         """`render` for a poll, which is likely to be repeated."""
@@ -243,11 +244,6 @@ class Cache:
             view.forget([minute for minute in view.counts if minute < kept and minute not in owed])
         return view.size
 
-    def _opening(self, minute: int) -> bytes:
-        if (opening := self._openings.get(minute)) is None:
-            opening = self._openings[minute] = label_minute(self.outline, minute).opening()
-        return opening
-
     def _drop(self, minutes: range) -> None:
         for view in self:
             view.drop(minutes)
@@ -288,7 +284,8 @@ class Cache:
             self._drop(range(END_OF_TIME))
         elif before.switched != now.switched:
             self._drop(range(now.exact_until))
-        effects.relabelled.append(range(before.closed_until, now.closed_until))
+        if before.closed_until < now.closed_until:
+            effects.relabelled.append(range(before.closed_until, now.closed_until))
         for span in now.spans:
             if span.version > since:
                 added = span.cause == "amendment"

@@ -29,10 +29,10 @@ from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.held import HeldAnswers
 from kestrel.serving.host import Host
 from kestrel.serving.render import Exact, json_windows
-from kestrel.serving.stream import LAST_HOUR
+from kestrel.serving.stream import first_minute
 from kestrel.serving.tops import ChooseTop, Chosen
 from kestrel.serving.windows import Capture, Query, Top, assemble, capture, provisional_cells, provisional_minutes
-from kestrel.settings import END_OF_TIME, MINUTE_MS
+from kestrel.settings import END_OF_TIME
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
@@ -82,8 +82,8 @@ class DirectReads:
 
     async def choose_top(self, request: ChooseTop) -> Chosen:
         timeline = (await source.partition_for(self._node, request, END_OF_TIME)).timeline
-        start = timeline.time // MINUTE_MS - 60 if request.start == LAST_HOUR else request.start
-        start, end = max(start, timeline.floor), timeline.settings.first_unreached(timeline.time)
+        start = max(first_minute(request.start, timeline.floor, timeline.time), timeline.floor)
+        end = timeline.settings.first_unreached(timeline.time)
         query = Query(request.advertiser, request.campaign, [start, max(start + 1, end)], True, Top(request.count))
         counts = await self.read(ReadCounts(query, False, partition=request.partition, at_least=request.at_least))
         rest = [self._held.take(counts.rest.ticket) for _ in range(counts.rest.pieces)] if counts.rest else []

@@ -19,7 +19,6 @@ from kestrel.http.tokens import Token
 from kestrel.serving.admission import LONG_READ
 from kestrel.serving.poll import Poll, Question
 from kestrel.serving.reads import COUNTS, STREAM, Reads
-from kestrel.serving.rounds import CROWD
 from kestrel.serving.source import parse_cursor
 
 POLLS, STREAMS = f"GET {COUNTS}?".encode(), f"GET {STREAM}".encode()
@@ -79,10 +78,10 @@ class KnownPolls:
         self._arrived += self.batch.read_polls(self.find, _READ_BYTES)
 
     def _before_round(self, now: float) -> bool:
-        """A crowd is read once in each tick, and its sockets no longer wake the process."""
+        """A crowd is read once in each round, and its sockets no longer wake the process."""
         self._read()
         arrived, self._arrived = self._arrived, 0
-        self._watch(arrived < (CROWD if self._watching else 1))
+        self._watch(arrived < (2 if self._watching else 1))
         return not self._watching
 
     def _watch(self, watching: bool) -> None:

@@ -65,7 +65,7 @@ class Gap(Struct, frozen=True, array_like=True, gc=False):
     start: int
 
 
-class Fetch(Read, frozen=True):
+class Fetch(Read, frozen=True, omit_defaults=True):
     """Reads the change feed. It is answered from memory."""
 
     since: int
@@ -83,9 +83,9 @@ class Fetch(Read, frozen=True):
 
 
 class Fetches(Struct, frozen=True):
-    """One round's, for the partitions that one node leads."""
+    """One round's, for the partitions that one node leads. Each is answered by a `Fetched` with its number."""
 
-    fetches: list[Fetch]
+    fetches: dict[int, Fetch]
     on_tick: bool = False
     """Other busy processes are fetching at this moment too."""
 
@@ -94,7 +94,7 @@ class Refusal(Struct, frozen=True):
     reason: str
 
 
-class Update(Struct, frozen=True):
+class Update(Struct, frozen=True, array_like=True):
     watermark: Watermark
     outline: Timeline | None
     """What labels the windows, if more than its position and time has changed."""
@@ -117,9 +117,10 @@ class Update(Struct, frozen=True):
     """It stands in for a leader, and can't say that it is current."""
 
 
-class Fetched(Struct, frozen=True):
-    updates: list[Update | None]
-    """None where the node can't answer as the leader just now."""
+class Fetched(Struct, frozen=True, array_like=True):
+    number: int
+    outcome: Update | str | None
+    """Or why it is refused, or None if the node can't answer as the leader just now."""
 
 
 class Load(Read, frozen=True):

@@ -77,7 +77,7 @@ class Poll:
         question.cost = 1 + windows.size // UNIT_BYTES
         lines, fields = b"ETag: W/%b\r\nVary: Accept-Encoding\r\n" % windows.tag, moment.fields(time.monotonic())
         if windows.tag in question.known_tags and not moment.stale:
-            self.respond(Response(status=304, lines=lines + moment.lines))
+            self.respond(Response(status=304, lines=lines + moment.lines()))
         elif question.gzip and _PLAIN_BYTES < windows.size <= KEPT_ANSWER_BYTES:
             body = windows.gzip(view.opening + fields, cache.open_version, b"]}")
             self.respond(Response(body, lines=lines + b"Content-Encoding: gzip\r\n"))

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
+import logging
 from collections import defaultdict
 from collections.abc import Iterable
 from functools import cache, partial
@@ -15,8 +15,9 @@ from kestrel import limits
 from kestrel.archive.query import CountsReader, TooMany
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
-from kestrel.errors import NotLeader
+from kestrel.errors import KestrelError, NotLeader
 from kestrel.fastpath.state import State
+from kestrel.net.session import Session
 from kestrel.serving import source, top
 from kestrel.serving.answers import SHORTEST_ROW_BYTES, SMALL_ROWS, read_marks, scan_counts
 from kestrel.serving.direct import TOPS
@@ -53,6 +54,8 @@ from kestrel.workers.pool import Lane
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
 
+logger = logging.getLogger(__name__)
+
 REPLY_BYTES = 2 * limits.MIB
 """A reply takes no further subject past this, which bounds its memory and the time that the loop spends on it."""
 LARGE_REPLY_BYTES = 8 * limits.MIB
@@ -60,62 +63,60 @@ LARGE_REPLY_BYTES = 8 * limits.MIB
 _LARGE_ROWS = LARGE_BYTES // SHORTEST_ROW_BYTES
 _GATHER_S = 0.003
 """The fetches of one tick wait this long for each other, and then share one round of heartbeats."""
-_STRAGGLER_S = 0.05
-"""How long a reply waits for its other partitions, once one has confirmed its leadership."""
 _AT_ONCE = 128
 _CROWD = 8
 """A load for this many streams starts their own worker. Until then they share the one for queries."""
 
 
 def install(node: Host) -> None:
-    node.network.handle(Fetches, partial(_fetch_all, node, []))
+    node.network.converse(Fetches, _Publisher(node).take)
     node.network.handle(Fetch, partial(_stand_in, node))
     node.network.handle(Load, partial(_load, node))
 
 
-async def _fetch_all(node: Host, gathering: list[asyncio.Event], request: Fetches) -> Fetched:
-    source.check_open(node)
-    if (checked := {fetch.partition for fetch in request.fetches if fetch.confirm}) and request.on_tick:
-        if not gathering:
-            gathering.append(asyncio.Event())
-            asyncio.get_running_loop().call_later(_GATHER_S, lambda: gathering.pop().set())
-        await gathering[0].wait()
-    confirmed = await _confirm(node, checked)
-    updates: list[Update | None] = []
-    for fetch in request.fetches:
-        if updates:
-            await asyncio.sleep(0)
-        updates.append(None)
-        if fetch.partition in confirmed or not fetch.confirm:
-            with contextlib.suppress(NotLeader):
-                updates[-1] = _read(partition := node.leading(fetch.partition), fetch, fetch.confirm)
-                if (replay := partition.timeline.replay) and replay.governs is not None and not fetch.confirm:
-                    node.workers.prepare("stream")  # So that polls don't wait behind the streams' loads at its switch.
-    return Fetched(updates)
+class _Publisher:
+    """Fetches that reach a partition together share one task, and one check of its leadership."""
 
+    def __init__(self, node: Host) -> None:
+        self._node = node
+        self._waiting: dict[tuple[int, bool], list[tuple[Session, int, Fetch]]] = {}
 
-async def _confirm(node: Host, numbers: set[int]) -> set[int]:
-    """Those of the partitions that this node still leads. One without a quorum must not hold up the others."""
+    def take(self, session: Session, request: Fetches) -> None:
+        for number, fetch in request.fetches.items():
+            if (key := (fetch.partition, fetch.confirm)) not in self._waiting:
+                self._waiting[key] = []
+                self._node.spawn(self._answer_all(*key, request.on_tick))
+            self._waiting[key].append((session, number, fetch))
 
-    async def check(number: int) -> set[int]:
+    async def _answer_all(self, partition: int, confirm: bool, on_tick: bool) -> None:
+        if confirm and on_tick:
+            await asyncio.sleep(_GATHER_S)
+        waiting = self._waiting.pop((partition, confirm))
+        may_answer = not confirm or await _still_leads(self._node, partition)
+        for session, number, fetch in waiting:
+            outcome = self._node.closed or (self._answer(fetch) if may_answer else None)
+            session.send(Fetched(number, outcome))
+            if isinstance(outcome, Update) and outcome.windows and len(waiting) > 1:
+                await asyncio.sleep(0)
+
+    def _answer(self, fetch: Fetch) -> Update | None:
         try:
-            await source.confirmed(node, number)
-        except NotLeader:
-            return set()
-        return {number}
+            partition = self._node.leading(fetch.partition)
+            if (replay := partition.timeline.replay) and replay.governs is not None and not fetch.confirm:
+                self._node.workers.prepare("stream")  # So that polls don't wait behind streams' loads at its switch.
+            return _read(partition, fetch, fetch.confirm)
+        except Exception as error:  # No request may stop a node.
+            if not isinstance(error, KestrelError):
+                logger.exception("reading the change feed of partition %d failed", fetch.partition)
+            return None
 
-    if len(numbers) <= 1:
-        return await check(*numbers) if numbers else numbers
-    checks = [asyncio.create_task(check(number)) for number in sorted(numbers)]
+
+async def _still_leads(node: Host, partition: int) -> bool:
     try:
-        for first in asyncio.as_completed(checks):
-            if await first:
-                break
-        done, _ = await asyncio.wait(checks, timeout=_STRAGGLER_S)
-        return {number for each in done for number in each.result()}
-    finally:
-        for each in checks:
-            each.cancel()
+        await source.confirmed(node, partition)
+    except NotLeader:
+        return False
+    return True
 
 
 async def _stand_in(node: Host, fetch: Fetch) -> Update:

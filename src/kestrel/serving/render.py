@@ -125,9 +125,14 @@ class Moment:
     def __init__(self, mark: Watermark, began: float) -> None:
         self.mark, self._began = mark, began
         self.event = b"id: %d\ndata: " % mark.position
-        self.lines = b"Kestrel-Cursor: %d\r\nKestrel-As-Of: %b\r\n" % (mark.position, format_time(mark.time).encode())
-        """The snapshot as headers, for an answer without a body."""
         self._fields, self.stale, self._valid_until = b"", False, float("-inf")
+
+    def lines(self) -> bytes:
+        """The snapshot as headers, for an answer without a body."""
+        return b"Kestrel-Cursor: %d\r\nKestrel-As-Of: %b\r\n" % (
+            self.mark.position,
+            format_time(self.mark.time).encode(),
+        )
 
     def fields(self, now: float) -> bytes:
         """Read the clock for each answer, just before writing it: the process may be paused between any two."""

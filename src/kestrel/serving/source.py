@@ -30,7 +30,8 @@ AUDIT_TIMEOUT_S = 6 * 3600.0
 
 PATIENCE_S = 3.0
 """How long a read waits for a takeover, and for a replica."""
-_CHECK_EVERY_S = 0.25
+DOUBT_S = 0.25
+"""A leader that has not answered for this long is checked, and again as often."""
 _CONFIRM_TIMEOUT_S = 0.4
 _checks: dict[Hashable, asyncio.Task[bool]] = {}
 """The checks of leaders that are under way."""
@@ -180,7 +181,7 @@ async def _hedged(call: Awaitable[T], instead: Callable[[], Coroutine[Any, Any, 
             if not ended:
                 deadline.reschedule(0)
 
-    timer = loop.call_later(_CHECK_EVERY_S, start)
+    timer = loop.call_later(DOUBT_S, start)
     try:
         async with asyncio.timeout(None) as deadline:
             return await call
@@ -241,4 +242,4 @@ async def _until_leaderless(node: Asker, partition: int, patience: float) -> Non
                     _checks.get(key) or _checks.setdefault(key, asyncio.create_task(check()))
                 ):
                     pass
-            await asyncio.sleep(_CHECK_EVERY_S)
+            await asyncio.sleep(DOUBT_S)

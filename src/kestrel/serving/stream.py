@@ -6,7 +6,7 @@ import asyncio
 import time
 from collections.abc import Callable
 from functools import lru_cache
-from itertools import compress
+from itertools import chain, compress, repeat
 from operator import ne
 
 from kestrel import limits
@@ -34,6 +34,10 @@ _CAMPAIGNS = b'"campaigns":'
 _BETWEEN = b'},"'
 _LOOKS_BETWEEN = b'},":{'
 """Only a campaign's name that ends in `},` can hold the text that separates two."""
+
+
+def first_minute(start: int, floor: int, log_time: int) -> int:
+    return max(floor, log_time // MINUTE_MS - 60) if start == LAST_HOUR else start
 
 
 class Stream(Feed):
@@ -73,8 +77,7 @@ class Stream(Feed):
         """Raises unless the cache's position can be this stream's first."""
         mark = cache.mark
         source.check_cursor(partition, self.after, mark)
-        if self.start == LAST_HOUR:
-            self.start = max(mark.floor, mark.time // MINUTE_MS - 60)
+        self.start = first_minute(self.start, mark.floor, mark.time)
         check_kept(mark.floor, self.start)
         if present_end(mark.time) - self.start > limits.WINDOWS_IN_ANSWER:
             raise Invalid(
@@ -120,16 +123,24 @@ class Stream(Feed):
         if not self.attached:
             if not self.ready.done():
                 self.ready.set_result(None)
-            return sum(_WINDOW_BYTES + len(counts[minute]) for minute in ready)
-        present, pieces = present_end(cache.mark.time), list[bytes]()
-        for minute in sorted(ready):
-            if minute < present or counts[minute] != EMPTY:
-                pieces += b"},", *self._window(cache, minute)
+            return _WINDOW_BYTES * len(ready) + sum(map(len, map(counts.__getitem__, ready)))
+        present = present_end(cache.mark.time)
+        minutes = [minute for minute in sorted(ready) if minute < present or counts[minute] != EMPTY]
         self.owed, self.lacking, self.plain = self.owed - ready, set(), self._shown is None
-        if not pieces and self.started:
+        if not minutes and self.started:
             return 0
+        openings, texts = cache.openings(self.view, minutes), [*map(counts.__getitem__, minutes)]
+        if (shown := self._shown) is not None:
+            for index, minute in enumerate(minutes):
+                before = shown.pop(minute, None)
+                if minute >= cache.mark.exact_until:
+                    shown[minute] = texts[index]
+                if before is not None and (changed := difference(before, texts[index])) is not None:
+                    openings[index] = b'%b"delta":true,%b' % (openings[index].removesuffix(_CAMPAIGNS), _CAMPAIGNS)
+                    texts[index] = changed
+        pieces = [*chain.from_iterable(zip(openings, texts, repeat(b"},")))]
         self.started, self.sent_bytes = True, sum(map(len, pieces))
-        self._send(cache.moment, [*pieces[1:], b"}"] if pieces else [])
+        self._send(cache.moment, [*pieces[:-1], b"}"] if pieces else [])
         return self.sent_bytes
 
     def beat(self, current: Moment) -> None:
@@ -156,17 +167,6 @@ class Stream(Feed):
         self.sent_at = now = time.monotonic()
         pieces = [moment.event, self.view.opening, moment.fields(now), *windows, MESSAGE_END]
         self.send_pieces(pieces) if self.sent_bytes > LARGE_BYTES and windows else self.send(b"".join(pieces))
-
-    def _window(self, cache: Cache, minute: int) -> tuple[bytes, bytes]:
-        """Its JSON up to the value of `campaigns`, and from there to its last brace."""
-        opening, campaigns = cache.opening(self.view, minute), self.view.counts[minute]
-        if (shown := self._shown) is not None:
-            before = shown.pop(minute, None)
-            if minute >= cache.mark.exact_until:
-                shown[minute] = campaigns
-            if before is not None and (changed := difference(before, campaigns)) is not None:
-                return b'%b"delta":true,%b' % (opening.removesuffix(_CAMPAIGNS), _CAMPAIGNS), changed
-        return opening, campaigns
 
 
 @lru_cache(maxsize=64)

@@ -31,7 +31,7 @@ from kestrel.serving.messages import (
     selection_of,
 )
 from kestrel.serving.render import MESSAGE_END
-from kestrel.serving.stream import HEARTBEAT_S, Stream, difference
+from kestrel.serving.stream import HEARTBEAT_S, Stream, difference, first_minute
 from kestrel.settings import END_OF_TIME
 
 Pool = dict[Stream, None]
@@ -43,6 +43,8 @@ TURN_BYTES = 2 * limits.MIB
 """A channel writes about this much in large messages, and then lets the loop turn."""
 UNSENT_BYTES = 128 * limits.MIB
 """No more large messages are begun for a subject while its readers have this much left to read."""
+_FEW = 128
+"""Every fetch updates all streams. New ones cause one only if the others outnumber them by less than this."""
 _STALLED_S = 1.0
 _SWITCH_S = 3.0
 """A switch reaches a crowd of streams over about this long, so that live counts keep their pace."""
@@ -62,7 +64,7 @@ class StreamChannel(Channel):
         self._redirected: dict[Stream, View] = {}
         self._followed: tuple[Interest, dict[View, None]] | None = None
         """What each update asks for: the small subjects, and the large ones."""
-        self._updates_due = self._updates_asked = self._updates_done = 0
+        self._is_due = False
         self._beat_at = 0.0
         # Apart, so that neither a crowd of new readers nor a replay's switch can delay a reader who lacks events.
         self._for_new, self._for_events = self._loader(True, 2000), self._loader(True, 2000)
@@ -81,7 +83,8 @@ class StreamChannel(Channel):
         self.streams_of[selection_of(stream.subject).advertiser] += 1
         stream.on_close, stream.on_attach = partial(self._remove, stream), partial(self._deliver, [stream])
         stream.sent_at, self._joining[stream] = time.monotonic(), False
-        self._wake()
+        if self.waiting:
+            self._wake()
 
     def redirect(self, stream: Stream, subject: Subject) -> None:
         """Gives an open stream another top. It goes on with the old one until the exact windows have been read."""
@@ -105,12 +108,13 @@ class StreamChannel(Channel):
 
     @property
     def waiting(self) -> int:
-        return len(self._joining) + len(self._owing) * self._behind
+        joining = len(self._joining)
+        return (joining if len(self._streams) < _FEW + joining else 0) + self._is_due
 
     def request(self) -> Fetch | None:
-        if not (self._joining or (self._streams and (self._updates_due > self._updates_done or self._behind))):
+        if not (self.streams and (self.waiting or self._behind)):
             return None
-        self._joining = dict.fromkeys(self._joining, True)
+        self._joining, self._is_due, self._behind = dict.fromkeys(self._joining, True), False, True
         if not self._streams:
             self._cache = None  # So that a replica that is behind it can stand in.
         if (cache := self._cache) is None:
@@ -119,26 +123,23 @@ class StreamChannel(Channel):
             views = {stream.view: None for stream in self._streams}
             small = interest_in(0, END_OF_TIME, [view.subject for view in views if not view.large])
             self._followed = small, {view: None for view in views if view.large}
-        (interest, large), updating, now = self._followed, self._updates_due > self._updates_done, time.monotonic()
-        self._updates_asked = self._updates_due
-        provisional = range(cache.mark.exact_until, cache.outline.settings.first_unreached(cache.mark.time))
-        wanted: dict[View, set[int]] = {view: set() for view in large if updating}
+        (interest, large), mark, now = self._followed, cache.mark, time.monotonic()
+        provisional = range(mark.exact_until, cache.outline.settings.first_unreached(mark.time))
+        wanted: dict[View, set[int]] = {view: set() for view in large}
         for stream in self._owing:
-            if not stream.started or (updating and not stream.congested):
+            if not stream.congested:
                 wanted.setdefault(stream.view, set()).update(filter(provisional.__contains__, stream.owed))
-        fetch = Fetch(
-            cache.mark.position,
-            cache.outline.closed_until,
-            bool(self._joining),
-            cache.advertisers(),
-            interests=[interest] if updating else [],
-            partition=self.partition,
-        )
+        for stream in self._joining:  # Their first windows come with the leader's confirmation.
+            start = max(first_minute(stream.start, mark.floor, mark.time), provisional.start)
+            if not (view := cache.view(stream.subject)).large:
+                wanted.setdefault(view, set()).update(range(start, provisional.stop)[-limits.WINDOWS_IN_ANSWER :])
+        known = mark.position, cache.outline.closed_until
+        fetch = Fetch(*known, bool(self._joining), cache.advertisers(), interests=[interest], partition=self.partition)
         for view in sorted(wanted, key=lambda view: view.due):
-            unknown = view.unknown(wanted[view])
+            unknown = sorted(view.unknown(wanted[view]))
             if view.due <= now and (unknown or (view.large and not all(each.congested for each in view.streams))):
-                gap = Gap(view.subject, sorted(unknown), min(stream.start for stream in view.streams))
-                (fetch.large if view.large else fetch.gaps).append(gap)
+                start = min((stream.start for stream in view.streams), default=min(wanted[view], default=0))
+                (fetch.large if view.large else fetch.gaps).append(Gap(view.subject, unknown, start))
         return fetch
 
     def end_all(self, error: KestrelError) -> None:
@@ -174,16 +175,14 @@ class StreamChannel(Channel):
             self._owing |= {stream: None for stream in self._streams if stream.owed}
         for minutes, view in effects.amended:
             self._note(view.streams, minutes, effects)
-        self._pass_on(effects, cache, bool(fetch.interests) and not effects.relabelled)
+        self._pass_on(effects, cache)
         for stream, is_confirmed in list(self._joining.items()):
             if is_confirmed and (stream.after is not None or not update.by_replica):
                 del self._joining[stream]
                 if self._check(stream, partial(stream.begin, self.partition, cache)):
                     self._streams[stream] = self._owing[stream] = self._followed = None
-        self._deliver(list(self._owing) if fetch.interests else [each for each in self._owing if not each.started])
-        if fetch.interests and update.changed is not None and not update.full:
-            self._updates_done = self._updates_asked
-        self._behind |= bool(self._streams) and self._updates_due > self._updates_done and not update.by_replica
+        self._deliver(list(self._owing))
+        self._behind |= bool(self._streams) and (update.changed is None or update.full) and not update.by_replica
 
     def _check(self, stream: Stream, check: Callable[[], None]) -> bool:
         try:
@@ -201,24 +200,27 @@ class StreamChannel(Channel):
             for stream in list(cache.view(subject).streams):
                 stream.fail(Invalid(refusal.reason))
 
-    def _pass_on(self, effects: Effects, cache: Cache, sends: bool) -> None:
-        """Writes each subject's changed windows to its plain streams. The others note them."""
-        moment, present, clock = cache.moment, present_end(cache.mark.time), time.monotonic
+    def _pass_on(self, effects: Effects, cache: Cache) -> None:
+        """Writes each subject's changed windows to its plain streams. The others note them.
+
+        The writes come last and back to back, since each pushes the interpreter out of the processor's caches.
+        """
+        end, due = 0 if effects.relabelled else present_end(cache.mark.time), []
         for view, minutes in effects.counted.items():
             try:
-                windows = cache.render(view, minutes) if sends and minutes[-1] < present and not view.large else b""
+                windows = cache.render(view, minutes) if minutes[-1] < end and not view.large else b""
             except KeyError:
                 windows = b""
-            fields = message = b""
             for stream in view.streams:
                 if windows and stream.plain and stream.start <= minutes[0] and not stream.congested:
-                    stream.sent_at = now = clock()
-                    if fields is not (fields := moment.fields(now)):
-                        message = b"".join((moment.event, view.opening, fields, windows, MESSAGE_END))
-                    stream.send(message)
+                    due.append((stream, view.opening, windows))
                 else:
                     for minute in minutes:
                         self._note((stream,), range(minute, minute + 1), effects)
+        event, fields, clock = cache.moment.event, cache.moment.fields, time.monotonic
+        for stream, opening, windows in due:
+            stream.sent_at = now = clock()
+            stream.send(b"".join((event, opening, fields(now), windows, MESSAGE_END)))
 
     def _note(self, streams: Iterable[Stream], minutes: range, effects: Effects) -> None:
         for stream in streams:
@@ -288,7 +290,7 @@ class StreamChannel(Channel):
                     stream.fail(error)
 
     def _review(self, now: float, update: bool) -> bool:
-        self._updates_due += update and bool(self._streams)
+        self._is_due = bool(self._streams) and (self._is_due or update)
         for stream in self._unstarted() if self._is_unanswered_for(_STALLED_S, now) else ():
             if now > stream.sent_at + source.PATIENCE_S * (1 if stream.after is None else 2):
                 stream.fail(source.unanswered(self.partition, stream.after))
