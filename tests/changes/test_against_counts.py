@@ -15,11 +15,11 @@ from kestrel.counting.rules import Definition
 from kestrel.counting.text import Text
 from kestrel.counting.versions import version
 from kestrel.errors import Invalid
-from kestrel.serving.answers import read_windows
-from kestrel.serving.windows import Query, capture, outline
+from kestrel.serving.windows import Query, outline
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.timeline.records import Emptied, Expire
 from kestrel.times import format_minute, parse_minute
+from tests.serving.answering import small_answer
 from tests.slowpath.traffic import ADVERTISERS, RULE_SETS, Traffic
 from tests.slowpath.world import MIDNIGHT, SETTINGS, World, event
 
@@ -75,8 +75,8 @@ class Follower:
         starts = {minute for minute in starts if start <= minute <= timeline.exact_until - scope.step}
         edges = sorted({*starts, *(minute + scope.step for minute in starts)})
         for advertiser in {each["advertiser"] for _, each in self.world.log} if edges else ():
-            captured = capture(timeline, None, Query(advertiser, None, edges, rollup=scope.step > 1))
-            for window in (json.loads(each.json()) for each in read_windows(self.world.store, captured)[0]):
+            query = Query(advertiser, None, edges, rollup=scope.step > 1)
+            for window in json.loads(b"[%b]" % small_answer(self.world.store, timeline, None, query)[0]):
                 if window["campaigns"]:
                     found[advertiser, window["start"]] = {"advertiser": advertiser, **window}
         return found

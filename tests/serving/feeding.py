@@ -5,13 +5,25 @@ from typing import Any
 
 import msgspec
 
+from kestrel.serving import exact as reading
 from kestrel.serving import publish
 from kestrel.serving.cache import Cache, View
-from kestrel.serving.messages import Fetch, Gap, Interest, Load, Subject, Update
+from kestrel.serving.messages import Fetch, Gap, Interest, Subject, Update
 from kestrel.serving.render import Watermark
 from kestrel.serving.stream import Stream
+from kestrel.serving.windows import visible_blocks
 from kestrel.settings import END_OF_TIME
 from tests.serving.world import World
+
+
+def read_ranges(world: World, ranges: list[tuple[Subject, int, int]]) -> list[Any]:
+    sources = {
+        (start, end): reading.source_of(
+            world.timeline, visible_blocks(world.timeline, start, end), range(start, end + 1)
+        )
+        for _, start, end in ranges
+    }
+    return reading.decode_outcomes(reading.read_ranges(world.store, sources, ranges, True))
 
 
 class Server:
@@ -40,11 +52,7 @@ class Server:
         missing = [minute for minute in minutes if minute not in view.counts and minute >= self.cache.mark.floor]
         self.fetch([Gap(view.subject, missing, END_OF_TIME)])
         if exact and (missing := [minute for minute in missing if minute not in view.counts]):
-            timeline = self.world.timeline
-            load = Load(0, [(view.subject, min(missing), max(missing) + 1)], True, partition=0)
-            (windows,) = publish.read_exact(
-                self.world.store, timeline.schedule, publish.blocks_of(timeline, load), load
-            )
+            (windows,) = read_ranges(self.world, [(view.subject, min(missing), max(missing) + 1)])
             assert isinstance(windows, list)
             self.loaded += len(missing)
             self.cache.install(view, min(missing), windows, missing)

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from kestrel.errors import Overloaded
 from kestrel.names import partition_of
 from kestrel.overload import Level
-from kestrel.serving import calendar, direct, publish, stream, tops
+from kestrel.serving import calendar, direct, exact, publish, stream, tops
 from kestrel.serving.counts import ReadCounts
 from kestrel.serving.poll import Poll
 from kestrel.serving.reads import FEW_STREAMS
@@ -234,7 +234,8 @@ async def test_a_roll_up_that_the_leader_has_kept_follows_every_change(tmp_path:
 async def test_no_reply_holds_more_than_a_few_large_windows_and_an_oversized_stream_is_refused(
     site: Site, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(publish, "STREAMED_ROWS", 9000)
+    for module in publish, exact:
+        monkeypatch.setattr(module, "STREAMED_ROWS", 9000)
     monkeypatch.setattr(publish, "LARGE_REPLY_BYTES", 400_000)
     for minutes_ago in range(12):
         site.send(f"wide{minutes_ago}", campaigns=4000, minutes_ago=minutes_ago)

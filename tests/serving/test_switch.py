@@ -8,11 +8,12 @@ import pytest
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.errors import Unavailable
 from kestrel.http.messages import Request
-from kestrel.serving import publish, source
+from kestrel.serving import source
 from kestrel.serving.messages import Loaded
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.slowpath.replay import count_range
 from kestrel.timeline import records
+from tests.serving.feeding import read_ranges
 from tests.serving.site import Site, clicks
 from tests.serving.world import HISTORY, START, World
 
@@ -39,10 +40,7 @@ async def test_a_stream_gets_live_counts_meanwhile_and_then_all_exact_windows_at
         await readable.wait()
         if errors:
             raise errors.pop()
-        blocks = publish.blocks_of(world.timeline, load)
-        return Loaded(
-            world.state.feed.revised, publish.read_exact(world.store, world.timeline.schedule, blocks, load)
-        ), 0
+        return Loaded(world.state.feed.revised, read_ranges(world, load.ranges)), 0
 
     def exact_epochs():
         exact = [[each["epoch"] for each in m["windows"] if each["kind"] == "exact"] for m in site.messages()]

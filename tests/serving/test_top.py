@@ -12,20 +12,22 @@ from kestrel import limits
 from kestrel.archive import block, scan_counts
 from kestrel.archive.query import TooMany
 from kestrel.errors import Invalid
-from kestrel.serving import answers, top
-from kestrel.serving.windows import Query, Top, capture, provisional_cells
+from kestrel.serving import exact, top
+from kestrel.serving.large import capture, write_large
+from kestrel.serving.windows import Query, Top
 from kestrel.settings import MINUTE_MS
+from tests.serving.answering import small_answer
 from tests.serving.world import ADVERTISERS, HISTORY, NAMES, START, World
 
 
 def large(world: World, query: Query, csv: bool = False) -> tuple[bytes, int | None]:
-    captured = capture(world.timeline, world.fold, query, provisional_cells(world.timeline, world.fold, query))
-    pieces, ranked = answers.write_large(world.store, captured, csv)
+    cells = world.fold.cells(query.advertiser, query.edges[0], query.edges[-1], query.campaign)
+    pieces, ranked = write_large(world.store, capture(world.timeline, query, cells), csv)
     return b"".join(pieces), ranked
 
 
 def small(world: World, query: Query, csv: bool = False) -> tuple[bytes, int | None]:
-    return answers.write_small(world.store, capture(world.timeline, world.fold, query), csv)
+    return small_answer(world.store, world.timeline, world.fold, query, csv)
 
 
 def parsed(answer: tuple[bytes, int | None]) -> tuple[list[dict[str, Any]], int | None]:
@@ -75,7 +77,7 @@ def check(world: World, query: Query) -> None:
 def test_any_top_of_any_range_equals_a_naive_count(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, seed: int) -> None:
     for module, name, value in (block, "PAGE_KEYS", 7), (block, "_BATCH_PAGES", 3), (scan_counts, "_SLACK_ROWS", 50):
         monkeypatch.setattr(module, name, value)
-    monkeypatch.setattr(answers, "PIECE_BYTES", 1000)
+    monkeypatch.setattr("kestrel.serving.large.PIECE_BYTES", 1000)
     world, draw = World(tmp_path, seed), random.Random(seed)
     for _ in range(40):
         send_many(world, 30)
@@ -97,8 +99,9 @@ def test_limits_apply_to_what_is_sent(tmp_path: Path, monkeypatch: pytest.Monkey
     world.settle()
     send_many(world, 1000)
     minutes = list(range(*world.span))
-    with pytest.raises(TooMany):
-        answers.write_small(world.store, capture(world.timeline, world.fold, Query("a1", None, minutes)), False, 100)
+    with monkeypatch.context() as patch, pytest.raises(TooMany):
+        patch.setattr(exact, "SMALL_ROWS", 100)
+        small(world, Query("a1", None, minutes))
     monkeypatch.setattr(limits, "ROWS_IN_ANSWER", 100)
     with pytest.raises(Invalid, match="top campaigns"):
         large(world, Query("a1", None, minutes))

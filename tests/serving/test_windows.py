@@ -8,16 +8,16 @@ from typing import Any
 
 import pytest
 
-from kestrel.archive.query import read_counts
+from kestrel.archive.query import TooMany
 from kestrel.errors import Expired, NotLeader
-from kestrel.serving.answers import write_small
-from kestrel.serving.recent import RecentSums
-from kestrel.serving.render import Label, Window, csv_rows, finish_csv
-from kestrel.serving.windows import Query, capture, outline, rendered
+from kestrel.serving.render import Label, csv_rows, finish_csv
+from kestrel.serving.small import Sums
+from kestrel.serving.windows import Query, outline
 from kestrel.settings import Settings
 from kestrel.storage.store import MissingFiles
 from kestrel.timeline.records import Restatement
 from kestrel.timeline.timeline import Timeline
+from tests.serving.answering import begin_answer, small_answer
 from tests.serving.world import ADVERTISERS, START, World
 
 
@@ -69,28 +69,34 @@ def test_a_roll_up_is_the_sum_of_its_minutes(tmp_path: Path, seed: int) -> None:
             assert (rollup["kind"], rollup["closed"]) == (minutes[-1]["kind"], minutes[-1]["closed"])
 
 
-@pytest.mark.parametrize("budget", [2000, 10**6])
+@pytest.mark.parametrize("budget", [50_000, 10**6])
 def test_remembered_sums_are_never_out_of_date(tmp_path: Path, budget: int) -> None:
-    world, recent = World(tmp_path, 4), RecentSums(budget)
+    world, sums = World(tmp_path, 4), Sums(budget)
     for _ in range(200):
         world.act()
         advertiser, campaign = world.random.choice(ADVERTISERS[:2]), world.random.choice((None, "c1"))
         query = Query(advertiser, campaign, list(range(*world.span, 7)), True)
-        captured = capture(world.timeline, world.fold, query)
-        schedule, edges = world.timeline.schedule, captured.exact_edges
-        expected = read_counts(world.store, captured.blocks, schedule, advertiser, campaign, edges)
-        assert recent.read(world.store, captured) == [*map(rendered, expected)]
+        asked = world.store, world.timeline, world.fold, query
+        assert small_answer(*asked, sums=sums) == small_answer(*asked)
+
+
+def test_a_range_that_moves_on_cannot_gather_more_than_the_loop_should_join(tmp_path: Path) -> None:
+    world = World(tmp_path, 4)
+    world.send()
+    world.settle()
+    with pytest.raises(TooMany):
+        small_answer(world.store, world.timeline, world.fold, Query("a1", None, [*range(*world.span)]), sums=Sums(8000))
 
 
 def test_a_capture_is_one_snapshot_however_late_its_blocks_are_read(tmp_path: Path) -> None:
     world = World(tmp_path, 1)
     for _ in range(40):
         world.act()
-    captured = capture(world.timeline, world.fold, Query("a1", None, list(range(*world.span))))
-    before = write_small(world.store, captured, csv=False)
+    finish = begin_answer(world.store, world.timeline, world.fold, Query("a1", None, list(range(*world.span))))
+    before = finish()
     for _ in range(80):
         world.act()
-    assert write_small(world.store, captured, csv=False) == before
+    assert finish() == before
 
 
 def test_what_is_unknown_is_an_error_and_never_zero(tmp_path: Path) -> None:
@@ -103,7 +109,7 @@ def test_what_is_unknown_is_an_error_and_never_zero(tmp_path: Path) -> None:
     with pytest.raises(Expired):
         world.read(Query("a1", None, [start - 1, end], True))
     with pytest.raises(NotLeader):
-        capture(world.timeline, None, Query("a1", None, [start, end], True))
+        small_answer(world.store, world.timeline, None, Query("a1", None, [start, end], True))
     for block in world.timeline.select("block"):
         world.store.path(block.name).unlink()
     with pytest.raises(MissingFiles):
@@ -114,7 +120,7 @@ def test_csv_keeps_names_as_text_and_lists_empty_windows() -> None:
     counts = b'{"impressions":1,"clicks":2,"invalid_impressions":3,"invalid_clicks":4}'
     campaigns = b'{"=1+1":%b," @x":%b,"a,\\"b\\"\\r\\n\\u00ff":%b}' % (counts, counts, counts)
     label = Label(START, START + 1, "exact", True, 7, 1)
-    text = finish_csv(csv_rows("-a", [Window(label, campaigns), Window(label, b"{}")]), 0, stale=True).decode()
+    text = finish_csv(csv_rows("-a", [(label, campaigns), (label, b"{}")]), 0, stale=True).decode()
     rows = list(csv.DictReader(io.StringIO(text, newline="")))
     assert [row["campaign"] for row in rows] == ["' @x", "'=1+1", 'a,"b"\r\nÿ', ""]
     assert [row["clicks"] for row in rows] == ["2", "2", "2", "0"]

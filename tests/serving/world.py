@@ -11,8 +11,7 @@ from kestrel.counting.epoch import Epoch, Rules
 from kestrel.counting.fold import Fold
 from kestrel.fastpath.state import State
 from kestrel.log.entry import Entry
-from kestrel.serving.answers import write_small
-from kestrel.serving.windows import Query, capture
+from kestrel.serving.windows import Query
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
 from kestrel.slowpath.compaction import compact, plan_compaction
 from kestrel.slowpath.replay import count_range
@@ -20,6 +19,7 @@ from kestrel.slowpath.step import Step, run_step
 from kestrel.storage.store import FileStore
 from kestrel.storage.wal import Located
 from kestrel.timeline import records
+from tests.serving.answering import small_answer
 
 START = 30_000_000
 """The minute at which the log begins."""
@@ -139,7 +139,7 @@ class World:
         return max(self.timeline.floor, START - HISTORY), self.now // MINUTE_MS + 2
 
     def read(self, query: Query) -> list[dict[str, Any]]:
-        windows, _ = write_small(self.store, capture(self.timeline, self.fold, query), csv=False)
+        windows, _ = small_answer(self.store, self.timeline, self.fold, query)
         return list(json.loads(b"[%b]" % windows))
 
     def expected(self, advertiser: str, start: int, end: int, through: int | None = None) -> dict[str, dict[str, int]]:

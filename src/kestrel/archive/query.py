@@ -74,23 +74,32 @@ class CountsReader:
         self._buckets = range(len(edges) - 1)
         shown = visible(blocks, schedule, edges[0], edges[-1]) if self._buckets else []
         bounds = {minutes: np.array(edges, np.int64).clip(*minutes) for minutes in {minutes for _, minutes in shown}}
-        self._adders = [
-            (RangeAdder(path, block, "counts", bounds[minutes]), RangeAdder(path, block, "marks", bounds[minutes]))
-            for (block, minutes), path in zip(shown, store.need(block for block, _ in shown), strict=True)
-        ]
+        self.blocks = [block for block, _ in shown]
+        parts = [*zip(store.need(self.blocks), self.blocks, (bounds[minutes] for _, minutes in shown), strict=True)]
+        self._counts = [*filter(None, (RangeAdder(path, block, "counts", cuts) for path, block, cuts in parts))]
+        self._marks = [*filter(None, (RangeAdder(path, block, "marks", cuts) for path, block, cuts in parts))]
 
     def read(self, advertiser: str, campaign: str | None, most_rows: int | None = None) -> list[Bucket]:
+        buckets = [*map(Bucket, self.counts(advertiser, campaign, most_rows))]
+        for index, mark in self.marks(advertiser).items():
+            buckets[index].version, buckets[index].through = mark
+        return buckets
+
+    def counts(self, advertiser: str, campaign: str | None, most_rows: int | None = None) -> list[dict[str, Counts]]:
         """Raises `TooMany` as soon as it has done more than the work of `most_rows` counts."""
         counts: list[dict[str, Counts]] = [{} for _ in self._buckets]
-        marks: list[dict[str, tuple[int, int]]] = [{} for _ in self._buckets]
         room, least = (limits.ROWS_IN_ANSWER, 0) if most_rows is None else (most_rows, _ROWS_IN_PAGE)
-        counted, marked = key_range(advertiser, campaign), key_range(advertiser)
-        for of_counts, of_marks in self._adders:
-            for added in of_counts.add(counted, counts):
+        keys = key_range(advertiser, campaign)
+        for adder in self._counts:
+            for added in adder.add(keys, counts):
                 if (room := room - max(added, least)) < 0:
                     raise too_many(most_rows or limits.ROWS_IN_ANSWER)
-            sum(of_marks.add(marked, marks))
-        return [
-            Bucket(campaigns, *mark[""]) if mark else Bucket(campaigns)
-            for campaigns, mark in zip(counts, marks, strict=True)
-        ]
+        return counts
+
+    def marks(self, advertiser: str) -> dict[int, tuple[int, int]]:
+        """For each bucket with an amendment, by number: the newest one's version and `through`."""
+        marks: list[dict[str, tuple[int, int]]] = [{} for _ in self._buckets] if self._marks else []
+        keys = key_range(advertiser)
+        if not sum(added for adder in self._marks for added in adder.add(keys, marks)):
+            return {}
+        return {index: mark[""] for index, mark in enumerate(marks) if mark}

@@ -9,14 +9,13 @@ from __future__ import annotations
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import filterfalse
-from operator import add
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
 from kestrel import limits
 from kestrel.serving.messages import LARGE_BYTES, Subject, Update, selection_of
-from kestrel.serving.render import EMPTY, Exact, Moment, Watermark, answer_opening
+from kestrel.serving.render import EMPTY, Exact, Moment, Watermark, answer_opening, json_windows
 from kestrel.serving.rendered import Rendered
 from kestrel.serving.windows import label_minute
 from kestrel.settings import END_OF_TIME, MINUTE_MS
@@ -197,7 +196,7 @@ class Cache:
         if len(minutes) == 1 and not view.amendments:  # Nearly every update of a stream.
             return b"%b%b}" % (self.opening(minutes[0]), view.counts[minutes[0]])
         campaigns = [*map(view.counts.__getitem__, minutes)]
-        return b"},".join(map(add, self.openings(view, minutes), campaigns)) + b"}"
+        return json_windows(self.openings(view, minutes), campaigns)
 
     def answer(self, view: View, minutes: range) -> Rendered:
         """`render` for a poll, which is likely to be repeated."""

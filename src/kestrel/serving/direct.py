@@ -9,29 +9,26 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import time
-from bisect import bisect_right
-from collections.abc import Hashable
-from functools import partial
 from typing import TYPE_CHECKING, cast
 
 import msgspec
-from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.archive.query import TooMany, too_many
-from kestrel.archive.recent import Recent
 from kestrel.counting.cells import Cells
 from kestrel.errors import Invalid
 from kestrel.serving import source
-from kestrel.serving.answers import SHORTEST_ROW_BYTES, SMALL_ROWS, write_exact, write_large, write_small
 from kestrel.serving.counts import Counts, DropRest, ReadCounts, ReadRest, Rest
+from kestrel.serving.exact import SMALL_ROWS, decode_windows, read_sums, source_of
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.held import HeldAnswers
 from kestrel.serving.host import Host
-from kestrel.serving.render import Exact, json_windows
+from kestrel.serving.large import capture, write_large
+from kestrel.serving.render import NOTHING, SHORTEST_ROW_BYTES, Exact
+from kestrel.serving.small import Layout, Sums, snapshot, write_small
 from kestrel.serving.stream import first_minute
 from kestrel.serving.tops import ChooseTop, Chosen
-from kestrel.serving.windows import Capture, Query, Top, assemble, capture, provisional_cells, provisional_minutes
+from kestrel.serving.windows import Query, Top, check_readable, provisional_minutes
 from kestrel.settings import END_OF_TIME
 
 if TYPE_CHECKING:
@@ -40,10 +37,9 @@ if TYPE_CHECKING:
 TOPS, EXPORTS = "tops", "exports"
 """Each gets half of the `scan` worker, so that a large advertiser's dashboard waits for one export at most."""
 TINY_ROWS = 500
-"""With no block to read, an answer up to this size costs the loop less than a trip to a worker would."""
+"""Working on so many counts costs the loop less than a trip to a worker would."""
 REST_AFTER_COPY = 3
 """A large advertiser's provisional minutes are copied on the loop, which gets this many times as long to itself."""
-_KEPT_BYTES = 16 * limits.MIB
 
 
 def install(node: Host) -> None:
@@ -56,24 +52,20 @@ def install(node: Host) -> None:
 
 class DirectReads:
     def __init__(self, node: Host) -> None:
-        self._node, self._held = node, HeldAnswers()
-        self._kept = Recent[tuple[bytes, list[Exact]]](_KEPT_BYTES)
-        """What `write_exact` gave for a roll-up. With it, the loop answers without a worker."""
+        self._node, self._held, self._sums = node, HeldAnswers(), Sums()
 
     async def read(self, read: ReadCounts) -> Counts:
         began, query = time.monotonic(), read.query
         partition = await source.partition_for(self._node, read, query.edges[-1])
-        live = _live_rows(partition, query)
-        if query.steps is None and live <= SMALL_ROWS // 4:
-            if live <= TINY_ROWS and query.edges[0] >= partition.timeline.exact_until:
-                return await self._small(partition, read, began)
-            if live <= TINY_ROWS and (kept := self._kept.get(_key_of(partition, read))):
-                timeline, cells = partition.timeline, provisional_cells(partition.timeline, partition.fold, query)
-                text = _completed(Capture(query, timeline, [], {}, cells), *kept)
-                return Counts(source.watermark(partition, read), text, time.monotonic() - began)
+        if query.steps is None and (live := _live_rows(partition, query)) <= SMALL_ROWS // 4:
             with contextlib.suppress(TooMany):
+                layout, known = self._look_up(partition, read)
+                if all(known) and _is_tiny(read, live, cast(list[Exact], known)):
+                    return await self._small(partition, read, began, layout, known)
                 async with self._node.workers.turn("read", query.advertiser):
-                    return await with_new_snapshots(lambda: self._small(partition, read, began))
+                    return await with_new_snapshots(
+                        lambda: self._small(partition, read, began, *self._look_up(partition, read))
+                    )
         is_top = query.top is not None and query.top.count <= SMALL_ROWS
         async with self._node.workers.turn_in_group("scan", TOPS if is_top else EXPORTS, query.advertiser):
             if not is_top:
@@ -95,30 +87,33 @@ class DirectReads:
     def drop_rest(self, _: str, request: DropRest) -> None:
         self._held.drop(request.ticket)
 
-    async def _small(self, partition: Partition, read: ReadCounts, began: float) -> Counts:
+    def _look_up(self, partition: Partition, read: ReadCounts) -> tuple[Layout, list[Exact | None]]:
+        return self._sums.look_up((read.partition, partition.state.feed.revised), partition.timeline, read.query)
+
+    async def _small(
+        self, partition: Partition, read: ReadCounts, began: float, layout: Layout, known: list[Exact | None]
+    ) -> Counts:
         waited_s, mark, query = time.monotonic() - began, source.watermark(partition, read), read.query
-        captured, is_tiny = (
-            capture(partition.timeline, partition.fold, query),
-            _live_rows(partition, query) <= TINY_ROWS,
-        )
-        if is_tiny and not captured.blocks:
-            text, ranked = write_small(self._node.files.store, captured, read.csv)
-            return Counts(mark, text, waited_s, ranked)
-        run = partial(read_files, self._node, partition, "read", captured.blocks)
-        if is_tiny and query.rollup and query.top is None and not read.csv:
-            key = _key_of(partition, read)
-            text, partly = await run(write_exact, replace(captured, cells={}), SMALL_ROWS)
-            if (size := sum(len(each.campaigns) for each in partly)) <= TINY_ROWS * SHORTEST_ROW_BYTES:
-                self._kept.put(key, (text, partly), len(text) + size + 40 * len(query.edges))
-                return Counts(mark, _completed(captured, text, partly), waited_s)
-        text, ranked = await run(write_small, captured, read.csv, SMALL_ROWS)
+        taken, live = snapshot(partition.timeline, partition.fold, query, layout), _live_rows(partition, query)
+        if not all(exact := cast(list[Exact], known)):
+            blocks, edges = layout.reading(partition.timeline, known)
+            windows = [NOTHING] * len(edges)
+            if blocks:
+                job = read_sums, source_of(partition.timeline, blocks, edges), query.advertiser, query.campaign
+                windows = decode_windows(await read_files(self._node, partition, "read", blocks, *job))
+            exact = self._sums.keep(query, layout, known, dict(zip(edges, windows, strict=False)))
+        if _is_tiny(read, live, exact):
+            text, ranked = write_small(None, taken, exact, read.csv)
+        else:
+            text, ranked = await read_files(self._node, partition, "read", (), write_small, taken, exact, read.csv)
         return Counts(mark, text, waited_s, ranked)
 
     async def _large(self, partition: Partition, read: ReadCounts, began: float) -> Counts:
         _check_size(_live_rows(partition, read.query), read.query)
         cells = await _copy_cells(partition, read.query)
         waited_s, mark = time.monotonic() - began, source.watermark(partition, read)
-        captured = capture(partition.timeline, partition.fold, read.query, cells)
+        check_readable(partition.timeline, read.query.edges[0], read.query.edges[-1])
+        captured = capture(partition.timeline, read.query, cells)
         job = write_large, captured, read.csv
         written, ranked = await read_files(self._node, partition, "scan", captured.blocks, *job)
         first, *others = cast(list[bytes], written)
@@ -149,17 +144,10 @@ async def _copy_cells(partition: Partition, query: Query) -> dict[int, Cells]:
     return current
 
 
-def _key_of(partition: Partition, read: ReadCounts) -> Hashable:
-    """Positions are never used twice, and no record after `revised` has changed an exact window."""
-    query = read.query
-    subject = query.advertiser, query.campaign, query.rollup, query.top, read.csv
-    return partition.state.feed.revised, subject, *query.edges
-
-
-def _completed(captured: Capture, exact: bytes, partly: list[Exact]) -> bytes:
-    edges = captured.query.edges
-    rest = replace(captured.query, edges=edges[bisect_right(edges, captured.timeline.exact_until) - 1 :])
-    return b",".join(filter(None, (exact, json_windows(assemble(replace(captured, query=rest, shared={}), partly)))))
+def _is_tiny(read: ReadCounts, live: int, exact: list[Exact]) -> bool:
+    """Plain JSON takes the exact windows' text as it is, but for the last, to which live counts may be added."""
+    parsed = exact if read.csv or read.query.top is not None else exact[-1:]
+    return live + sum([len(each.campaigns) for each in parsed]) // SHORTEST_ROW_BYTES <= TINY_ROWS
 
 
 def _live_rows(partition: Partition, query: Query) -> int:

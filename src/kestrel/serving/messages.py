@@ -12,6 +12,10 @@ from kestrel.timeline.timeline import Timeline
 
 Range = tuple[int, int]
 
+REPLY_BYTES = 2 * limits.MIB
+"""A reply takes no further subject past this, which bounds its memory and the time that the loop spends on it."""
+LARGE_REPLY_BYTES = 8 * limits.MIB
+"""The same for large windows."""
 LARGE_BYTES = 256 * limits.KIB
 """A window over this size is sent only to a stream that asks for it, and is never held for polls."""
 STREAMED_ROWS = 150_000

@@ -6,25 +6,25 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Iterable
-from functools import cache, partial
+from functools import partial
 from typing import TYPE_CHECKING
 
 from msgspec.structs import astuple, replace
 
-from kestrel import limits
-from kestrel.archive.query import CountsReader, TooMany
-from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
 from kestrel.errors import KestrelError, NotLeader
 from kestrel.fastpath.state import State
 from kestrel.net.session import Session
 from kestrel.serving import source, top
-from kestrel.serving.answers import SHORTEST_ROW_BYTES, SMALL_ROWS, read_marks, scan_counts
 from kestrel.serving.direct import TOPS
+from kestrel.serving.exact import decode_outcomes, read_ranges, source_of
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
+from kestrel.serving.large import capture, scan_exact
 from kestrel.serving.messages import (
     LARGE_BYTES,
+    LARGE_REPLY_BYTES,
+    REPLY_BYTES,
     STREAMED_BYTES,
     STREAMED_ROWS,
     TOO_LARGE,
@@ -37,17 +37,14 @@ from kestrel.serving.messages import (
     Loaded,
     Range,
     Refusal,
-    Selection,
     Subject,
     Update,
     selection_of,
 )
-from kestrel.serving.render import Exact, Tally, Watermark, with_other
-from kestrel.serving.windows import Query, Top, outline, rendered, visible_blocks
+from kestrel.serving.render import SHORTEST_ROW_BYTES, Exact, Watermark
+from kestrel.serving.windows import Query, Top, outline, visible_blocks
 from kestrel.settings import END_OF_TIME
-from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import joined
-from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 from kestrel.workers.pool import Lane
 
@@ -56,10 +53,6 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
-REPLY_BYTES = 2 * limits.MIB
-"""A reply takes no further subject past this, which bounds its memory and the time that the loop spends on it."""
-LARGE_REPLY_BYTES = 8 * limits.MIB
-"""The same for large windows."""
 _LARGE_ROWS = LARGE_BYTES // SHORTEST_ROW_BYTES
 _GATHER_S = 0.003
 """The fetches of one tick wait this long for each other, and then share one round of heartbeats."""
@@ -241,79 +234,37 @@ async def _load(node: Host, load: Load) -> Loaded:
     source.check_open(node)
     partition = node.leading(load.partition) if load.at_least is None else await source.partition_for(node, load, 0)
 
+    lane: Lane = "stream" if load.streamed else "read"
+    if load.streamed and len(load.ranges) >= _CROWD:
+        node.workers.prepare(lane)
+
     async def attempt() -> Loaded:
         timeline, revised = partition.timeline, partition.state.feed.revised
         if timeline.position < load.since:
             raise NotLeader(f"{node.name} has not reached position {load.since}")
-        blocks = blocks_of(timeline, load)
-        needed = [block for each in blocks.values() for block in each]
-        schedule = outline(timeline, 0, 0).schedule
-        lane: Lane = "stream" if load.streamed else "read"
-        if load.streamed and len(load.ranges) >= _CROWD:
-            node.workers.prepare(lane)
-        if needed:
-            outcomes = await read_files(node, partition, lane, needed, read_exact, schedule, blocks, load)
+        blocks = {minutes: visible_blocks(timeline, *minutes) for minutes in {each[1:] for each in load.ranges}}
+        sources = {
+            (start, end): source_of(timeline, some, range(start, end + 1)) for (start, end), some in blocks.items()
+        }
+        if needed := [block for some in blocks.values() for block in some]:
+            reply = await read_files(node, partition, lane, needed, read_ranges, sources, load.ranges, load.streamed)
         else:
-            outcomes = read_exact(node.files.store, schedule, blocks, load)
-        ranges: list[list[Exact] | Refusal] = []
-        for outcome, (subject, start, end) in zip(outcomes, load.ranges, strict=False):
-            if outcome is None:
-                job = scan_exact, schedule, blocks[start, end], selection_of(subject), start, end
-                async with node.workers.turn_in_group("scan", TOPS, selection_of(subject).advertiser):
-                    outcome = await read_files(node, partition, "scan", blocks[start, end], *job)
-            ranges.append(outcome)
-        return Loaded(revised, ranges)
+            reply = read_ranges(node.files.store, sources, load.ranges, load.streamed)
+        outcomes = decode_outcomes(reply)
+        if outcomes[-1] is None and partition.state.feed.revised == revised:
+            outcomes[-1] = await _scan_top(node, partition, *load.ranges[len(outcomes) - 1])
+        return Loaded(revised, [outcome for outcome in outcomes if outcome is not None])
 
     return await with_new_snapshots(attempt)
 
 
-def blocks_of(timeline: Timeline, load: Load) -> dict[Range, list[FileRef]]:
-    return {minutes: visible_blocks(timeline, *minutes) for minutes in {(start, end) for _, start, end in load.ranges}}
-
-
-def read_exact(
-    store: FileStore, schedule: Schedule, blocks: dict[Range, list[FileRef]], load: Load
-) -> list[list[Exact] | Refusal | None]:
-    """Runs in a worker. One subject's refusal must not fail the others. None is for a top that needs `scan_exact`."""
-    outcomes: list[list[Exact] | Refusal | None] = []
-    room = REPLY_BYTES
-    reader = cache(lambda start, end, stop: CountsReader(store, blocks[start, end], schedule, range(start, stop + 1)))
-    for subject, start, end in load.ranges:
-        chosen, stop = selection_of(subject), end
-        most_rows = SMALL_ROWS if chosen.top is not None or not load.streamed else STREAMED_ROWS
-        while room > 0:
-            try:
-                outcomes.append(windows := _read_range(reader(start, end, stop), chosen, most_rows))
-                room -= sum(len(window.campaigns) for window in windows)
-                break
-            except TooMany:
-                stop = start + (stop - start + 2) // 4
-                if chosen.top is not None or not load.streamed or stop == start:
-                    outcomes.append(None if chosen.top is not None else Refusal(TOO_LARGE))
-                    room = 0
-    return outcomes
-
-
-def _read_range(reader: CountsReader, chosen: Selection, most_rows: int) -> list[Exact]:
-    buckets = reader.read(chosen.advertiser, chosen.campaign, most_rows)
-    if chosen.top is None:
-        return [*map(rendered, buckets)]
-    counts, _ = top.cut([each.campaigns for each in buckets], Top(0, names=chosen.top))
-    return [Exact(with_other(*cut), each.version, each.through) for cut, each in zip(counts, buckets, strict=True)]
-
-
-def scan_exact(
-    store: FileStore, schedule: Schedule, blocks: list[FileRef], chosen: Selection, start: int, end: int
-) -> list[Exact] | Refusal:
-    """A large advertiser's top."""
-    minute_bytes = (1 + len(chosen.top or ())) * SHORTEST_ROW_BYTES
+async def _scan_top(node: Host, partition: Partition, subject: Subject, start: int, end: int) -> list[Exact] | Refusal:
+    """The first minutes of a large advertiser's top."""
+    advertiser, campaign, names = astuple(selection_of(subject))
+    minute_bytes = (1 + len(names)) * SHORTEST_ROW_BYTES
     if minute_bytes * (end - start) > STREAMED_BYTES:
         return Refusal(TOO_LARGE)
-    end = min(end, start + LARGE_REPLY_BYTES // minute_bytes)
-    query = Query(chosen.advertiser, chosen.campaign, [*range(start, end + 1)], top=Top(0, names=chosen.top))
-    counts, _ = scan_counts(store, blocks, schedule, query, end, {})
-    marks = read_marks(store, blocks, schedule, chosen.advertiser, query.edges)
-    return [
-        Exact(with_other(campaigns, other or Tally()), mark.version, mark.through)
-        for (campaigns, other), mark in zip(counts, marks, strict=True)
-    ]
+    edges = [*range(start, min(end, start + LARGE_REPLY_BYTES // minute_bytes) + 1)]
+    captured = capture(partition.timeline, Query(advertiser, campaign, edges, top=Top(0, names=names)), {})
+    async with node.workers.turn_in_group("scan", TOPS, advertiser):
+        return await read_files(node, partition, "scan", captured.blocks, scan_exact, captured)

@@ -4,6 +4,7 @@ import csv
 import io
 from collections.abc import Iterable
 from functools import lru_cache
+from operator import add
 
 import msgspec
 from msgspec import Struct
@@ -14,6 +15,8 @@ from kestrel.times import format_minute, format_time
 
 EMPTY = b"{}"
 MESSAGE_END = b"]}\n\n"
+SHORTEST_ROW_BYTES = 78
+"""Of a campaign with its counts, as JSON."""
 AGE_STEP_S = 0.02
 
 CSV_HEADER = (
@@ -49,6 +52,9 @@ class Exact(Struct, frozen=True, array_like=True, gc=False):
     """Of the window's newest amendment. Zeros if there is none."""
 
 
+NOTHING = Exact(EMPTY)
+
+
 class Label(Struct, frozen=True, gc=False):
     """Everything about a window except its counts."""
 
@@ -76,18 +82,13 @@ class Label(Struct, frozen=True, gc=False):
         return f'{text}"campaigns":'.encode()
 
 
-class Window(Struct, frozen=True, gc=False):
-    label: Label
-    campaigns: bytes
-    """A JSON object. The fast path renders it natively, so it is rarely parsed on its way to a reader."""
+class _Counts(Struct):
+    campaigns: dict[str, Tally]
     other: Tally | None = None
-
-    def json(self) -> bytes:
-        counts = self.campaigns if self.other is None else with_other(self.campaigns, self.other)
-        return b"%b%b}" % (self.label.opening(), counts)
 
 
 def with_other(campaigns: bytes, other: Tally) -> bytes:
+    """A window's counts are kept as text: its JSON from the value of `campaigns` up to its last brace."""
     return b'%b,"other":%b' % (campaigns, msgspec.json.encode(other))
 
 
@@ -158,21 +159,21 @@ def as_text(name: str) -> str:
     return "'" + name if name.startswith(("\t", "\r", "\n")) or name.lstrip().startswith(("=", "+", "-", "@")) else name
 
 
-def json_windows(windows: Iterable[Window]) -> bytes:
-    return b",".join([window.json() for window in windows])
+def json_windows(openings: Iterable[bytes], counts: list[bytes]) -> bytes:
+    return b"},".join(map(add, openings, counts)) + b"}" if counts else b""
 
 
-def csv_rows(advertiser: str, windows: Iterable[Window]) -> bytes:
+def csv_rows(advertiser: str, windows: Iterable[tuple[Label, bytes]]) -> bytes:
     """One row for each campaign and window. A row with no campaign holds `other`, or stands for an empty window."""
     text = io.StringIO()
     # The terminator holds CR and LF, so that the writer quotes the names that do.
     writer = csv.writer(text, lineterminator="\udcff\r\n")
     advertiser = as_text(advertiser)
-    for window in windows:
-        label = window.label
+    for label, counts in windows:
+        window = msgspec.json.decode(b'{"campaigns":%b}' % counts, type=_Counts)
         times = format_minute(label.start), format_minute(label.end)
         about = (*times, label.kind, _boolean(label.closed), label.version, label.epoch)
-        campaigns = sorted(decode_campaigns(window.campaigns).items())
+        campaigns = sorted(window.campaigns.items())
         if window.other is not None or not campaigns:
             campaigns.append(("", window.other or Tally()))
         writer.writerows((advertiser, as_text(name), *about, *astuple(tally)) for name, tally in campaigns)

@@ -9,7 +9,6 @@ import numpy as np
 from msgspec.structs import astuple
 
 from kestrel.archive.series import SEPARATOR, Integers
-from kestrel.counting.definition import Counts
 from kestrel.counting.fold import Fold
 from kestrel.serving.render import NO_OTHERS, Tally, decode_campaigns, with_other
 from kestrel.serving.windows import Top
@@ -30,18 +29,18 @@ def choose(keys: Sequence[bytes], events: Integers, top: Top) -> tuple[list[byte
     return [key for _, key in heapq.nsmallest(min(wanted, len(ranked)), order)[top.offset :]], len(ranked)
 
 
-def cut(windows: list[dict[str, Counts]], top: Top) -> tuple[list[tuple[bytes, Tally]], int]:
-    """Each window's campaigns as JSON, and its `other`. For windows with an object for each count."""
-    events: Counter[str] = Counter()
+def cut(texts: list[bytes], top: Top) -> tuple[list[bytes], int]:
+    """Each window's kept campaigns and its `other`, and how many were ranked. For small windows."""
+    windows, events = [*map(decode_campaigns, texts)], Counter[str]()
     for window in windows:
-        for name, counts in window.items():
-            events[name] += sum(counts)
+        for name, tally in window.items():
+            events[name] += sum(astuple(tally))
     keys, ranked = choose([name.encode() for name in events], np.array([*events.values()], np.int64), top)
     kept, result = set(map(bytes.decode, keys) if top.names is None else top.names), []
     for window in windows:
-        shown = {name: Tally(*counts) for name, counts in window.items() if name in kept}
-        other = Tally(*map(sum, zip(*(counts for name, counts in window.items() if name not in kept), strict=True)))
-        result.append((msgspec.json.encode(shown), other))
+        shown = {name: tally for name, tally in window.items() if name in kept}
+        others = (astuple(tally) for name, tally in window.items() if name not in kept)
+        result.append(with_other(msgspec.json.encode(shown), Tally(*map(sum, zip(*others, strict=True)))))
     return result, ranked
 
 
