@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from kestrel.archive.query import TooMany
+from kestrel.archive.query import CountsReader, TooMany
 from kestrel.errors import Expired, NotLeader
 from kestrel.serving.render import Label, csv_rows, finish_csv
 from kestrel.serving.small import Sums
@@ -114,6 +114,18 @@ def test_what_is_unknown_is_an_error_and_never_zero(tmp_path: Path) -> None:
         world.store.path(block.name).unlink()
     with pytest.raises(MissingFiles):
         world.read(Query("a1", None, [start, end], True))
+
+
+def test_a_reader_that_outlives_a_block_names_it_as_missing(tmp_path: Path) -> None:
+    world = World(tmp_path, 2)
+    world.send()
+    world.settle()
+    blocks, edges = world.timeline.select("block"), [world.span[0], world.timeline.exact_until]
+    reader = CountsReader(world.store, blocks, world.timeline.schedule, edges)
+    for block in blocks:
+        world.store.path(block.name).unlink()
+    with pytest.raises(MissingFiles):
+        reader.read("a1", None)
 
 
 def test_csv_keeps_names_as_text_and_lists_empty_windows() -> None:

@@ -1,6 +1,7 @@
 """Reads one advertiser's exact counts from blocks."""
 
 from collections.abc import Iterator, Sequence
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
@@ -74,8 +75,8 @@ class CountsReader:
         self._buckets = range(len(edges) - 1)
         shown = visible(blocks, schedule, edges[0], edges[-1]) if self._buckets else []
         bounds = {minutes: np.array(edges, np.int64).clip(*minutes) for minutes in {minutes for _, minutes in shown}}
-        self.blocks = [block for block, _ in shown]
-        parts = [*zip(store.need(self.blocks), self.blocks, (bounds[minutes] for _, minutes in shown), strict=True)]
+        self._store, self._blocks = store, [block for block, _ in shown]
+        parts = [*zip(store.need(self._blocks), self._blocks, (bounds[minutes] for _, minutes in shown), strict=True)]
         self._counts = [*filter(None, (RangeAdder(path, block, "counts", cuts) for path, block, cuts in parts))]
         self._marks = [*filter(None, (RangeAdder(path, block, "marks", cuts) for path, block, cuts in parts))]
 
@@ -89,17 +90,22 @@ class CountsReader:
         """Raises `TooMany` as soon as it has done more than the work of `most_rows` counts."""
         counts: list[dict[str, Counts]] = [{} for _ in self._buckets]
         room, least = (limits.ROWS_IN_ANSWER, 0) if most_rows is None else (most_rows, _ROWS_IN_PAGE)
-        keys = key_range(advertiser, campaign)
-        for adder in self._counts:
-            for added in adder.add(keys, counts):
-                if (room := room - max(added, least)) < 0:
-                    raise too_many(most_rows or limits.ROWS_IN_ANSWER)
+        for added in self._add(self._counts, key_range(advertiser, campaign), counts):
+            if (room := room - max(added, least)) < 0:
+                raise too_many(most_rows or limits.ROWS_IN_ANSWER)
         return counts
 
     def marks(self, advertiser: str) -> dict[int, tuple[int, int]]:
         """For each bucket with an amendment, by number: the newest one's version and `through`."""
         marks: list[dict[str, tuple[int, int]]] = [{} for _ in self._buckets] if self._marks else []
-        keys = key_range(advertiser)
-        if not sum(added for adder in self._marks for added in adder.add(keys, marks)):
+        if not sum(self._add(self._marks, key_range(advertiser), marks)):
             return {}
         return {index: mark[""] for index, mark in enumerate(marks) if mark}
+
+    def _add(self, adders: list[RangeAdder], keys: tuple[bytes, bytes], buckets: list[dict[str, Any]]) -> Iterator[int]:
+        try:
+            for adder in adders:
+                yield from adder.add(keys, buckets)
+        except FileNotFoundError:
+            self._store.need(self._blocks)  # A reader may outlive a file. This names it, so that it is fetched again.
+            raise

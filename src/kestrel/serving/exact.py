@@ -45,8 +45,7 @@ def source_of(timeline: Timeline, blocks: list[FileRef], edges: Sequence[int]) -
 
 def read_sums(store: FileStore, source: bytes, advertiser: str, campaign: str | None) -> bytes:
     """Raises `TooMany` early if they hold over `SMALL_ROWS` counts."""
-    store.need((reader := _reader(store, source)).blocks)
-    return msgpack.encode(_windows(reader, Selection(advertiser, campaign), SMALL_ROWS))
+    return msgpack.encode(_windows(_reader(store, source), Selection(advertiser, campaign), SMALL_ROWS))
 
 
 def read_ranges(
@@ -54,8 +53,6 @@ def read_ranges(
 ) -> bytes:
     """An `Outcome` for each, until the reply is full. None is for a top that is too large to be read this way."""
     outcomes, room = list[Outcome](), REPLY_BYTES
-    for source in sources.values():
-        store.need(_reader(store, source).blocks)
     for subject, start, end in ranges:
         chosen, minutes = selection_of(subject), None
         may_shorten = streamed and chosen.top is None
