@@ -21,6 +21,7 @@ from kestrel.names import partition_of
 from kestrel.overload import Level
 from kestrel.serving import calendar, direct, exact, publish, stream, tops
 from kestrel.serving.counts import ReadCounts
+from kestrel.serving.messages import Load
 from kestrel.serving.poll import Poll
 from kestrel.serving.reads import FEW_STREAMS
 from kestrel.serving.windows import Query
@@ -352,6 +353,53 @@ def test_overdue_polls_do_not_become_a_flood_of_long_reads(tmp_path: Path, monke
             site.handlers[ReadCounts], site.frozen = lambda read: reads.append(read) or answer(read), {site.name}
             answers = await asyncio.gather(*(site.poll(f"a{number}", after=0) for number in range(500)))
             assert (len(reads), sum(each.get("status") == 503 for each in answers)) == (2, 498)
+
+    on_virtual_clock(story(), monkeypatch)
+
+
+def test_a_stream_that_takes_advice_waits_with_comments_where_another_is_refused(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story() -> None:
+        with running_site(tmp_path) as site:
+            site.reads.rounds.machine, admission = Level.READS, site.reads._admission
+            admission._room, admission._shedding_per_s, admission._filled_at = 0, 0, time.monotonic()
+            with pytest.raises(Overloaded):
+                await site.open_stream()
+            feed = await site.open_stream(advice="true")
+            await asyncio.sleep(3)
+            assert (site.received, feed.closed) == (b": wait\n\n" * 5, False)
+            site.reads.rounds.machine, site.received = Level.NONE, b""
+            await asyncio.sleep(0.3)
+            assert clicks(site.messages()[0]) == 1
+            await asyncio.sleep(3)
+            assert b": wait" not in site.received
+
+    on_virtual_clock(story(), monkeypatch)
+
+
+def test_polls_behind_a_backlog_of_loads_are_refused_in_time_and_their_next_ones_are_answered(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story() -> None:
+        with running_site(tmp_path) as site:
+            site.world.settle()
+            load = site.handlers[Load]
+
+            async def slowly(request: Load) -> Any:
+                await asyncio.sleep(0.4)
+                return await load(request)
+
+            async def timed(number: int) -> tuple[int, float]:
+                began = time.monotonic()
+                return (await site.poll(f"a{number}")).get("status", 200), time.monotonic() - began
+
+            site.handlers[Load] = slowly
+            first = await asyncio.gather(*map(timed, range(2000)))
+            assert {status for status, _ in first} == {200, 429}
+            assert max(took for _, took in first) < 1
+            await asyncio.sleep(1.5)
+            assert all(status == 200 and took < 0.1 for status, took in await asyncio.gather(*map(timed, range(2000))))
 
     on_virtual_clock(story(), monkeypatch)
 

@@ -14,7 +14,7 @@ import pytest
 
 from kestrel.audit import rawlog
 from kestrel.errors import Unavailable
-from kestrel.serving import counts, direct
+from kestrel.serving import counts, direct, exact
 from kestrel.serving.files import Superseded
 from kestrel.serving.windows import Query
 from kestrel.slowpath.compaction import plan_compaction
@@ -87,6 +87,7 @@ def world(tmp_path: Path) -> World:
 @pytest.mark.parametrize("read", [read_counts, read_log])
 def test_a_read_starts_over_when_compaction_removes_its_files(world: World, read: Callable[[Leader], bytes]) -> None:
     expected = read(Leader(world, lambda: None))
+    exact._reader.cache_clear()  # It would answer from the pages that it has read.
     leader = Leader(world, lambda: compact_and_delete(world))
     assert b'"c1"' in expected
     assert read(leader) == expected

@@ -125,7 +125,7 @@ def test_a_reader_that_outlives_a_block_names_it_as_missing(tmp_path: Path) -> N
     for block in blocks:
         world.store.path(block.name).unlink()
     with pytest.raises(MissingFiles):
-        reader.read("a1", None)
+        reader.read("a10", None)
 
 
 def test_csv_keeps_names_as_text_and_lists_empty_windows() -> None:

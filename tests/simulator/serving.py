@@ -45,7 +45,9 @@ class ServingProcess(Sessions):
 
     async def call(self, node, request, reply_type, timeout, bulk=False):
         reply = await self.node.network.call(node, request, reply_type, timeout)
-        return msgpack.decode(msgpack.encode(reply), type=reply_type) if reply_type in (Update, list[Fetched]) else reply
+        return (
+            msgpack.decode(msgpack.encode(reply), type=reply_type) if reply_type in (Update, list[Fetched]) else reply
+        )
 
     def spawn(self, work):
         task = self.node.spawn(work)

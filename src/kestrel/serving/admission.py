@@ -5,17 +5,18 @@ the process is given, and there is no rate to estimate. See `journal/reads-under
 """
 
 import math
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from kestrel import metrics
-from kestrel.errors import KestrelError, Overloaded
+from kestrel.errors import Overloaded
 from kestrel.fair import FairQueue
 from kestrel.overload import REFUSE_AFTER_S
 
 QUANTUM = 2048
-"""In small polls. It takes a core for about a tick."""
-SHEDDING_PER_S = 5000
-"""While the machine sheds reads, they keep this many: about an eighth of a core."""
+"""In small polls. It takes a core for about 70 ms."""
+SHEDDING_PER_S = 15_000
+"""While the machine sheds reads, they keep this many: about half a core, if its niceness gets it so much."""
 LONG_READ = 16
 """What opening a stream costs, or a read that needs a replica's worker."""
 UNIT_BYTES = 16 * 1024
@@ -26,9 +27,18 @@ class Read(Protocol):
     advertiser: str
     cost: int
 
-    def begin(self) -> None: ...
+    @property
+    def begin(self) -> Callable[[], object]: ...
 
-    def fail(self, error: KestrelError) -> None: ...
+    @property
+    def fail(self) -> Callable[[Overloaded], object]: ...
+
+
+def refuse_all(reads: Sequence[Read]) -> None:
+    metrics.REFUSED_READS.inc(len(reads))
+    error = Overloaded("this gateway is past its capacity, and serves first those who read least; try again")
+    for read in reads:
+        read.fail(error)
 
 
 class Admission:
@@ -60,7 +70,6 @@ class Admission:
         while waiting and self._room > 0:
             self._room -= (read := waiting.take()).cost
             read.begin()
-        for read, _ in waiting.older_than(now - REFUSE_AFTER_S):
-            metrics.REFUSED_READS.inc()
-            read.fail(Overloaded("this gateway is past its capacity, and serves first those who read least; try again"))
+        if overdue := [read for read, _ in waiting.older_than(now - REFUSE_AFTER_S)]:
+            refuse_all(overdue)
         return bool(waiting)

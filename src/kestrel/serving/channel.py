@@ -19,6 +19,8 @@ from kestrel.serving.loader import Loader
 from kestrel.serving.messages import Fetch, Load, Loaded, Subject, Update
 
 UNREAD_S = 30.0
+_BATCH_WINDOWS = 12_000
+"""The first windows of some 150 streams or 500 polls, which take a worker about 30 ms."""
 _EVICT_EVERY_S = 10.0
 _EVICT_AFTER_BYTES = 32 * limits.MIB
 
@@ -103,7 +105,7 @@ class Channel(ABC):
         self._behind = True
         self._wake()
 
-    def _loader(self, streamed: bool, batch_windows: int, spread_s: float = 0.0) -> Loader:
+    def _loader(self, streamed: bool, batch_windows: int = _BATCH_WINDOWS, spread_s: float = 0.0) -> Loader:
         async def load(cache: Cache, ranges: list[tuple[Subject, int, int]]) -> Loaded:
             request = Load(cache.mark.position, ranges, streamed, partition=self.partition)
             loaded, _ = await source.ask(self._host, request, Loaded, request.since)

@@ -1,7 +1,7 @@
 """Fills a cache's gaps in exact minutes, from blocks that a replica's worker reads."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 
 from kestrel.errors import Invalid, KestrelError
 from kestrel.serving.cache import Cache, View
@@ -9,7 +9,7 @@ from kestrel.serving.messages import Loaded, Refusal, Subject
 
 _RETRY_S = 0.02
 _LONGEST_REST_S = 0.3
-_WINDOWS_IN_A_LOOK_UP = 5
+_WINDOWS_IN_A_LOOK_UP = 20
 """Finding an advertiser in a block costs about as much as reading this many windows."""
 
 Ask = Callable[[Cache, list[tuple[Subject, int, int]]], Awaitable[Loaded]]
@@ -17,7 +17,10 @@ Done = Callable[[Cache, list[tuple[View, KestrelError | None]]], None]
 
 
 class Loader:
-    """One batch at a time, in order of arrival, so a crowd of readers costs the replica no more than a few."""
+    """One batch at a time, so a crowd of readers costs the replica no more than a few.
+
+    The newest go first. In a long queue, the oldest would give up while their batch is read, and none would be served.
+    """
 
     def __init__(
         self, cache: Callable[[], Cache | None], ask: Ask, done: Done, batch_windows: int, spread_s: float
@@ -29,8 +32,13 @@ class Loader:
         self._filled = asyncio.Event()
 
     def add(self, view: View, minutes: Iterable[int]) -> None:
-        self._waiting.setdefault(view, set()).update(minutes)
+        self._waiting[view] = self._waiting.pop(view, set()).union(minutes)
         self._filled.set()
+
+    @property
+    def backlog(self) -> Collection[View]:
+        """Those that wait, if they are more than any one batch holds."""
+        return self._waiting if len(self._waiting) * _WINDOWS_IN_A_LOOK_UP > self._batch_windows else ()
 
     async def run(self) -> None:
         crowd = 0
@@ -49,8 +57,8 @@ class Loader:
     def _batch(self, cache: Cache) -> dict[View, set[int]]:
         batch, needless, room = {}, [], self._batch_windows
         while self._waiting and room > 0:
-            view = next(iter(self._waiting))
-            missing = self._waiting.pop(view) - view.counts.keys()
+            view, minutes = self._waiting.popitem()
+            missing = minutes - view.counts.keys()
             if missing and (view.streams or view.polled):
                 batch[view] = missing
                 room -= max(missing) - min(missing) + _WINDOWS_IN_A_LOOK_UP
@@ -77,14 +85,15 @@ class Loader:
         if cache is not self._cache():
             return True
         # Windows from after a record that the cache has yet to hear of don't belong to its position.
-        usable = loaded.revised <= cache.mark.position
-        ended: list[tuple[View, KestrelError | None]] = [(view, None) for view in batch if not usable]
+        if loaded.revised > cache.mark.position:
+            self._done(cache, [(view, None) for view in batch])
+            return False
+        ended: list[tuple[View, KestrelError | None]] = []
         for (view, unchanged), (_, start, _), outcome in zip(batch.items(), ranges, loaded.ranges, strict=False):
-            if usable and not isinstance(outcome, Refusal):
+            if not isinstance(outcome, Refusal):
                 cache.install(view, start, outcome, unchanged)
-            if usable:
-                ended.append((view, Invalid(outcome.reason) if isinstance(outcome, Refusal) else None))
-        if usable and (left := list(batch.items())[len(loaded.ranges) :]):
-            self._waiting = {view: minutes | self._waiting.pop(view, set()) for view, minutes in left} | self._waiting
+            ended.append((view, Invalid(outcome.reason) if isinstance(outcome, Refusal) else None))
+        for view in reversed([*batch][len(loaded.ranges) :]):
+            self.add(view, batch[view])
         self._done(cache, ended)
-        return usable
+        return True

@@ -9,7 +9,9 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from kestrel.errors import Invalid, KestrelError, Overloaded
+from kestrel.overload import REFUSE_AFTER_S
 from kestrel.serving import source
+from kestrel.serving.admission import refuse_all
 from kestrel.serving.cache import Cache, Effects, View
 from kestrel.serving.channel import Channel, Memory
 from kestrel.serving.host import Asker
@@ -40,7 +42,7 @@ class PollChannel(Channel):
         """The cache is new enough for these too. They wait only for this process."""
         self._loading: dict[View, list[Poll]] = {}
         self._passes = _PASSES
-        self._exact = self._loader(False, 1000)
+        self._exact = self._loader(False)
 
     def add(self, poll: Poll) -> None:
         if not self._arrived:
@@ -151,6 +153,10 @@ class PollChannel(Channel):
                 polls[:] = [poll for poll in polls if now < poll.arrived + _patience(poll)]
             for poll in overdue:
                 self._give_up(poll, source.unanswered(self.partition, poll.after))
+        # Their windows are still loaded, so their next polls are answered.
+        backlog, since = self._exact.backlog, now - REFUSE_AFTER_S
+        for view in [view for view, polls in self._loading.items() if view in backlog and polls[-1].arrived < since]:
+            refuse_all(self._loading.pop(view))
         return bool(self._arrived or self._checking or self._confirmed or self._loading or self.ready)
 
     def _give_up(self, poll: Poll, error: KestrelError) -> None:

@@ -9,6 +9,8 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TypeVar
 
+from msgspec import Struct
+
 from kestrel import limits
 from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.http.api import Access, Api
@@ -40,18 +42,13 @@ _CACHED = {"advertiser", "from", "to", "campaign", "after"}
 _CACHED_IF = {"step": "minute", "format": "json", "tz": "UTC"}
 
 
-class _Ticket:
+class _Ticket(Struct):
     """A handler's place in the queue of reads."""
 
-    def __init__(self, advertiser: str, cost: int) -> None:
-        self.advertiser, self.cost = advertiser, cost
-        self.outcome: asyncio.Future[KestrelError | None] = asyncio.get_running_loop().create_future()
-
-    def begin(self) -> None:
-        _settle(self.outcome, None)
-
-    def fail(self, error: KestrelError) -> None:
-        _settle(self.outcome, error)
+    advertiser: str
+    cost: int
+    begin: Callable[[], object]
+    fail: Callable[[KestrelError], object]
 
 
 class Reads:
@@ -96,7 +93,11 @@ class Reads:
     async def counts(self, request: Request) -> Reply:
         after, arrived = source.parse_cursor(request.query.get("after")), time.monotonic() - request.waited_s
         if (question := self.question(request)) is None:
-            await _in_time(partial(self._admit, request.advertiser), arrived)
+            admitted: asyncio.Future[KestrelError | None] = asyncio.get_running_loop().create_future()
+            settle = partial(_settle, admitted)
+            self._queue(_Ticket(request.advertiser, LONG_READ, partial(settle, None), settle), arrived)
+            if error := await admitted:
+                raise error
         else:
             answer: asyncio.Future[Response | None] = asyncio.get_running_loop().create_future()
             self.offer(Poll(question, after, partial(_settle, answer), partial(_settle, answer, None)))
@@ -125,8 +126,8 @@ class Reads:
             # A refused stream comes back on a new connection, which costs as much as to open it. So it may wait.
             asyncio.get_running_loop().call_later(REFUSE_AFTER_S - request.waited_s, stream.keep_waiting)
             arrived = -math.inf
-        opening = self._host.spawn(self._open(stream, advertiser, top, LONG_READ + max(0, hours), arrived))
-        stream.on_close = opening.cancel
+        begin = partial(self._open, stream, advertiser, top, arrived)
+        self._queue(_Ticket(advertiser, LONG_READ + max(0, hours), begin, stream.fail), arrived)
         try:
             if error := await stream.ready:
                 raise error
@@ -135,19 +136,24 @@ class Reads:
             raise
         return stream
 
-    async def _open(self, stream: Stream, advertiser: str, top: Top | None, cost: int, arrived: float) -> None:
+    def _open(self, stream: Stream, advertiser: str, top: Top | None, arrived: float) -> None:
+        if stream.closed:
+            return
+        channel = self._stream_channel(partition := self._partition(advertiser), False)
+        if stream.after is not None and channel.is_stalled:
+            channel = self._stream_channel(partition, True)
+        crowded = sum(each.streams for each in self._streams.values()) >= limits.STREAMS * 3 // 4
+        if crowded and channel.streams_of[advertiser] >= FEW_STREAMS:
+            refusal = f"this gateway keeps its last streams for advertisers with under {FEW_STREAMS}; use another"
+            stream.fail(Overloaded(refusal))
+        elif top is None:
+            channel.add(stream)
+        else:
+            stream.on_close = self._host.spawn(self._open_top(stream, channel, top.count, arrived)).cancel
+
+    async def _open_top(self, stream: Stream, channel: StreamChannel, count: int, arrived: float) -> None:
         try:
-            await _in_time(partial(self._admit, advertiser, cost), arrived)
-            channel = self._stream_channel(partition := self._partition(advertiser), False)
-            if stream.after is not None and channel.is_stalled:
-                channel = self._stream_channel(partition, True)
-            crowded = sum(each.streams for each in self._streams.values()) >= limits.STREAMS * 3 // 4
-            if crowded and channel.streams_of[advertiser] >= FEW_STREAMS:
-                raise Overloaded(
-                    f"this gateway keeps its last streams for advertisers with under {FEW_STREAMS}; use another"
-                )
-            if top is not None:
-                await _in_time(partial(self._tops.add, stream, partition, top.count, channel.redirect), arrived)
+            await _in_time(partial(self._tops.add, stream, channel.partition, count, channel.redirect), arrived)
             channel.add(stream)
         except KestrelError as error:
             stream.fail(error)
@@ -160,10 +166,13 @@ class Reads:
         unfinished = sum(poll.cost for channel in self._polls.values() for poll in channel.ready)
         return self._admission.round(self.rounds.machine >= Level.READS, unfinished, now)
 
-    async def _admit(self, advertiser: str, cost: int = LONG_READ) -> None:
-        self.offer(ticket := _Ticket(advertiser, cost))
-        if error := await ticket.outcome:
-            raise error
+    def _queue(self, ticket: _Ticket, arrived: float) -> None:
+        """A 429 is due within a second. A read whose refusal would come later goes on waiting instead."""
+
+        def refuse(error: KestrelError) -> None:
+            ticket.fail(error) if time.monotonic() < arrived + _LAST_REFUSAL_S else self._queue(ticket, arrived)
+
+        self.offer(_Ticket(ticket.advertiser, ticket.cost, ticket.begin, refuse))
 
     def _partition(self, advertiser: str) -> int:
         return partition_of(advertiser, self._host.view.settings.partitions)
@@ -177,7 +186,7 @@ class Reads:
 
 
 async def _in_time(read: Callable[[], Awaitable[T]], arrived: float) -> T:
-    """A 429 is due within a second. If a refusal comes too late for that, the read is served after all."""
+    """The same for a replica's refusal: if it comes too late, the read is tried again."""
     while True:
         try:
             return await read()

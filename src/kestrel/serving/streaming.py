@@ -67,8 +67,8 @@ class StreamChannel(Channel):
         self._is_due = False
         self._beat_at = 0.0
         # Apart, so that neither a crowd of new readers nor a replay's switch can delay a reader who lacks events.
-        self._for_new, self._for_events = self._loader(True, 2000), self._loader(True, 2000)
-        self._for_switch = self._loader(True, 800, _SWITCH_S)
+        self._for_new, self._for_events = self._loader(True), self._loader(True)
+        self._for_switch = self._loader(True, 1000, _SWITCH_S)
 
     @property
     def streams(self) -> int:
