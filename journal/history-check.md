@@ -426,5 +426,6 @@ A power cut drops every unsynced write. The control without `fsync` was not repe
 - **Seed 10090.** A file stayed *absent* until its backfill, which waits until all its windows have closed and every other file of
   those minutes is back. Status read "absent" as "no copy can be read". `cluster wait` asks the holders instead, so it passed. Following
   the advice would have lost nothing, since `accept-loss` reads the file first and refuses. The leader now tries such files each
-  second, and logs a `Found` record, so status and errors agree, also after a takeover.
+  second, and logs a `Found` record, so status and errors agree, also after a takeover. With `--seed 10090 --rate 1000
+  --duration 280 --faults lose-archive,lose-recent-archive,hostile-parameters`, `aa2bf32` failed `advice` and `bd4a9ba` passed, in one run each.
 - **Seed 10080.** See [errors of shortage](errors-of-shortage.md).
