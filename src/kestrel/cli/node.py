@@ -12,7 +12,6 @@ import contextlib
 import faulthandler
 import gc
 import ipaddress
-import logging
 import os
 import resource
 import signal
@@ -27,6 +26,7 @@ from kestrel.cli import launching
 from kestrel.cluster.config import NodeConfig, Role, TlsFiles, etcd_location
 from kestrel.cluster.secret_files import read_secrets
 from kestrel.errors import Invalid
+from kestrel.logs import start_logging
 from kestrel.node.supervisor import LIFELINE
 from kestrel.settings import Settings
 from kestrel.storage.bucket import bucket_url
@@ -155,12 +155,7 @@ def _prepare_process(name: str, level: str) -> None:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError, OSError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    logging.Formatter.converter = time.gmtime
-    logging.basicConfig(
-        level=level.upper(),
-        format=f"%(asctime)s.%(msecs)03dZ {name} %(levelname)s %(name)s: %(message)s",
-        datefmt="%Y-%m-%dT%H:%M:%S",
-    )
+    start_logging(name, level.upper())
     faulthandler.enable()
     if os.environ.pop(LIFELINE, None):
         threading.Thread(target=_stop_with_supervisor, name="lifeline", daemon=True).start()
