@@ -42,6 +42,9 @@ def read_batches(
 
 def gather(text: Text, /) -> tuple[bytes, bytes, bytes, int]: ...
 def member(text: Text, name: bytes, /) -> tuple[bytes, bytes]: ...
+def split(text: Text, arrays: bool, /) -> tuple[bytes, bytes]:
+    """Each record's number of members, and for each member where its quoted name and its value begin and end."""
+
 def hash_keys(texts: tuple[Text, ...], flag: Mask | None, out: Keys, /) -> None: ...
 
 class Matcher:

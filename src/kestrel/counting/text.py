@@ -61,6 +61,16 @@ class Text(NamedTuple):
         bounds, data = _native.member(self, utf8(name))
         return Text(data, bounds, 0, 1, self.records)
 
+    def split(self, arrays: bool) -> tuple[NDArray[np.int32], "Text", "Text"]:
+        """Of JSON objects: how many members each has, and all their names and values, as JSON.
+
+        With `arrays`, an array's items are members without names. A record that is anything else has -1 members.
+        """
+        counts, bounds = _native.split(self, arrays)
+        members = len(bounds) // (4 * UINT32.itemsize)
+        names, values = (Text(self.data, bounds, first, 4, members) for first in (0, 2))
+        return np.frombuffer(counts, INT32), names, values
+
     def to_arrow(self) -> pa.Array:
         valid, bounds, data, absent = _native.gather(self)
         buffers = [pa.py_buffer(valid) if absent else None, pa.py_buffer(bounds), pa.py_buffer(data)]

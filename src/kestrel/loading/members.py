@@ -1,16 +1,11 @@
 """Takes lines of JSON apart into the columns that a mapping reads.
 
-It works a level at a time, on all lines at once, and leaves every value as raw JSON until a key or path needs it. So
+It works a level at a time, on all lines at once, and leaves every value where it lies until a key or path needs it. So
 the members that are only passed on are never parsed. `journal/mapping-json.md` has the alternatives.
 """
 
-import json
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections import defaultdict
 from decimal import Decimal
-from functools import partial
-from itertools import repeat
-from typing import Any
 
 import msgspec
 import numpy as np
@@ -18,34 +13,28 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from kestrel.counting.decode import without_half_pairs
+from kestrel.counting.text import Text
 from kestrel.loading import jsontext
 from kestrel.loading.mapping import NAMES, Mapping
-from kestrel.loading.paths import Ambiguous, name_for
-from kestrel.loading.rows import Events, Rows, column_key, layout_of, lines_of, mask_of
+from kestrel.loading.rows import Events, Integers, Rows, column_key, layout_of, mask_of
 
-Json = bytes | msgspec.Raw
-Members = dict[str, Json]
-
-_NULL = b"null"
 _UNREADABLE = (msgspec.DecodeError, ArithmeticError, RecursionError)
 _object = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
-_container = msgspec.json.Decoder(dict[str, msgspec.Raw] | list[msgspec.Raw] | None).decode
 _value = msgspec.json.Decoder(float_hook=Decimal).decode
-_pairs = json.JSONDecoder(object_pairs_hook=list, parse_int=str).decode
-_encode_lines = msgspec.json.Encoder().encode_lines
 
 
 def to_rows(events: Events, mapping: Mapping) -> Rows:
     """A key may be a path, such as `device.ip`."""
-    reader, lines = _Reader(), events.json.view(pa.binary()).to_pylist()
-    mended = _mend_half_pairs(events, lines)
-    records = reader.records(lines)
-    found = reader.find(lines, records, {key: key for key in mapping.read_keys}, take=True)
+    reader, (lines, mended) = _Reader(), _mend_half_pairs(events.json)
+    members = _Members(lines, arrays=False)
+    for row in members.unread.tolist():
+        reader.reasons[row] = f"is not a JSON object: {_why_unread(lines[row].as_py())}"
+    found = reader.find(members, {key: key for key in mapping.read_keys})
     columns = {key: reader.texts(key, found[key]) for key in sorted(found)}
     for key in (key for name in NAMES for key in mapping.sources.get(name, ())):
         for row in (row for row in mended if "\ufffd" in (columns[key][row].as_py() or "")):
             reader.reasons.setdefault(row, f"{key} has half of a surrogate pair; send whole characters")
-    rest = _rest(records, mapping)
+    rest = members.rest(mapping)
     if not reader.reasons:
         return Rows(events.lines, columns, rest=rest, ids=events.ids)
     kept = np.delete(np.arange(len(lines)), list(reader.reasons))
@@ -54,15 +43,71 @@ def to_rows(events: Events, mapping: Mapping) -> Rows:
     return Rows(events.lines[kept], columns, rejects, rest.take(kept), events.ids and events.ids.take(kept))
 
 
-def _mend_half_pairs(events: Events, lines: list[bytes]) -> list[int]:
-    """Returns the rows that it changed."""
-    mended = []
-    if (layout_of(events.json)[1] == ord("\\")).any():
-        for row in np.flatnonzero(mask_of(pc.match_substring_regex(events.json, r"\\u[dD]"))).tolist():
-            if (whole := without_half_pairs(lines[row].decode()).encode()) != lines[row]:
-                lines[row] = whole
-                mended.append(row)
-    return mended
+def _has_backslash(text: pa.Array) -> bool:
+    return bool((layout_of(text)[1] == ord("\\")).any())
+
+
+def _mend_half_pairs(lines: pa.Array) -> tuple[pa.Array, list[int]]:
+    """Also returns the rows that it changed."""
+    if not _has_backslash(lines):
+        return lines, []
+    suspect = mask_of(pc.match_substring_regex(lines, r"\\u[dD]"))
+    whole = pa.array(map(without_half_pairs, lines.filter(suspect).to_pylist()), pa.string())
+    changed = np.flatnonzero(suspect)[mask_of(pc.not_equal(whole, lines.filter(suspect)))].tolist()
+    return pc.replace_with_mask(lines, suspect, whole) if changed else lines, changed
+
+
+def _why_unread(line: str) -> str:
+    try:
+        _object(line)
+    except msgspec.DecodeError as error:
+        return str(error)
+    except RecursionError:
+        pass
+    return "nested too deeply"
+
+
+class _Members:
+    """Those of a column of JSON objects, in order. With `arrays`, an array's items are named by their indexes."""
+
+    def __init__(self, objects: pa.Array, arrays: bool) -> None:
+        counts, names, self._values = Text.from_arrow(objects).split(arrays)
+        self.unread = np.flatnonzero(counts < 0)
+        self._size, self.rows = len(counts), np.arange(len(counts)).repeat(counts.clip(0))
+        quoted = names.to_arrow()
+        if quoted.null_count:
+            indexes = pa.array(np.arange(len(self.rows)) - self.rows.searchsorted(self.rows)).cast(pa.string())
+            quoted = pc.coalesce(quoted, indexes)
+        encoded = quoted.dictionary_encode()
+        self._names = [str(_value(name)) for name in encoded.dictionary.to_pylist()]
+        self._keys, self._codes = list(map(column_key, self._names)), encoded.indices.to_numpy().astype(np.int64)
+        self._is_taken = np.zeros(len(self.rows), np.bool_)
+
+    def named(self, key: str) -> Integers:
+        """The members that `paths.name_for` would choose. If an object has several, the key is ambiguous there."""
+        wanted = column_key(key)
+        is_spelling = np.array([each == wanted for each in self._keys], np.bool_)
+        members = np.flatnonzero(is_spelling.take(self._codes))
+        if np.count_nonzero(is_spelling) > 1:
+            is_exact, rows = np.array([name == key for name in self._names])[self._codes[members]], self.rows[members]
+            members = members[is_exact | ~np.isin(rows, rows[is_exact])]
+        return members
+
+    def column(self, members: Integers, take: bool) -> pa.Array:
+        """Their values as JSON, with null for each other object. `rest` leaves out those that were taken."""
+        places = np.full(self._size, -1, np.int32)
+        places[self.rows[members]] = members
+        self._is_taken[members] |= take
+        return self._values.take(places).to_arrow()
+
+    def rest(self, mapping: Mapping) -> pa.Array:
+        """`Rows.rest`."""
+        left = np.flatnonzero(~self._is_taken).astype(np.int32)
+        openings = pa.array([f",{jsontext.dumps(mapping.kept_name(name))}:" for name in self._names], pa.string())
+        parts = openings.take(self._codes[left]), self._values.take(left).to_arrow(), pa.scalar("", pa.string())
+        offsets, data = layout_of(pc.binary_join_element_wise(*parts))
+        starts = offsets[self.rows[left].searchsorted(np.arange(self._size + 1))]
+        return pa.StringArray.from_buffers(self._size, pa.py_buffer(starts), pa.py_buffer(data))
 
 
 class _Reader:
@@ -70,90 +115,50 @@ class _Reader:
         self.reasons: dict[int, str] = {}
         """The first thing wrong with each row that must be rejected."""
 
-    def records(self, lines: list[bytes]) -> list[Members]:
-        def refuse(row: int, error: Exception) -> Members:
-            why = "nested too deeply" if isinstance(error, RecursionError) else error
-            self.reasons[row] = f"is not a JSON object: {why}"
-            return {}
-
-        return _parsed(_object, lines, refuse)
-
-    def find(
-        self, texts: Sequence[Json], objects: list[Members], paths: dict[str, str], take: bool = False
-    ) -> dict[str, list[Json]]:
-        """For each key, what lies at its path in each object. With `take`, a member that a key names is removed.
+    def find(self, members: _Members, paths: dict[str, str]) -> dict[str, pa.Array]:
+        """For each key, what lies at its path in each object.
 
         A path can also be one member's name, dots and all. That wins.
         """
-        names = set().union(*objects)
         by_step: dict[str, dict[str, str]] = defaultdict(dict)
         for key, path in paths.items():
             if "." in path:
                 step, _, below_step = path.partition(".")
                 by_step[step][key] = below_step
-        self._refuse_repeats(texts, objects, {*paths.values(), *by_step})
-        found: dict[str, list[Json]] = {}
+        found: dict[str, pa.Array] = {}
         for step, below in by_step.items():
-            inner = self._member(step, objects, names, dict.get)
-            found |= self.find(inner, _opened(inner), below)
+            found |= self.find(_Members(self._column(members, step, take=False), arrays=True), below)
         for key, path in paths.items():
-            own = self._member(path, objects, names, dict.pop if take else dict.get)
-            if key not in found:
-                found[key] = own
-            elif any(column_key(name) == column_key(path) for name in names):
-                found[key] = [nested if flat is _NULL else flat for flat, nested in zip(own, found[key], strict=True)]
+            own = self._column(members, path, take=True)
+            found[key] = pc.coalesce(own, found[key]) if key in found else own
         return found
 
-    def _member(self, key: str, objects: list[Members], names: set[str], get: Callable[..., Json]) -> list[Json]:
-        spellings = [name for name in names if column_key(name) == column_key(key)]
-        if len(spellings) < 2:
-            return list(map(get, objects, repeat(spellings[0]), repeat(_NULL))) if spellings else [_NULL] * len(objects)
-        found = []
-        for row, members in enumerate(objects):
-            try:
-                found.append(get(members, name_for(key, members), _NULL))
-            except Ambiguous as error:
-                found.append(_NULL)
-                self.reasons.setdefault(row, str(error))
-        return found
+    def _column(self, members: _Members, key: str, take: bool) -> pa.Array:
+        rows = members.rows[named := members.named(key)]
+        for row in rows[1:][rows[1:] == rows[:-1]].tolist():
+            self.reasons.setdefault(row, f"{key} appears twice; send it once")
+        return members.column(named, take)
 
-    def _refuse_repeats(self, texts: Sequence[Json], objects: list[Members], keys: Iterable[str]) -> None:
-        """The parser keeps the last of two members of one name. Its object then has fewer colons than its text."""
-        written = _encode_lines(objects)
-        if _colons(written) == _colons(b"".join(texts)):
-            return
-        for row, (text, line) in enumerate(zip(map(bytes, texts), written.split(b"\n"), strict=False)):
-            if objects[row] and text[:1] != b"[" and text.count(b":") != line.count(b":"):
-                try:
-                    counts = Counter(name for name, _ in _pairs(text.decode()))
-                    for key in keys:
-                        if counts[name_for(key, objects[row])] > 1:
-                            raise Ambiguous(f"{key} appears twice; send it once")
-                except (ValueError, RecursionError) as error:
-                    self.reasons.setdefault(row, str(error))
-
-    def texts(self, key: str, found: list[Json]) -> pa.Array:
+    def texts(self, key: str, raw: pa.Array) -> pa.Array:
         """Strings without escapes and whole numbers need no parser. Of the others, equal ones are parsed once."""
-        data, offsets = b"".join(found), np.zeros(len(found) + 1, np.int32)
-        np.cumsum(np.fromiter(map(len, found), np.int32, len(found)), out=offsets[1:])
-        raw = pa.StringArray.from_buffers(len(found), pa.py_buffer(offsets), pa.py_buffer(data))
-        first = np.frombuffer(data, np.uint8)[offsets[:-1]]
-        is_plain = (first == ord('"')) | mask_of(pc.ascii_is_decimal(raw))
-        if b"\\" in data:
+        is_plain = ~mask_of(pc.invert(pc.or_(pc.starts_with(raw, '"'), pc.ascii_is_decimal(raw))))
+        if _has_backslash(raw):
             is_plain &= ~mask_of(pc.match_substring(raw, "\\"))
         text = pc.ascii_trim(raw, '"')
         if is_plain.all():
             return text
-        others, rows, reasons = raw.filter(~is_plain).dictionary_encode(), np.flatnonzero(~is_plain), {}
-
-        def refuse(index: int, error: Exception) -> None:
-            reasons[index] = str(error) if isinstance(error, _NotText) else f"{key} must be text or a number"
-
-        parsed = pa.array(_parsed(partial(_text, key), others.dictionary.to_pylist(), refuse), pa.string())
+        others, rows = raw.filter(~is_plain).dictionary_encode(), np.flatnonzero(~is_plain)
+        parsed: list[str | None] = [None] * len(others.dictionary)
+        reasons = {}
+        for index, other in enumerate(others.dictionary.to_pylist()):
+            try:
+                parsed[index] = _text(key, other)
+            except _UNREADABLE as error:
+                reasons[index] = str(error) if isinstance(error, _NotText) else f"{key} must be text or a number"
         for row, index in zip(rows.tolist(), others.indices.to_pylist(), strict=True) if reasons else ():
             if index in reasons:
                 self.reasons.setdefault(row, reasons[index])
-        return pc.replace_with_mask(text, ~is_plain, parsed.take(others.indices))
+        return pc.replace_with_mask(text, ~is_plain, pa.array(parsed, pa.string()).take(others.indices))
 
 
 class _NotText(msgspec.DecodeError):
@@ -168,39 +173,3 @@ def _text(key: str, raw: str) -> str | None:
     if isinstance(value, dict | list):
         raise _NotText(f"{key} must be text or a number")
     return value if value is None or isinstance(value, str) else jsontext.dumps(value)
-
-
-def _parsed(parse: Callable[[Any], Any], texts: Sequence[Any], instead: Callable[[int, Exception], Any]) -> list[Any]:
-    """Without a loop in Python while all goes well."""
-    results: list[Any] = []
-    remaining = map(parse, texts)
-    while len(results) < len(texts):
-        try:
-            results.extend(remaining)
-        except _UNREADABLE as error:
-            results.append(instead(len(results), error))
-    return results
-
-
-def _opened(values: list[Json]) -> list[Members]:
-    """An array's members are named by their indexes. Other values have none."""
-    return [
-        each if type(each) is dict else {str(index): item for index, item in enumerate(each or ())}
-        for each in _parsed(_container, values, lambda *_: None)
-    ]
-
-
-def _colons(text: bytes) -> int:
-    return int(np.count_nonzero(np.frombuffer(text, np.uint8) == ord(":")))
-
-
-def _rest(records: list[Members], mapping: Mapping) -> pa.Array:
-    """`Rows.rest`, from the members that no key has taken."""
-    for name in sorted(set().union(*records)):
-        if (kept := mapping.kept_name(name)) != name:
-            for record in records:
-                if name in record:
-                    record[kept] = record.pop(name)
-    members = pc.binary_replace_slice(lines_of(_encode_lines(records)), 0, 1, ",")
-    members = pc.binary_replace_slice(members, -2, 2**31 - 1, "")
-    return pc.if_else(pc.equal(pc.binary_length(members), 1), "", members)

@@ -7,6 +7,7 @@ static PyMethodDef functions[] = {
     METHOD("read_batches", read_batches, METH_VARARGS),
     METHOD("gather", text_gather, METH_O),
     METHOD("member", text_member, METH_VARARGS),
+    METHOD("split", text_split, METH_VARARGS),
     METHOD("hash_keys", hash_keys, METH_VARARGS),
     METHOD("mark_ids", mark_ids, METH_VARARGS),
     METHOD("deal_ids", deal_ids, METH_VARARGS),

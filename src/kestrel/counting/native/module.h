@@ -25,6 +25,7 @@ PyObject *pack_batch(PyObject *module, PyObject *args);
 PyObject *read_batches(PyObject *module, PyObject *args);
 PyObject *text_gather(PyObject *module, PyObject *text);
 PyObject *text_member(PyObject *module, PyObject *args);
+PyObject *text_split(PyObject *module, PyObject *args);
 PyObject *hash_keys(PyObject *module, PyObject *args);
 PyObject *mark_ids(PyObject *module, PyObject *args);
 PyObject *deal_ids(PyObject *module, PyObject *args);

@@ -68,6 +68,35 @@ PyObject *text_member(PyObject *module, PyObject *args) {
     return Py_BuildValue("ON", bounds, buffer_to_bytes(&data));
 }
 
+PyObject *text_split(PyObject *module, PyObject *args) {
+    PyObject *source;
+    int arrays;
+    if (!PyArg_ParseTuple(args, "Op", &source, &arrays)) return NULL;
+    SCOPED_VIEWS(views);
+    Text text = view_text(&views, source);
+    SCOPED_OBJECT *counts = views.failed ? NULL : new_bytes(text.records * sizeof(int32_t));
+    SCOPED_BUFFER bounds = {0};
+    for (size_t i = 0; counts && i < text.records; i++) {
+        Slice record = text_at(&text, i);
+        Json json = json_of(record.at, record.at + record.size);
+        uint8_t closer = json_take(&json, '{') ? '}' : arrays && json_take(&json, '[') ? ']' : 0;
+        uint32_t at[4];
+        int32_t count = 0;
+        for (bool more = closer && json_peek(&json) != closer; more; more = !json.error && json_take(&json, ','), count++) {
+            JsonValue name = {0}, value;
+            json_peek(&json), at[0] = (uint32_t)(json.at - text.data.at);
+            at[1] = at[0] + (closer == '}' && json_name(&json, &name) ? (uint32_t)name.text.size + 2 : 0);
+            json_peek(&json), at[2] = (uint32_t)(json.at - text.data.at);
+            json_value(&json, &value, MEMBER_NESTING), at[3] = (uint32_t)(json.at - text.data.at);
+            if (!buffer_append(&bounds, at, sizeof at)) return NULL;
+        }
+        bool sound = closer && !json.error && !json.flaw && json_take(&json, closer) && json_peek(&json) < 0;
+        ((int32_t *)bytes_of(counts))[i] = sound ? count : -1;
+        if (!sound) bounds.size -= (size_t)count * sizeof at;
+    }
+    return counts ? Py_BuildValue("ON", counts, buffer_to_bytes(&bounds)) : NULL;
+}
+
 PyObject *hash_keys(PyObject *module, PyObject *args) {
     PyObject *sources, *flags, *output;
     if (!PyArg_ParseTuple(args, "O!OO", &PyTuple_Type, &sources, &flags, &output)) return NULL;
