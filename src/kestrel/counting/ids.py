@@ -280,7 +280,7 @@ class Ids:
         sizes = [self._expected if held < self._expected // 2 else min(16 * held, held + _MOST_GROWTH)]
         if not held and self._expected > _FIRST_SHARE * _PREPARED_FROM_IDS:
             sizes.append(self._expected // _FIRST_SHARE)
-        for capacity in (size + 2 * records for size in sizes):
+        for capacity in (max(size, 2 * records) for size in sizes):
             for table in self._spare:
                 if max(records, capacity * 0.92) <= table.capacity <= (4 if self._is_growing else 1.5) * capacity:
                     return table
