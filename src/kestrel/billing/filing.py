@@ -31,6 +31,7 @@ from kestrel.timeline.absences import outside
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Filed, Rewrite
 from kestrel.timeline.timeline import Timeline
+from kestrel.times import until_tick
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
@@ -59,7 +60,7 @@ class Filing(Struct, frozen=True):
 async def run(node: Host) -> None:
     watch = overdue.Watch(node)
     while True:
-        await asyncio.sleep(EVERY_S)
+        await asyncio.sleep(until_tick(EVERY_S))
         for partition in list(node.partitions.values()):
             with partition.trouble.attempt(_DUTY):
                 await _file(node, partition)

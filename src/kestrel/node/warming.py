@@ -20,6 +20,7 @@ from kestrel.fastpath.runs import fetch_runs, keep_up
 from kestrel.slowpath.lost_files import PATIENCE_TRIES, unfetchable
 from kestrel.storage.store import Unfetchable, with_files
 from kestrel.timeline.records import Missing, encode_record
+from kestrel.times import until_tick
 
 if TYPE_CHECKING:
     from kestrel.node.node import Node
@@ -136,7 +137,7 @@ async def _follow_runs(node: Node, partition: Partition, fold: Fold) -> None:
         with partition.trouble.attempt(FOLLOWING_RUNS):
             runs, replicas = partition.timeline.runs, partition.replica.route.nodes
             await keep_up(node.files.fetch, node.files.store, fold, runs, replicas)
-        await asyncio.sleep(RUNS_EVERY_S)
+        await asyncio.sleep(until_tick(RUNS_EVERY_S, node.now().wall_ms / 1000))
     partition.trouble.clear(FOLLOWING_RUNS)
 
 
