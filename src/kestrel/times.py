@@ -32,8 +32,8 @@ def until_next(every_s: float, offset_s: float = 0.0, wall_s: float | None = Non
 
 def until_tick(about_s: float = TICK_S, wall_s: float | None = None) -> float:
     """The pause of a loop that should run about this often, and share its wake-ups with the others."""
-    ticks = max(1, round(about_s / TICK_S))
-    return (ticks - 1) * TICK_S + until_next(TICK_S, AFTER_TURN_S, wall_s)
+    grid_s = TICK_S if about_s < 2 * TICK_S else 2 * TICK_S  # Slower loops all wake on the same, even ticks.
+    return (max(1, round(about_s / grid_s)) - 1) * grid_s + until_next(grid_s, AFTER_TURN_S, wall_s)
 
 
 def parse_time(value: str | int, name: str = "time") -> int:

@@ -6,17 +6,16 @@ A child holds no truth and no socket that listens, so it may be killed at any ti
 import asyncio
 import ctypes
 import gc
-import logging
 import os
 import signal
 import socket
-import time
 from collections.abc import Callable
 from typing import Protocol
 
 import uvloop
 
 from kestrel.gateway.briefing import Briefing, Line, Report, Setup, read_setup
+from kestrel.logs import start_logging
 
 _PR_SET_PDEATHSIG = 1
 
@@ -38,9 +37,7 @@ def run(start: Start, line: str, handover: str) -> None:
 
 async def _serve(start: Start, line: socket.socket, end: socket.socket) -> None:
     setup = read_setup(line)
-    logging.Formatter.converter = time.gmtime
-    layout = f"%(asctime)s.%(msecs)03dZ {setup.name} %(levelname)s %(name)s: %(message)s"
-    logging.basicConfig(level=setup.log_level, format=layout, datefmt="%Y-%m-%dT%H:%M:%S")
+    start_logging(setup.name, setup.log_level)
     child: Child | None = None
 
     def follow(briefing: Briefing) -> None:

@@ -16,6 +16,7 @@ from kestrel.gateway.briefing import BRIEF_EVERY_S, Briefing, Line, Report, Setu
 from kestrel.http import handover
 from kestrel.http.handover import Adopt, Handover
 from kestrel.python import end_child, python_module, start_child
+from kestrel.times import until_tick
 from kestrel.workers.liveness import signs_of_life
 
 log = logging.getLogger(__name__)
@@ -110,7 +111,7 @@ class Supervisor:
         while silences < HUNG_REVIEWS and not lost.is_set():
             self._brief(self._briefing(self))
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(BRIEF_EVERY_S):
+                async with asyncio.timeout(until_tick(BRIEF_EVERY_S)):
                     await lost.wait()
             before, signs = signs, signs_of_life(pid) if self._unanswered else ()
             silences = silences + 1 if signs and signs == before else 0

@@ -9,6 +9,7 @@ from kestrel.errors import KestrelError, Unavailable
 from kestrel.log.entry import Entry
 from kestrel.log.replica import Replica
 from kestrel.log.route import Witness
+from kestrel.times import until_tick
 
 EVERY_S = 0.5
 WRITES_PER_S = 32
@@ -87,7 +88,7 @@ class _Partition(Protocol):
 
 async def keep_witnessed(partitions: Mapping[int, _Partition], in_cluster: int) -> None:
     while True:
-        await asyncio.sleep(max(EVERY_S, in_cluster / WRITES_PER_S))
+        await asyncio.sleep(until_tick(max(EVERY_S, in_cluster / WRITES_PER_S)))
         for partition in list(partitions.values()):
             if partition.leading:
                 with contextlib.suppress(KestrelError):
