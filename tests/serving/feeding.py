@@ -34,7 +34,7 @@ class Server:
         self.rendered = self.loaded = 0
 
     def fetch(self, gaps: list[Gap] | None = None, followed: list[str] | None = None) -> None:
-        cache, interest = self.cache, Interest(0, END_OF_TIME, followed or [], [])
+        cache, interest = self.cache, Interest(0, END_OF_TIME, [*(followed or [])])
         known = cache.mark.position, cache.outline.closed_until
         watched = cache.advertisers(most=2), max(cache.held_until, END_OF_TIME * bool(self.streams))
         update = self._update(Fetch(*known, True, *watched, [interest], gaps or [], partition=0))

@@ -378,6 +378,20 @@ def test_a_stream_that_takes_advice_waits_with_comments_where_another_is_refused
     on_virtual_clock(story(), monkeypatch)
 
 
+def test_a_stream_that_gets_its_head_while_the_leader_is_slow_begins_afterwards(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story() -> None:
+        with running_site(tmp_path) as site:
+            await site.open_stream(reader=Reader())
+            site.confirm = lambda: asyncio.sleep(0.8)
+            await site.open_stream(advice="true")
+            await site.until(lambda: b'"c1"' in site.received)
+            assert site.received.startswith(b": wait\n\nid: ")
+
+    on_virtual_clock(story(), monkeypatch)
+
+
 def test_polls_behind_a_backlog_of_loads_are_refused_in_time_and_their_next_ones_are_answered(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

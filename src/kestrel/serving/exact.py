@@ -17,9 +17,7 @@ from kestrel.serving import top
 from kestrel.serving.messages import (
     REPLY_BYTES,
     STREAMED_ROWS,
-    TOO_LARGE,
     Range,
-    Refusal,
     Selection,
     Subject,
     selection_of,
@@ -33,9 +31,8 @@ from kestrel.timeline.timeline import Timeline
 SMALL_ROWS = 20_000
 """Some 10 ms of a worker's time."""
 
-Outcome = list[Exact] | Refusal | None
 decode_windows = msgpack.Decoder(list[Exact]).decode
-decode_outcomes = msgpack.Decoder(list[Outcome]).decode
+decode_outcomes = msgpack.Decoder(list[list[Exact] | None]).decode
 
 
 def source_of(timeline: Timeline, blocks: list[FileRef], edges: Sequence[int]) -> bytes:
@@ -51,8 +48,8 @@ def read_sums(store: FileStore, source: bytes, advertiser: str, campaign: str | 
 def read_ranges(
     store: FileStore, sources: dict[Range, bytes], ranges: list[tuple[Subject, int, int]], streamed: bool
 ) -> bytes:
-    """An `Outcome` for each, until the reply is full. None is for a top that is too large to be read this way."""
-    outcomes, room = list[Outcome](), REPLY_BYTES
+    """Each range's windows, until the reply is full. It ends with None at one that is too large to be read this way."""
+    outcomes, room = list[list[Exact] | None](), REPLY_BYTES
     for subject, start, end in ranges:
         chosen, minutes = selection_of(subject), None
         may_shorten = streamed and chosen.top is None
@@ -64,7 +61,7 @@ def read_ranges(
                 break
             except TooMany:
                 if not (may_shorten and (minutes := ((minutes or end - start) + 2) // 4)):
-                    outcomes.append(None if chosen.top is not None else Refusal(TOO_LARGE))
+                    outcomes.append(None)
                     room = 0
     return msgpack.encode(outcomes)
 

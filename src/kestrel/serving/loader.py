@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Collection, Iterable
 
 from kestrel.errors import Invalid, KestrelError
 from kestrel.serving.cache import Cache, View
-from kestrel.serving.messages import Loaded, Refusal, Subject
+from kestrel.serving.messages import TOO_LARGE, Loaded, Subject
 
 _RETRY_S = 0.02
 _LONGEST_REST_S = 0.3
@@ -90,9 +90,9 @@ class Loader:
             return False
         ended: list[tuple[View, KestrelError | None]] = []
         for (view, unchanged), (_, start, _), outcome in zip(batch.items(), ranges, loaded.ranges, strict=False):
-            if not isinstance(outcome, Refusal):
+            if outcome is not None:
                 cache.install(view, start, outcome, unchanged)
-            ended.append((view, Invalid(outcome.reason) if isinstance(outcome, Refusal) else None))
+            ended.append((view, Invalid(TOO_LARGE) if outcome is None else None))
         for view in reversed([*batch][len(loaded.ranges) :]):
             self.add(view, batch[view])
         self._done(cache, ended)

@@ -1,7 +1,5 @@
 """What a serving process asks a partition's replica, and gets back."""
 
-from collections.abc import Collection
-
 from msgspec import Struct, field
 
 from kestrel import limits
@@ -48,14 +46,7 @@ class Interest(Struct, frozen=True, array_like=True, gc=False):
 
     start: int
     end: int
-    advertisers: list[str]
-    selections: list[Selection]
-
-
-def interest_in(start: int, end: int, subjects: Collection[Subject]) -> Interest:
-    advertisers = [subject for subject in subjects if isinstance(subject, str)]
-    selections = [each for each in subjects if isinstance(each, Selection)] if len(advertisers) < len(subjects) else []
-    return Interest(start, end, advertisers, selections)
+    subjects: list[Subject]
 
 
 class Gap(Struct, frozen=True, array_like=True, gc=False):
@@ -94,10 +85,6 @@ class Fetches(Struct, frozen=True):
     """Other busy processes are fetching at this moment too."""
 
 
-class Refusal(Struct, frozen=True):
-    reason: str
-
-
 class Update(Struct, frozen=True, array_like=True):
     watermark: Watermark
     outline: Timeline | None
@@ -113,7 +100,7 @@ class Update(Struct, frozen=True, array_like=True):
     """Those with a window that is left out for its size."""
     sizes: list[tuple[Subject, int]]
     """How many bytes it holds for each of `Fetch.large`."""
-    refused: list[tuple[Subject, Refusal]]
+    refused: list[Subject]
     """Those that are too large even for a stream."""
     full: bool = False
     """Further windows were left out for lack of room."""
@@ -138,5 +125,5 @@ class Load(Read, frozen=True):
 class Loaded(Struct, frozen=True):
     revised: int
     """The windows hold from this position until the one at which they were read."""
-    ranges: list[list[Exact] | Refusal]
-    """A full reply leaves out the last ones, and the last minutes of a stream's."""
+    ranges: list[list[Exact] | None]
+    """None for those that are too large. A full reply leaves out the last ones, and the last minutes of a stream's."""

@@ -15,7 +15,7 @@ from kestrel.serving.admission import refuse_all
 from kestrel.serving.cache import Cache, Effects, View
 from kestrel.serving.channel import Channel, Memory
 from kestrel.serving.host import Asker
-from kestrel.serving.messages import Fetch, Gap, Subject, Update, interest_in
+from kestrel.serving.messages import Fetch, Gap, Interest, Subject, Update
 from kestrel.serving.poll import Poll
 from kestrel.serving.render import Moment
 
@@ -81,7 +81,7 @@ class PollChannel(Channel):
             confirm,
             cache.advertisers(_NAMED_ADVERTISERS),
             max([cache.held_until, *(minutes.stop for minutes in groups)]),
-            [interest_in(minutes.start, minutes.stop, subjects) for minutes, subjects in groups.items()],
+            [Interest(minutes.start, minutes.stop, [*subjects]) for minutes, subjects in groups.items()],
             gaps,
             partition=self.partition,
         )

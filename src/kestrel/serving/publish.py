@@ -27,7 +27,6 @@ from kestrel.serving.messages import (
     REPLY_BYTES,
     STREAMED_BYTES,
     STREAMED_ROWS,
-    TOO_LARGE,
     Fetch,
     Fetched,
     Fetches,
@@ -36,7 +35,6 @@ from kestrel.serving.messages import (
     Load,
     Loaded,
     Range,
-    Refusal,
     Subject,
     Update,
     selection_of,
@@ -164,13 +162,14 @@ class _Windows:
         self.by_minute: defaultdict[int, dict[Subject, bytes]] = defaultdict(dict)
         self.large: dict[Subject, None] = {}
         self.sizes: list[tuple[Subject, int]] = []
-        self.refused: list[tuple[Subject, Refusal]] = []
+        self.refused: list[Subject] = []
 
     def add_changed(self, interest: Interest) -> None:
+        selections = [subject for subject in interest.subjects if not isinstance(subject, str)]
         for minute, advertisers in self._changed.items():
             if interest.start <= minute < interest.end:
-                self._add_many(minute, [*filter(advertisers.__contains__, interest.advertisers)])
-                self._add_small(minute, [each for each in interest.selections if each.advertiser in advertisers])
+                self._add_many(minute, [each for each in interest.subjects if each in advertisers])
+                self._add_small(minute, [each for each in selections if each.advertiser in advertisers])
 
     def fill(self, gap: Gap) -> None:
         for minute in (*self._changed_in(gap), *gap.minutes):
@@ -184,7 +183,7 @@ class _Windows:
         rows = {minute: self._rows(subject, minute) for minute in changed + others}
         needed = sum(map(rows.__getitem__, changed))
         if max([needed, *rows.values()]) > STREAMED_ROWS or sum(rows.values()) * SHORTEST_ROW_BYTES > STREAMED_BYTES:
-            self.refused.append((subject, Refusal(TOO_LARGE)))
+            self.refused.append(subject)
         elif not self.sizes or (needed + sum(map(rows.__getitem__, others[:1]))) * SHORTEST_ROW_BYTES < self.room:
             for index, minute in enumerate(rows):
                 if index <= len(changed) or rows[minute] * SHORTEST_ROW_BYTES < self.room:
@@ -251,19 +250,21 @@ async def _load(node: Host, load: Load) -> Loaded:
         else:
             reply = read_ranges(node.files.store, sources, load.ranges, load.streamed)
         outcomes = decode_outcomes(reply)
-        if outcomes[-1] is None and partition.state.feed.revised == revised:
-            outcomes[-1] = await _scan_top(node, partition, *load.ranges[len(outcomes) - 1])
-        return Loaded(revised, [outcome for outcome in outcomes if outcome is not None])
+        subject, start, end = load.ranges[len(outcomes) - 1]
+        if outcomes[-1] is None and selection_of(subject).top is not None:
+            is_current = partition.state.feed.revised == revised
+            outcomes[-1:] = [await _scan_top(node, partition, subject, start, end)] if is_current else []
+        return Loaded(revised, outcomes)
 
     return await with_new_snapshots(attempt)
 
 
-async def _scan_top(node: Host, partition: Partition, subject: Subject, start: int, end: int) -> list[Exact] | Refusal:
+async def _scan_top(node: Host, partition: Partition, subject: Subject, start: int, end: int) -> list[Exact] | None:
     """The first minutes of a large advertiser's top."""
     advertiser, campaign, names = astuple(selection_of(subject))
     minute_bytes = (1 + len(names)) * SHORTEST_ROW_BYTES
     if minute_bytes * (end - start) > STREAMED_BYTES:
-        return Refusal(TOO_LARGE)
+        return None
     edges = [*range(start, min(end, start + LARGE_REPLY_BYTES // minute_bytes) + 1)]
     captured = capture(partition.timeline, Query(advertiser, campaign, edges, top=Top(0, names=names)), {})
     async with node.workers.turn_in_group("scan", TOPS, advertiser):

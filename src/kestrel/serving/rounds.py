@@ -18,9 +18,9 @@ from kestrel.serving import source
 from kestrel.serving.channel import Channel
 from kestrel.serving.host import Asker
 from kestrel.serving.messages import Fetch, Fetched, Fetches, Update
-from kestrel.times import AFTER_TURN_S, until_next
+from kestrel.times import AFTER_TURN_S, TICK_S, until_next
 
-ROUND_S = 0.03
+ROUND_S = TICK_S / 2
 """A crowd of readers is served this often, by the wall clock. So all processes' fetches reach a leader together, and
 one check of its leadership serves them all. `journal/cost-of-readers.md` has the trade-off."""
 UPDATE_S, SLOWEST_UPDATE_S = 0.15, 0.6
@@ -30,6 +30,12 @@ _UPDATE_CHANGE = {Level.NONE: -0.1, Level.BACKGROUND: 0.0, Level.READS: 0.05, Le
 FETCH_TIMEOUT_S = 10.0
 
 _WAITS = metrics.histogram("feed_wait_seconds", "How long a sample of fetches, and then their writes, took.", "stage")
+
+
+def _until(period_s: float) -> float:
+    """About so long, until just after a turn."""
+    least_s = (round(period_s / TICK_S) - 0.5) * TICK_S
+    return least_s + until_next(TICK_S, AFTER_TURN_S - least_s)
 
 
 class _Asked(NamedTuple):
@@ -68,7 +74,7 @@ class Rounds:
             # A client that reads alone would gain nothing by waiting for others.
             crowded = more or sum(channel.waiting for channel in self.channels) > 1
             self._round_at = now + until_next(ROUND_S, AFTER_TURN_S) if crowded else 0.0
-            if now > self._review_at - ROUND_S / 6:  # A timer may fire early.
+            if now > self._review_at - ROUND_S / 5:  # A timer may fire early.
                 self._review(now)
             stalled = self._fetch(now, crowded)
             if self._review_at and not more:
@@ -76,15 +82,12 @@ class Rounds:
 
     def _review(self, now: float) -> None:
         self.overload.observe(now - self._review_at if self._review_at else 0.0, now)
-        review_at = now + until_next(UPDATE_S, AFTER_TURN_S)
         if update := now > self._update_at - ROUND_S / 2:
             change = _UPDATE_CHANGE[max(self.machine, self.overload.level)] * self._update_s
             self._update_s = min(max(self._update_s + change, UPDATE_S), SLOWEST_UPDATE_S)
-            rounds = round(self._update_s / ROUND_S) - 0.5
-            slowed_at = now + rounds * ROUND_S + until_next(ROUND_S, AFTER_TURN_S - rounds * ROUND_S)
-            self._update_at = review_at if self._update_s == UPDATE_S else slowed_at
+            self._update_at = now + _until(self._update_s)
         in_use = [channel for channel in self.channels if channel.review(now, update)]
-        self._review_at = min(self._update_at, review_at) if in_use else 0.0
+        self._review_at = min(self._update_at, now + _until(UPDATE_S)) if in_use else 0.0
 
     def _fetch(self, now: float, on_tick: bool) -> bool:
         """Returns whether a channel has waited since before this round, or can't reach its leader."""

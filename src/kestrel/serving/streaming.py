@@ -27,7 +27,6 @@ from kestrel.serving.messages import (
     Interest,
     Subject,
     Update,
-    interest_in,
     selection_of,
 )
 from kestrel.serving.render import MESSAGE_END
@@ -81,7 +80,7 @@ class StreamChannel(Channel):
 
     def add(self, stream: Stream) -> None:
         self.streams_of[selection_of(stream.subject).advertiser] += 1
-        stream.on_close, stream.on_attach = partial(self._remove, stream), partial(self._deliver, [stream])
+        stream.on_close = partial(self._remove, stream)
         stream.sent_at, self._joining[stream] = time.monotonic(), False
         if self.waiting:
             self._wake()
@@ -121,7 +120,7 @@ class StreamChannel(Channel):
             return Fetch(0, 0, True, partition=self.partition)
         if self._followed is None:
             views = {stream.view: None for stream in self._streams}
-            small = interest_in(0, END_OF_TIME, [view.subject for view in views if not view.large])
+            small = Interest(0, END_OF_TIME, [view.subject for view in views if not view.large])
             self._followed = small, {view: None for view in views if view.large}
         (interest, large), mark, now = self._followed, cache.mark, time.monotonic()
         provisional = range(mark.exact_until, cache.outline.settings.first_unreached(mark.time))
@@ -181,6 +180,7 @@ class StreamChannel(Channel):
                 del self._joining[stream]
                 if self._check(stream, partial(stream.begin, self.partition, cache)):
                     self._streams[stream] = self._owing[stream] = self._followed = None
+                    stream.on_attach = partial(self._deliver, [stream])
         self._deliver(list(self._owing))
         self._behind |= bool(self._streams) and (update.changed is None or update.full) and not update.by_replica
 
@@ -196,9 +196,9 @@ class StreamChannel(Channel):
             self._followed = None
         for subject, size in update.sizes:
             cache.view(subject).due = time.monotonic() + size / BYTES_PER_S
-        for subject, refusal in update.refused:
+        for subject in update.refused:
             for stream in list(cache.view(subject).streams):
-                stream.fail(Invalid(refusal.reason))
+                stream.fail(Invalid(TOO_LARGE))
 
     def _pass_on(self, effects: Effects, cache: Cache) -> None:
         """Writes each subject's changed windows to its plain streams. The others note them.
