@@ -421,11 +421,11 @@ def test_polls_behind_a_backlog_of_loads_are_refused_in_time_and_their_next_ones
 async def test_the_loop_has_turns_for_other_work_while_a_flood_is_answered(site: Site) -> None:
     await site.poll()
     question, answered = (
-        site.reads.question(request(advertiser="a1", from_=START * MINUTE_MS, to=(START + 1) * MINUTE_MS)),
+        site.reads.question(request(advertiser="a1", from_=START * MINUTE_MS, to=(START + 1) * MINUTE_MS), print),
         [],
     )
     for _ in range(2000):
-        site.reads.offer(Poll(question, None, answered.append, print))
+        site.reads.offer(Poll(question, None, SimpleNamespace(respond=answered.append), time.monotonic()))
     seen = [0]
     while seen[-1] < 2000:
         await asyncio.sleep(0)

@@ -8,6 +8,7 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 import pytest
 from hypothesis import given, settings
@@ -71,6 +72,25 @@ async def test_a_repeated_poll_is_parsed_once_whatever_its_cursor(gateway: Gatew
         assert clicks((await gateway.get(f"{POLL}&after={sent}")).json) == sent
     assert ((await gateway.get(f"{POLL}&after={10**15}")).status, len(parsed), gateway.server.tasks) == (503, 1, set())
     assert [(await gateway.get(Referer=f"x&after={after} y")).status for after in (1, 10**15)] == [200, 200]
+
+
+async def test_a_poll_whose_range_has_moved_on_is_not_parsed_again_and_is_still_checked(
+    gateway: Gateway, monkeypatch: Any
+) -> None:
+    resolve, parsed, clock = gateway.api.resolve, [], time.time
+    monkeypatch.setattr(gateway.api, "resolve", lambda *head: parsed.append(head) or resolve(*head))
+    for moved in range(4):
+        monkeypatch.setattr(time, "time", lambda moved=moved: clock() + 60 * moved)
+        start, end = times.format_minute(START + moved), (START + 2 * moved + 1) * MINUTE_MS
+        windows = (await gateway.get(f"/v1/counts?advertiser=a1&from={quote(start)}&to={end}&after=1")).json["windows"]
+        assert (windows[0]["start"], len(windows)) == (start, moved + 1)
+    assert len(parsed) == 1
+    start = START * MINUTE_MS
+    for end, status in (start + 1, 422), (start - MINUTE_MS, 422), ("%ff", 400), (start + 200 * MINUTE_MS, 200):
+        assert (await gateway.get(f"/v1/counts?advertiser=a1&from={start}&to={end}&after=1")).status == status
+    for end in 1, 2:
+        answer = await gateway.get(f"{POLL}&step=minute", Referer=f"x&from={start}&to={start + end * MINUTE_MS} y")
+        assert len(answer.json["windows"]) == 3
 
 
 async def test_unchanged_counts_cost_no_body_although_the_log_moves_on(gateway: Gateway) -> None:

@@ -24,8 +24,11 @@ UNIT_BYTES = 16 * 1024
 
 
 class Read(Protocol):
-    advertiser: str
-    cost: int
+    @property
+    def advertiser(self) -> str: ...
+
+    @property
+    def cost(self) -> int: ...
 
     @property
     def begin(self) -> Callable[[], object]: ...

@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from kestrel import limits
 from kestrel.serving.messages import LARGE_BYTES, Subject, Update, selection_of
-from kestrel.serving.render import EMPTY, Exact, Moment, Watermark, answer_opening, json_windows
+from kestrel.serving.render import EMPTY, NOTHING, Exact, Moment, Watermark, answer_opening, json_windows
 from kestrel.serving.rendered import Rendered
 from kestrel.serving.windows import label_minute
 from kestrel.settings import END_OF_TIME, MINUTE_MS
@@ -103,13 +103,14 @@ class Cache:
         self._views: dict[Subject, View] = {}
         self._selections: dict[str, list[View]] = {}
         self._advertisers: list[str] | None = None
-        self._closed_openings: dict[int, bytes] = {}
+        self._closed_openings: dict[object, bytes] = {}
+        """By minute, or by minute and amendment."""
 
     def _move_to(self, mark: Watermark, sent: float) -> None:
         self.mark, self.moment = mark, Moment(mark, sent)
         self.outline.position, self.outline.time = mark.position, mark.time
         self.open_version = b'"closed":false,"version":%d' % mark.position
-        self._open_openings: dict[int, bytes] = {}
+        self._open_openings: dict[object, bytes] = {}
 
     def __iter__(self) -> Iterator[View]:
         return iter(self._views.values())
@@ -177,24 +178,22 @@ class Cache:
         view.answer, view.large = None, view.large or max(map(len, counts.values()), default=0) > LARGE_BYTES
         self.added_bytes += sum(map(len, counts.values())) + _WINDOW_BYTES * len(counts)
 
-    def opening(self, minute: int) -> bytes:
-        """A window's JSON up to the value of `campaigns`, unless its advertiser has been amended there."""
-        known = self._closed_openings if minute < self.outline.closed_until else self._open_openings
-        return known.get(minute) or known.setdefault(minute, label_minute(self.outline, minute).opening())
-
     def openings(self, view: View, minutes: Iterable[int]) -> list[bytes]:
+        """The windows' JSON up to the value of `campaigns`."""
         closed, amendments = self._closed_openings, view.amendments
-        return [
-            label_minute(self.outline, minute, amendments[minute]).opening()
-            if minute in amendments
-            else closed.get(minute) or self.opening(minute)
-            for minute in minutes
-        ]
+        if amendments:
+            return [self._opening(minute, amendments.get(minute, NOTHING)) for minute in minutes]
+        return [closed.get(minute) or self._opening(minute) for minute in minutes]
+
+    def _opening(self, minute: int, mark: Exact = NOTHING) -> bytes:
+        known = self._closed_openings if minute < self.outline.closed_until else self._open_openings
+        key = (minute, mark.version, mark.through) if mark.version else minute
+        return known.get(key) or known.setdefault(key, label_minute(self.outline, minute, mark).opening())
 
     def render(self, view: View, minutes: Sequence[int]) -> bytes:
         """The windows as JSON, without brackets. Raises `KeyError` if one is unknown."""
-        if len(minutes) == 1 and not view.amendments:  # Nearly every update of a stream.
-            return b"%b%b}" % (self.opening(minutes[0]), view.counts[minutes[0]])
+        if len(minutes) == 1 and minutes[0] >= self.mark.exact_until:  # Nearly every update of a stream.
+            return b"%b%b}" % (self._opening(minutes[0]), view.counts[minutes[0]])
         campaigns = [*map(view.counts.__getitem__, minutes)]
         return json_windows(self.openings(view, minutes), campaigns)
 

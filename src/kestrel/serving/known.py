@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import re
 import time
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from urllib.parse import unquote
 
 from kestrel import limits
 from kestrel.errors import KestrelError
@@ -19,60 +21,76 @@ from kestrel.http.tokens import Token
 from kestrel.serving.admission import LONG_READ
 from kestrel.serving.poll import Poll, Question
 from kestrel.serving.reads import COUNTS, STREAM, Reads
+from kestrel.serving.rounds import CROWD
 from kestrel.serving.source import parse_cursor
 
 POLLS, STREAMS = f"GET {COUNTS}?".encode(), f"GET {STREAM}".encode()
 """How the requests begin that a serving process answers."""
 _split_at_cursor = re.compile(rb"&after=(\d{1,18})(?=[& ])").split
-_KNOWN_BYTES = 48 * limits.MIB
+_split_at_range = re.compile(rb"(?:(?<=&)|(?<=^GET /v1/counts\?))from=([\w:%-]+)&to=([\w:%-]+)(?=[& ]|\Z)").split
+_KNOWN_BYTES = 32 * limits.MIB
 _ENTRY_BYTES = 1500
 _READ_BYTES = 2 * limits.MIB
 
-_Key = tuple[bytes, bytes]
-"""A request before its cursor, and after it."""
+_Key = tuple[bytes, ...]
+"""A request's parts around its cursor. With three, also around its range."""
 
 
 class KnownPolls:
     def __init__(self, reads: Reads, batch: SocketBatch) -> None:
         self._reads, self.batch = reads, batch
-        self._known: dict[_Key, tuple[Question, Endpoint, Request]] = {}
+        self._known: dict[_Key, Question] = {}
+        self._earlier: dict[_Key, Question] = {}
+        """Those of the last minute. Most dashboards ask for another range in each."""
         self._room = self._minute = self._arrived = 0
         self._watching = False
         self._watch(True)
         reads.rounds.before.insert(0, self._before_round)
 
     def accept(self, head: Head, data: bytes) -> None:
-        key, after = _key_of(data)
-        try:
-            cursor = parse_cursor(head.request.query.get("after"))
-            question = self._reads.question(head.request) if head.endpoint.path == COUNTS else None
-        except KestrelError:  # The handler finds it again.
-            return
+        (key, after), request = _key_of(data), head.request
         # Text that only looks like a cursor, as in a header, must not be taken for one next time.
-        if question is None or cursor != after or (after is not None and b"\n" in key[0]):
-            return
-        # Most dashboards ask for another range each minute.
-        if (minute := int(time.time() // 60)) != self._minute or self._room < 0:
-            self._known, self._room, self._minute = {}, _KNOWN_BYTES, minute
-        self._known[key] = question, head.endpoint, head.request
-        self._room -= 2 * len(data) + _ENTRY_BYTES
+        if head.endpoint.path == COUNTS and (after is None or b"\n" not in key[0]):
+            with contextlib.suppress(KestrelError):  # The handler finds it again.
+                if parse_cursor(request.query.get("after")) == after:
+                    self._remember(key, request, partial(self._pass_on, head.endpoint))
 
     def find(self, data: bytes) -> Callable[[Waiter], None] | None:
         key, after = _key_of(data)
-        return None if (known := self._known.get(key)) is None else partial(self._start, *known, after)
+        question = self._known.get(key) or self._with_another_range(key)
+        return None if question is None else partial(self._start, question, after)
 
     def keep(self, is_valid: Callable[[Token | None], bool]) -> None:
-        self._known = {key: known for key, known in self._known.items() if is_valid(known[2].token)}
+        self._known, self._earlier = (
+            {key: question for key, question in known.items() if is_valid(question.request.token)}
+            for known in (self._known, self._earlier)
+        )
 
-    def _start(
-        self, question: Question, endpoint: Endpoint, request: Request, after: int | None, waiter: Waiter
-    ) -> None:
-        def pass_on() -> None:
-            question.cost, read = LONG_READ, partial(self._reads.long_read, after=after, arrived=arrived)
-            waiter.delegate(replace(endpoint, handler=read), request)
+    def _remember(self, key: _Key, request: Request, pass_on: Callable[[Poll], None]) -> Question | None:
+        if question := self._reads.question(request, pass_on):
+            if (minute := int(time.time() // 60)) != self._minute or self._room < 0:
+                self._earlier, self._known, self._room, self._minute = self._known, {}, _KNOWN_BYTES, minute
+            rest, bounds = _without_range(key)
+            self._known[key] = question
+            if bounds and bounds.items() <= request.query.items():
+                self._known[rest] = question
+            self._room -= 3 * sum(map(len, key)) + _ENTRY_BYTES
+        return question
 
-        arrived = (poll := Poll(question, after, waiter.respond, pass_on)).arrived
-        self._reads.offer(poll)
+    def _with_another_range(self, key: _Key) -> Question | None:
+        """All dashboards move on in the same second, and the parser would hold them up."""
+        rest, bounds = _without_range(key)
+        if bounds and (old := self._known.get(rest) or self._earlier.get(rest)):
+            with contextlib.suppress(KestrelError):
+                return self._remember(key, replace(old.request, query={**old.request.query, **bounds}), old.pass_on)
+        return None
+
+    def _start(self, question: Question, after: int | None, waiter: Waiter) -> None:
+        self._reads.offer(Poll(question, after, waiter, time.monotonic()))
+
+    def _pass_on(self, endpoint: Endpoint, poll: Poll) -> None:
+        poll.question.cost, read = LONG_READ, partial(self._reads.long_read, after=poll.after, arrived=poll.arrived)
+        poll.waiter.delegate(replace(endpoint, handler=read), poll.question.request)
 
     def _read(self) -> None:
         self._arrived += self.batch.read_polls(self.find, _READ_BYTES)
@@ -81,7 +99,7 @@ class KnownPolls:
         """A crowd is read once in each round, and its sockets no longer wake the process."""
         self._read()
         arrived, self._arrived = self._arrived, 0
-        self._watch(arrived < (2 if self._watching else 1))
+        self._watch(arrived < (CROWD if self._watching else 1))
         return not self._watching
 
     def _watch(self, watching: bool) -> None:
@@ -94,3 +112,9 @@ def _key_of(data: bytes) -> tuple[_Key, int | None]:
     if len(parts := _split_at_cursor(data, 1)) == 1:
         return (data, b""), None
     return (parts[0], parts[2]), int(parts[1])
+
+
+def _without_range(key: _Key) -> tuple[_Key, dict[str, str]]:
+    if len(parts := _split_at_range(key[0], 1)) == 1 or b"\n" in parts[0]:
+        return key, {}
+    return (parts[0], parts[3], key[1]), {"from": unquote(parts[1]), "to": unquote(parts[2])}

@@ -6,15 +6,22 @@ import re
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
 
 from kestrel.errors import KestrelError
-from kestrel.http.messages import Response, problem
+from kestrel.http.api import Waiter
+from kestrel.http.messages import Request, Response, problem
 from kestrel.serving import source
 from kestrel.serving.admission import UNIT_BYTES
 from kestrel.serving.cache import KEPT_ANSWER_BYTES, Cache
 from kestrel.serving.messages import Subject
 from kestrel.serving.render import Moment
 from kestrel.serving.windows import check_kept
+
+if TYPE_CHECKING:
+    from kestrel.serving.polling import PollChannel
 
 MOST_WINDOWS = 180
 _PLAIN_BYTES = 1000
@@ -26,63 +33,69 @@ _takes_gzip = re.compile(r"(?:^|,)\s*gzip\s*(?:,|$|;\s*q=(?:1|0\.0*[1-9]))", re.
 class Question:
     """What stays the same each time that a dashboard polls."""
 
+    request: Request
     advertiser: str
-    partition: int
     subject: Subject
     minutes: range
-    add: Callable[[Poll], None]
-    """Gives a poll to its channel."""
+    channel: PollChannel
+    pass_on: Callable[[Poll], None]
+    """For a poll that the cache can't answer, so that a replica must."""
     gzip: bool = False
     known_tags: bytes = b""
     cost: int = 1
     """Of its last answer."""
 
-    def negotiate(self, accept_encoding: str, if_none_match: str) -> Question:
-        self.gzip, self.known_tags = bool(_takes_gzip(accept_encoding)), if_none_match.encode("latin-1")
-        return self
+    def __post_init__(self) -> None:
+        self.gzip = bool(_takes_gzip(self.request.headers.get("accept-encoding", "")))
+        self.known_tags = self.request.headers.get("if-none-match", "").encode("latin-1")
 
 
-class Poll:
-    __slots__ = ("advertiser", "after", "arrived", "cost", "minutes", "pass_on", "question", "respond", "subject")
+class Poll(Struct, eq=False):
+    """It waits for a round, during which the processor's caches lose it. So it is one small object."""
 
-    def __init__(
-        self, question: Question, after: int | None, respond: Callable[[Response], None], pass_on: Callable[[], None]
-    ) -> None:
-        """One of the two is called, once. `pass_on` means that the cache can't answer, so a replica must."""
-        self.question, self.after, self.respond, self.pass_on = question, after, respond, pass_on
-        self.advertiser, self.cost = question.advertiser, question.cost
-        self.subject, self.minutes, self.arrived = question.subject, question.minutes, time.monotonic()
+    question: Question
+    after: int | None
+    waiter: Waiter
+    arrived: float
+
+    @property
+    def advertiser(self) -> str:
+        return self.question.advertiser
+
+    @property
+    def cost(self) -> int:
+        return self.question.cost
 
     def begin(self) -> None:
-        self.question.add(self)
+        self.question.channel.add(self)
 
     def fail(self, error: KestrelError) -> None:
-        self.respond(problem(error))
+        self.waiter.respond(problem(error))
 
     def answer(self, cache: Cache, moment: Moment) -> bool:
         """Responds from the cache's position, unless a window is unknown."""
-        mark, minutes, question = moment.mark, self.minutes, self.question
+        mark, question = moment.mark, self.question
+        minutes = question.minutes
         try:
             if self.after is not None and (self.after > mark.position or mark.lost):
-                source.check_cursor(question.partition, self.after, mark)
+                source.check_cursor(question.channel.partition, self.after, mark)
             if minutes.start < mark.floor or cache.outline.absent:
                 check_kept(mark.floor, minutes.start)
                 cache.outline.check_counted(minutes.start, minutes.stop)
-            windows = cache.answer(view := cache.view(self.subject), minutes)
+            windows = cache.answer(view := cache.view(question.subject), minutes)
         except KestrelError as error:
             self.fail(error)
             return True
         except KeyError:
             return False
         question.cost = 1 + windows.size // UNIT_BYTES
-        lines, fields = b"ETag: W/%b\r\nVary: Accept-Encoding\r\n" % windows.tag, moment.fields(time.monotonic())
-        if windows.tag in question.known_tags and not moment.stale:
-            self.respond(Response(status=304, lines=lines + moment.lines()))
+        lines, fields = windows.lines, moment.fields(time.monotonic())
+        if question.known_tags and windows.tag in question.known_tags and not moment.stale:
+            response = Response(status=304, lines=lines + moment.lines())
         elif question.gzip and _PLAIN_BYTES < windows.size <= KEPT_ANSWER_BYTES:
             body = windows.gzip(view.opening + fields, cache.open_version, b"]}")
-            self.respond(Response(body, lines=lines + b"Content-Encoding: gzip\r\n"))
+            response = Response(body, lines=lines + b"Content-Encoding: gzip\r\n")
         else:
-            self.respond(
-                Response(b"".join((view.opening, fields, windows.text(cache.open_version), b"]}")), lines=lines)
-            )
+            response = Response(b"".join((view.opening, fields, windows.text(cache.open_version), b"]}")), lines=lines)
+        self.waiter.respond(response)
         return True

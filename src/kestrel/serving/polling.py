@@ -62,7 +62,7 @@ class PollChannel(Channel):
             return Fetch(0, 0, True, partition=self.partition)
         exact_until, groups, gaps = cache.mark.exact_until, dict[range, dict[Subject, None]](), []
         for poll in self._confirmed + self._checking:
-            view, minutes = cache.view(subject := poll.subject), poll.minutes
+            view, minutes = cache.view(subject := poll.question.subject), poll.question.minutes
             is_whole = view.answer is not None and view.answer.minutes == minutes
             if not is_whole or poll.arrived > view.noted_at + _NOTE_EVERY_S:
                 view.polled[minutes.start] = view.noted_at = poll.arrived
@@ -119,10 +119,10 @@ class PollChannel(Channel):
             asyncio.get_running_loop().call_soon(self._answer_ready)
 
     def _fill(self, poll: Poll, cache: Cache) -> None:
-        view, minutes = cache.view(poll.subject), poll.minutes
+        view, minutes = cache.view(poll.question.subject), poll.question.minutes
         view.polled[minutes.start] = poll.arrived
         if view.large:
-            poll.pass_on()
+            poll.question.pass_on(poll)
         elif exact := view.unknown(range(minutes.start, min(minutes.stop, cache.mark.exact_until))):
             if not view.loading:
                 self._exact.add(view, exact)
@@ -139,7 +139,7 @@ class PollChannel(Channel):
                 continue
             view.large = view.large or isinstance(error, Invalid)
             for poll in polls:
-                poll.pass_on() if view.large else self._give_up(poll, error)
+                poll.question.pass_on(poll) if view.large else self._give_up(poll, error)
 
     def _start_over(self, lost: int) -> None:
         self._confirmed += [*self.ready, *(poll for polls in self._loading.values() for poll in polls)]
@@ -165,7 +165,7 @@ class PollChannel(Channel):
         if cache is not None and is_reached and poll.answer(cache, Moment(replace(cache.mark, age_ms=None), 0)):
             return
         self._passes -= poll.after is not None
-        poll.pass_on() if poll.after is not None and self._passes >= 0 else poll.fail(error)
+        poll.question.pass_on(poll) if poll.after is not None and self._passes >= 0 else poll.fail(error)
 
 
 def _patience(poll: Poll) -> float:

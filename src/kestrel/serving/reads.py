@@ -6,7 +6,7 @@ import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable
-from functools import partial
+from functools import lru_cache, partial
 from typing import TypeVar
 
 from msgspec import Struct
@@ -14,7 +14,7 @@ from msgspec import Struct
 from kestrel import limits
 from kestrel.errors import Invalid, KestrelError, Overloaded
 from kestrel.http.api import Access, Api
-from kestrel.http.messages import Feed, Reply, Request, Response
+from kestrel.http.messages import Feed, Reply, Request, Response, problem
 from kestrel.names import partition_of
 from kestrel.overload import REFUSE_AFTER_S, Level
 from kestrel.serving import counts, source
@@ -40,6 +40,22 @@ FEW_STREAMS = 16
 _LAST_REFUSAL_S, _TIMER_ERROR_S = 0.8, 0.005
 _CACHED = {"advertiser", "from", "to", "campaign", "after"}
 _CACHED_IF = {"step": "minute", "format": "json", "tz": "UTC"}
+_shared_range = lru_cache(maxsize=256)(range)
+"""Equal ranges are one object, which compares at once."""
+
+
+class _Awaited(asyncio.Future[Response | None]):
+    """What a handler waits for: its response, or None if a replica must answer."""
+
+    def respond(self, response: Response | None) -> None:
+        if not self.done():
+            self.set_result(response)
+
+    def delegate(self, *_: object) -> None:
+        self.respond(None)
+
+    def fail(self, error: KestrelError) -> None:
+        self.respond(problem(error))
 
 
 class _Ticket(Struct):
@@ -72,19 +88,18 @@ class Reads:
         api.route("GET", COUNTS, self.counts, Access.ADVERTISER)
         api.route("GET", STREAM, self.stream, Access.ADVERTISER)
 
-    def question(self, request: Request) -> Question | None:
+    def question(self, request: Request, pass_on: Callable[[Poll], None]) -> Question | None:
         """None unless the cache can hold the answer."""
         if any(name not in _CACHED and _CACHED_IF.get(name) != value for name, value in request.query.items()):
             return None
-        advertiser, minutes = request.advertiser, range(request.minute("from"), request.minute("to"))
+        advertiser, minutes = request.advertiser, _shared_range(request.minute("from"), request.minute("to"))
         check_range(minutes.start, minutes.stop)
         if not 0 < len(minutes) <= MOST_WINDOWS:
             return None
         if (channel := self._polls.get(partition := self._partition(advertiser))) is None:
             channel = self._polls[partition] = PollChannel(self._host, partition, self._memory, self.rounds.wake)
             self.rounds.channels.append(channel)
-        question = Question(advertiser, partition, _subject(request), minutes, channel.add)
-        return question.negotiate(request.headers.get("accept-encoding", ""), request.headers.get("if-none-match", ""))
+        return Question(request, advertiser, _subject(request), minutes, channel, pass_on)
 
     def offer(self, read: Read) -> None:
         if not self._admission.offer(read, time.monotonic()):
@@ -92,18 +107,12 @@ class Reads:
 
     async def counts(self, request: Request) -> Reply:
         after, arrived = source.parse_cursor(request.query.get("after")), time.monotonic() - request.waited_s
-        if (question := self.question(request)) is None:
-            admitted: asyncio.Future[KestrelError | None] = asyncio.get_running_loop().create_future()
-            settle = partial(_settle, admitted)
-            self._queue(_Ticket(request.advertiser, LONG_READ, partial(settle, None), settle), arrived)
-            if error := await admitted:
-                raise error
+        answer = _Awaited()
+        if (question := self.question(request, answer.delegate)) is None:
+            self._queue(_Ticket(request.advertiser, LONG_READ, answer.delegate, answer.fail), arrived)
         else:
-            answer: asyncio.Future[Response | None] = asyncio.get_running_loop().create_future()
-            self.offer(Poll(question, after, partial(_settle, answer), partial(_settle, answer, None)))
-            if response := await answer:
-                return response
-        return await self.long_read(request, after, arrived)
+            self.offer(Poll(question, after, answer, time.monotonic()))
+        return await answer or await self.long_read(request, after, arrived)
 
     async def long_read(self, request: Request, after: int | None, arrived: float) -> Reply:
         return await _in_time(partial(counts.get, self._host, request, after), arrived)
@@ -195,11 +204,6 @@ async def _in_time(read: Callable[[], Awaitable[T]], arrived: float) -> T:
             if time.monotonic() < arrived + _LAST_REFUSAL_S:
                 raise
         await asyncio.sleep(REFUSE_AFTER_S)
-
-
-def _settle(future: asyncio.Future[T], outcome: T) -> None:
-    if not future.done():
-        future.set_result(outcome)
 
 
 def _subject(request: Request) -> Subject:

@@ -12,12 +12,13 @@ _LAST_BLOCK = b"\x01\0\0\xff\xff"
 class Rendered:
     """An open window's version follows the log, so the text is kept in parts, cut where that `version` goes."""
 
-    __slots__ = ("_deflated", "_parts", "_width", "labelled_at", "minutes", "size", "tag")
+    __slots__ = ("_deflated", "_parts", "_width", "labelled_at", "lines", "minutes", "size", "tag")
 
     def __init__(self, text: bytes, version: bytes, minutes: range, labelled_at: int) -> None:
         self.minutes, self.labelled_at, self.size = minutes, labelled_at, len(text)
         self._parts = text.split(version) if version else [text]
         self.tag = b'"%b"' % xxh3_64_hexdigest(b"".join(self._parts)).encode()
+        self.lines = b"ETag: W/%b\r\nVary: Accept-Encoding\r\n" % self.tag
         self._deflated: list[bytes] = []
         self._width = 0
 

@@ -20,9 +20,9 @@ from kestrel.serving.host import Asker
 from kestrel.serving.messages import Fetch, Fetched, Fetches, Update
 from kestrel.times import AFTER_TURN_S, TICK_S, until_next
 
-ROUND_S = TICK_S / 2
-"""A crowd of readers is served this often, by the wall clock. So all processes' fetches reach a leader together, and
-one check of its leadership serves them all. `journal/cost-of-readers.md` has the trade-off."""
+CROWD = 8
+"""With so many readers in a round, the next comes after the gateways' turn in the next tick. Then all processes'
+fetches reach a leader together, and share one check. `journal/cost-of-readers.md` has what shorter rounds cost."""
 UPDATE_S, SLOWEST_UPDATE_S = 0.15, 0.6
 """The time between a stream's messages: most of its delay, and of its cost. `journal/streams.md` has the trade-off."""
 _UPDATE_CHANGE = {Level.NONE: -0.1, Level.BACKGROUND: 0.0, Level.READS: 0.05, Level.EVENTS: 0.15}
@@ -71,18 +71,19 @@ class Rounds:
             now = time.monotonic()
             more = any([prepare(now) for prepare in self.before])  # noqa: C419
             self._woken.set() if more else self._woken.clear()
+            readers = CROWD if more else sum(channel.waiting for channel in self.channels)
             # A client that reads alone would gain nothing by waiting for others.
-            crowded = more or sum(channel.waiting for channel in self.channels) > 1
-            self._round_at = now + until_next(ROUND_S, AFTER_TURN_S) if crowded else 0.0
-            if now > self._review_at - ROUND_S / 5:  # A timer may fire early.
+            rest_s = until_next(TICK_S if readers >= CROWD else TICK_S / 4, AFTER_TURN_S) if readers > 1 else 0.0
+            self._round_at = now + rest_s
+            if now > self._review_at - TICK_S / 10:  # A timer may fire early.
                 self._review(now)
-            stalled = self._fetch(now, crowded)
+            stalled = self._fetch(now, readers >= CROWD)
             if self._review_at and not more:
-                self._wake_in(min(ROUND_S if stalled else UPDATE_S, self._review_at - now))
+                self._wake_in(min(TICK_S / 2 if stalled else UPDATE_S, self._review_at - now))
 
     def _review(self, now: float) -> None:
         self.overload.observe(now - self._review_at if self._review_at else 0.0, now)
-        if update := now > self._update_at - ROUND_S / 2:
+        if update := now > self._update_at - TICK_S / 2:
             change = _UPDATE_CHANGE[max(self.machine, self.overload.level)] * self._update_s
             self._update_s = min(max(self._update_s + change, UPDATE_S), SLOWEST_UPDATE_S)
             self._update_at = now + _until(self._update_s)
@@ -148,7 +149,7 @@ class Rounds:
             if reply.outcome is not None:
                 channel.refuse(Unavailable(reply.outcome))
             self._host.leaders.doubt(channel.partition)
-            self._wake_in(ROUND_S)
+            self._wake_in(TICK_S / 2)
         if metrics.is_sampled():
             _WAITS.labels("fetch").observe(answered - asked.sent)
             _WAITS.labels("write").observe(time.monotonic() - answered)
