@@ -115,7 +115,8 @@ static inline PyObject *buffer_to_bytes(const Buffer *buffer) {
     return PyBytes_FromStringAndSize((const char *)buffer->at, (Py_ssize_t)buffer->size);
 }
 
-typedef struct {
+/* Aligned loosely, so that the structs which begin with one need no padding. */
+typedef struct __attribute__((packed, aligned(4))) {
     uint64_t low, high;
 } Key;
 

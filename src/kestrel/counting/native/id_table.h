@@ -11,7 +11,7 @@ enum { DUPLICATE = 1, ECHOES_LATE = 4 };
 #define LEAD 32
 
 /* A stamp is twice a record's minute, plus 1 if it was late. */
-typedef struct __attribute__((packed)) {
+typedef struct {
     Key key;
     uint32_t stamp;
 } Entry;

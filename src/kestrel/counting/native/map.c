@@ -43,7 +43,8 @@ static bool grow_entries(Buffer *entries, size_t entry_size) {
 
 void *map_add(Map *map, Key key, size_t entry_size) {
     if (map->unmoved && map->count % MOVE_EVERY == 0) move_some(map);
-    if (!map->unmoved && map->count >= map->index.capacity / 2 && !grow_index(map)) return out_of_memory();
+    uint32_t most = map->index.capacity / 4 * (map->dense ? 3 : 2);
+    if (!map->unmoved && map->count >= most && !grow_index(map)) return out_of_memory();
     Buffer *entries = &map->entries;
     if (entries->size + entry_size > entries->capacity && !grow_entries(entries, entry_size)) return out_of_memory();
     Key *entry = memset(entries->at + entries->size, 0, entry_size);

@@ -25,6 +25,8 @@ typedef struct {
     /* Hashes below this are still in the old index. */
     uint64_t unmoved;
     uint32_t count;
+    /* Lets the index get three quarters full, which saves memory and lengthens searches. */
+    bool dense;
 } Map;
 
 static inline void *map_entry(const Map *map, uint32_t number, size_t entry_size) {

@@ -40,6 +40,7 @@ static bool cap_block(Ranks *self, const Clicks *clicks, size_t start, size_t en
         if (!text_at(clicks->clickers.text, i).size) continue;
         size_t record = last->record = clicks->records[i];
         if (!(last->map = minutes_state(&self->minutes, clicks->minute[i], sizeof(Map)))) return false;
+        last->map->dense = true;
         Key pair = key_join(hasher_key(&clicks->advertisers, record), hasher_key(&clicks->campaigns, record));
         last->key = key_join(pair, hasher_key(&clicks->clickers, i));
         last++;
