@@ -10,6 +10,7 @@ import time
 from asyncio import FIRST_COMPLETED
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from itertools import accumulate
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -142,9 +143,13 @@ class Files:
             self.spreading -= names
 
     async def _spread(self, refs: Sequence[FileRef], nodes: Iterable[str], urgency: Urgency) -> tuple[FileRef, ...]:
-        def at_hand() -> list[bytes]:
+        def at_hand() -> dict[str, bytes]:
             self.store.need(refs)
-            return self._copies.read_small(refs) if sum(ref.size for ref in refs) <= SENT_ALONG_BYTES else []
+            by_size = sorted(refs, key=lambda ref: ref.size)
+            totals = accumulate(ref.size for ref in by_size)
+            return self._copies.read_small(
+                [ref for ref, size in zip(by_size, totals, strict=True) if size <= SENT_ALONG_BYTES]
+            )
 
         contents = await self._copies.run(at_hand)
         targets = list(dict.fromkeys(nodes))
@@ -247,7 +252,7 @@ class Files:
             log.debug("tidying partition %d must wait: %s", partition, error)
 
     def _store_on(
-        self, name: str, refs: Sequence[FileRef], urgency: Urgency, contents: list[bytes]
+        self, name: str, refs: Sequence[FileRef], urgency: Urgency, contents: dict[str, bytes]
     ) -> asyncio.Task[set[str]]:
         started = time.monotonic()
 

@@ -18,7 +18,7 @@ from kestrel.files.enrolment import Enrolment
 from kestrel.files.host import Host
 from kestrel.files.transfer import Suspect, Transfers, Urgency
 from kestrel.limits import MIB
-from kestrel.storage.copies import CHUNK_BYTES, Copies
+from kestrel.storage.copies import CHECKED_BYTES, Copies
 from kestrel.storage.store import UnreadableFile, partition_of_file
 from kestrel.timeline.files import FileRef
 
@@ -31,7 +31,8 @@ SCRUB_BYTES_PER_S = 32 * MIB
 SCRUB_REST_S = 20.0
 SCRUB_SHARE = 0.1
 """Of the time."""
-_SMALL_BYTES = MIB // 16
+_OPENING_BYTES = MIB // 16
+"""Opening a file costs about as much as reading this much."""
 _REPAIRS_AT_ONCE = 8
 _MOST_SUSPECTS = 1024
 
@@ -166,10 +167,11 @@ class Holdings:
             held = chain.from_iterable(list(holding.refs.values()) for holding in list(self.of.values()))
             for refs in _together(ref for ref in held if self.ref(ref.name)):
                 await _logged(self._scrub_some(refs))
-                self.scrubbed_bytes += (size := sum(ref.size for ref in refs))
-                await asyncio.sleep(seconds := (size + len(refs) * _SMALL_BYTES) / SCRUB_BYTES_PER_S)
-                if not is_hurried:
-                    await self._rest(seconds / SCRUB_SHARE - seconds)
+                self.scrubbed_bytes += sum(ref.size for ref in refs)
+                seconds = sum(map(_effort, refs)) / SCRUB_BYTES_PER_S
+                await (
+                    asyncio.sleep(seconds) if is_hurried or self._alarm.is_set() else self._rest(seconds / SCRUB_SHARE)
+                )
 
     async def _rest(self, seconds: float) -> None:
         with contextlib.suppress(TimeoutError):
@@ -177,7 +179,7 @@ class Holdings:
                 await self._alarm.wait()
 
     async def _scrub_some(self, refs: list[FileRef]) -> None:
-        if len(refs) > 1:
+        if all(ref.size <= CHECKED_BYTES for ref in refs):
             await self._transfers.pace(Urgency.MOVE, sum(ref.size for ref in refs))
             refs = await self._copies.run(self._copies.doubtful, refs)
         for ref in refs:
@@ -217,16 +219,23 @@ class Holdings:
             self._work.set()
 
 
+def _effort(ref: FileRef) -> int:
+    return ref.size + _OPENING_BYTES
+
+
 def _together(refs: Iterable[FileRef]) -> Iterator[list[FileRef]]:
     """Large files singly, and small ones in groups, since waking a thread costs more than reading one."""
-    small: list[FileRef] = []
+    small, effort = [], 0
     for ref in refs:
-        if ref.size > _SMALL_BYTES:
+        if ref.size > CHECKED_BYTES:
             yield [ref]
-        elif len(small := [*small, ref]) == CHUNK_BYTES // _SMALL_BYTES:
+            continue
+        small.append(ref)
+        if (effort := effort + _effort(ref)) >= CHECKED_BYTES:
             yield small
-            small = []
-    yield small
+            small, effort = [], 0
+    if small:
+        yield small
 
 
 async def _logged(step: Awaitable[object]) -> None:

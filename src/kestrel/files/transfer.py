@@ -70,8 +70,8 @@ class Store(Struct, frozen=True):
     refs: list[FileRef]
     source: str
     urgency: Urgency
-    contents: Sequence[bytes] = ()
-    """Those of all the files, if they are new and small. Pulling each would cost more than all its bytes."""
+    contents: dict[str, bytes] | None = None
+    """Given if the files are new: the small ones, by name. Pulling each would cost more than all its bytes."""
 
 
 class Suspect(Struct, frozen=True):
@@ -106,7 +106,7 @@ class Transfers:
         node.network.handle(Store, self._store)
 
     async def store_on(
-        self, holder: str, refs: Sequence[FileRef], urgency: Urgency, contents: Sequence[bytes] = ()
+        self, holder: str, refs: Sequence[FileRef], urgency: Urgency, contents: dict[str, bytes] | None = None
     ) -> set[str]:
         """The names of the files that `holder` has verified and made durable."""
         timeout = LAST_RESORT_TIMEOUT_S / 2 + sum(ref.size for ref in refs) / _SLOWEST_BYTES_PER_S
@@ -195,20 +195,21 @@ class Transfers:
         return download
 
     async def _store(self, request: Store) -> set[str]:
-        stored = set()
-        if request.contents and (request.urgency is Urgency.NOW or self.has_room(0)):
-            await self.pace(request.urgency, size := sum(map(len, request.contents)))
-            await self._copies.run(self._copies.write_small, request.refs, request.contents)
+        stored: set[str] = set()
+        sent = request.contents if request.contents and (request.urgency is Urgency.NOW or self.has_room(0)) else {}
+        if refs := [ref for ref in request.refs if ref.name in sent]:
+            await self.pace(request.urgency, size := sum(map(len, sent.values())))
+            await self._copies.run(self._copies.write_small, refs, sent)
             self.bytes_received += size
-            return {ref.name for ref in request.refs}
+            stored.update(sent)
 
-        async def store(ref: FileRef) -> None:
+        async def pull(ref: FileRef) -> None:
             with contextlib.suppress(KestrelError):
-                here = await self._copies.run(self._copies.claim, ref.name)
+                here = request.contents is None and await self._copies.run(self._copies.claim, ref.name)
                 await (self.ensure if here else self.download)(ref, request.urgency, request.source)
                 stored.add(ref.name)
 
-        await asyncio.gather(*map(store, request.refs))
+        await asyncio.gather(*(pull(ref) for ref in request.refs if ref.name not in sent))
         return stored
 
     async def _serve(self, request: ReadChunk) -> bytes:

@@ -5,7 +5,7 @@ import contextlib
 import os
 import threading
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import BinaryIO, TypeVar
 
 from kestrel.errors import NotFound, Unavailable
@@ -20,6 +20,10 @@ T = TypeVar("T")
 U = TypeVar("U")
 
 CHUNK_BYTES = MIB
+CHECKED_BYTES = 4 * MIB
+"""Of copies, for each time that a thread is woken."""
+_SYNCED_BYTES = 8 * MIB
+"""A copy is synced as it grows, so that a large one doesn't hold up the log's next sync."""
 DAMAGED = ".damaged"
 _PARTIAL = ".part"
 _UPLOAD = ".upload"
@@ -67,14 +71,10 @@ class Copies:
     async def intact(self, ref: FileRef, pace: Callable[[int], Awaitable[None]]) -> bool:
         """Whether there is a copy here, and it matches its checksum. Raises `UnreadableFile` if that can't be told."""
         digest = Checksum()
-
-        def add(offset: int) -> None:
-            digest.update(self._read_with(read_direct, ref, offset) if ref.size > CHUNK_BYTES else self._read(ref, 0))
-
         try:
-            for offset in range(0, max(1, ref.size), CHUNK_BYTES):
-                await self.run(add, offset)
-                await pace(min(CHUNK_BYTES, ref.size - offset))
+            for offset in range(0, max(1, ref.size), CHECKED_BYTES):
+                await self.run(self._add_to, digest, ref, offset)
+                await pace(min(CHECKED_BYTES, ref.size - offset))
         except (NotFound, DamagedFile):
             return False
         return digest.digest() == ref.checksum
@@ -82,56 +82,59 @@ class Copies:
     async def write(self, ref: FileRef, chunk_at: Callable[[int], Awaitable[memoryview]]) -> None:
         """The copy appears only once it is whole, verified and durable. Raises `DamagedFile` if the chunks are not."""
         partial, digest = self.store.path(ref.name + _PARTIAL), Checksum()
+        file: BinaryIO | None = None
 
-        def create() -> BinaryIO:
-            disk.make_directory(partial.parent)
-            return partial.open("wb", buffering=0)
-
-        def add(chunks: memoryview) -> None:
-            digest.update(chunks)
-            write_direct(file.fileno(), chunks)
-            # Syncing as it goes keeps a large file from holding up the log's next sync.
-            disk.sync_or_stop(file.fileno(), partial)
-
-        def publish() -> None:
-            with self._naming:
-                partial.replace(self.store.path(ref.name))
-            disk.sync_path(partial.parent)
-
-        file = await self.run(create)
-        try:
-            offset = 0
-            while offset < ref.size and (chunks := await chunk_at(offset)):
-                await self.run(add, chunks)
-                offset += len(chunks)
-            if digest.digest() != ref.checksum:
+        def add(chunk: memoryview, start: int, is_last: bool) -> None:
+            """It also begins and ends the file, since waking a thread costs about as much as a MiB does."""
+            nonlocal file
+            if file is None:
+                disk.make_directory(partial.parent)
+                file = partial.open("wb", buffering=0)
+            digest.update(chunk)
+            if is_last and digest.digest() != ref.checksum:
                 raise DamagedFile(ref.name)
-            await self.run(publish)
+            write_direct(file.fileno(), chunk)
+            if is_last or start % _SYNCED_BYTES + len(chunk) >= _SYNCED_BYTES:
+                disk.sync_or_stop(file.fileno(), partial)
+            if is_last:
+                with self._naming:
+                    partial.replace(self.store.path(ref.name))
+                disk.sync_path(partial.parent)
+
+        try:
+            offset, is_last = 0, False
+            while not is_last:
+                chunk = await chunk_at(offset) if ref.size else memoryview(b"")
+                is_last = not chunk or offset + len(chunk) >= ref.size
+                await self.run(add, chunk, offset, is_last)
+                offset += len(chunk)
         except BaseException:
             with contextlib.suppress(OSError):
                 partial.unlink()
             raise
         finally:
             with contextlib.suppress(OSError):
-                file.close()
+                if file:
+                    file.close()
 
-    def read_small(self, refs: Sequence[FileRef]) -> list[bytes]:
+    def read_small(self, refs: Sequence[FileRef]) -> dict[str, bytes]:
         """Blocks. Each file fits in a chunk."""
-        return [self._read(ref, 0) for ref in refs]
+        return {ref.name: self._read(ref, 0) for ref in refs}
 
     def doubtful(self, refs: Sequence[FileRef]) -> list[FileRef]:
-        """Blocks. Those of some small files that are not plainly intact."""
+        """Blocks. Those of some files that are not plainly intact. Each is within `CHECKED_BYTES`."""
         found = list(refs)
         for ref in refs:
             with contextlib.suppress(NotFound, DamagedFile, UnreadableFile):
-                if Checksum(self._read(ref, 0)).digest() == ref.checksum:
+                self._add_to(digest := Checksum(), ref, 0)
+                if digest.digest() == ref.checksum:
                     found.remove(ref)
         return found
 
-    def write_small(self, refs: Sequence[FileRef], contents: Sequence[bytes]) -> None:
+    def write_small(self, refs: Sequence[FileRef], contents: dict[str, bytes]) -> None:
         """Blocks. `write`, for whole files."""
-        for ref, data in zip(refs, contents, strict=True):
-            if Checksum(data).digest() != ref.checksum:
+        for ref in refs:
+            if Checksum(data := contents[ref.name]).digest() != ref.checksum:
                 raise DamagedFile(ref.name)
             disk.make_directory((partial := self.store.path(ref.name + _SENT)).parent)
             try:
@@ -208,21 +211,28 @@ class Copies:
             if stamp is not None and self.stamp(name) == stamp:
                 self.store.path(name).replace(self.store.path(name + DAMAGED))
 
+    def _add_to(self, digest: Checksum, ref: FileRef, offset: int) -> None:
+        """`CHECKED_BYTES` of a copy. A large one is read from the disk itself."""
+        if ref.size <= CHUNK_BYTES:
+            return digest.update(self._read(ref, 0))
+        with self._opened(ref) as descriptor:
+            for start in range(offset, min(offset + CHECKED_BYTES, ref.size), CHUNK_BYTES):
+                digest.update(read_direct(descriptor, start))
+
     def _read(self, ref: FileRef, offset: int, size: int = CHUNK_BYTES) -> bytes:
-        def read(descriptor: int, offset: int) -> bytes:
-            chunk = os.pread(descriptor, size, offset)
+        with self._opened(ref) as descriptor:
+            chunk = os.pread(descriptor, min(size, max(0, ref.size - offset)), offset)
             if _is_cold(ref):
                 disk.uncache(descriptor, offset, size)
             return chunk
 
-        return self._read_with(read, ref, offset)
-
-    def _read_with(self, read: Callable[[int, int], T], ref: FileRef, offset: int) -> T:
+    @contextlib.contextmanager
+    def _opened(self, ref: FileRef) -> Iterator[int]:
         try:
             with reading(ref.name), self.store.path(ref.name).open("rb", buffering=0) as file:
                 if os.fstat(file.fileno()).st_size != ref.size:
                     raise DamagedFile(ref.name)
-                return read(file.fileno(), offset)
+                yield file.fileno()
         except FileNotFoundError:
             raise NotFound(f"{ref.name} is not on that node") from None
 

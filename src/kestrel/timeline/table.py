@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from itertools import product
 from operator import attrgetter
 from typing import Any, NoReturn, TypeVar, cast
 
@@ -26,6 +25,8 @@ class Day:
     def __init__(self) -> None:
         self.files: dict[str, FileRef] = {}
         self.summaries: dict[object, Any] = {}
+        self.end = 0
+        """None of its files ends later."""
 
     def summary(self, summarise: Callable[[Iterable[FileRef]], T]) -> T:
         """Remembered until the day's files change, so `summarise` must depend on nothing else."""
@@ -40,23 +41,29 @@ class FileTable(dict[str, FileRef]):
         self._days: dict[str, dict[int, Day]] = {}
         self.removed: list[str] = []
         """The names deleted since somebody last cleared this."""
+        self._size = 0
         for file in files.values():
-            self._day_of(file).files[file.name] = file
+            self._index(file.name, file)
         # Now, while the files are in the processor's cache, and not in a new leader's first moments.
-        for day, summarise in product(self.days(), (_end, _size, _on_disks)):
-            day.summary(summarise)
+        for day in self.days():
+            day.summary(_on_disks)
 
     def __setitem__(self, name: str, file: FileRef) -> None:
         if (old := self.get(name)) and self._day_of(old) is not self._day_of(file):
             del self[name]
         super().__setitem__(name, file)
+        self._index(name, file)
+
+    def _index(self, name: str, file: FileRef) -> None:
         day = self._day_of(file)
-        day.files[name] = file
+        self._size += file.size - (day.files[name].size if name in day.files else 0)
+        day.files[name], day.end = file, max(day.end, file.end)
         day.summaries.clear()
 
     def __delitem__(self, name: str) -> None:
         day = self._day_of(file := super().pop(name))
         del day.files[name]
+        self._size -= file.size
         self.removed.append(name)
         day.summaries.clear()
         if not day.files:
@@ -107,18 +114,16 @@ class FileTable(dict[str, FileRef]):
 
     def select(self, kind: str, start: int, end: int) -> list[FileRef]:
         """In the order in which they were published."""
+        days = self._days.get(kind, {})
+        near = sorted(number for number, day in days.items() if start < day.end and number * DAY_MINUTES < end)
         found = [
-            file
-            for number, day in sorted(self._days.get(kind, {}).items())
-            if number * DAY_MINUTES < end and start < day.summary(_end)
-            for file in day.files.values()
-            if file.start < end and start < file.end
+            file for number in near for file in days[number].files.values() if file.start < end and start < file.end
         ]
         found.sort(key=attrgetter("version"))
         return found
 
     def size(self) -> int:
-        return sum(day.summary(_size) for day in self.days())
+        return self._size
 
     def on_disks(self) -> list[FileRef]:
         return [file for day in self.days() for file in day.summary(_on_disks)]
@@ -130,14 +135,6 @@ class FileTable(dict[str, FileRef]):
 
 def _entries(files: Iterable[FileRef]) -> bytes:
     return b"".join([_encode(each) for file in files for each in (file.name, file)])
-
-
-def _end(files: Iterable[FileRef]) -> int:
-    return max(file.end for file in files)
-
-
-def _size(files: Iterable[FileRef]) -> int:
-    return sum(file.size for file in files)
 
 
 def _on_disks(files: Iterable[FileRef]) -> list[FileRef]:
