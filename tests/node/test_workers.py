@@ -263,19 +263,30 @@ def wait_for(store, flag):
 
 @pytest.mark.parametrize("level", [Level.BACKGROUND, Level.EVENTS])
 @pytest.mark.parametrize("lane", ["replay", "audit", "compact", "step"])
-async def test_under_overload_replays_and_audits_yield_and_stop_once_events_are_refused(pool, tmp_path, lane, level):
+async def test_under_overload_replays_and_audits_pause_for_as_long_as_live_work_waits(pool, tmp_path, lane, level):
     node, flag = pool.node, tmp_path / "go"
     pid = await pool.run(lane, compute, 0)
     job = asyncio.ensure_future(pool.run(lane, wait_for, flag))
     await until(flag.with_suffix(".begun").exists)
-    node.overload.level = level
+    node.overload.level, node.overload.standing = level, True
     if lane != "step":
-        await until(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED)
+        await until(lambda: node.pacer.budget.paused and psutil.Process(pid).status() == psutil.STATUS_STOPPED)
     flag.touch()
-    if lane in ("replay", "audit") and level == Level.EVENTS:
+    if lane in ("replay", "audit"):
         assert not (await asyncio.wait([job], timeout=0.5))[0]
-        node.overload.level = Level.NONE
+        node.overload.standing = False
     await asyncio.wait_for(job, 120)
+
+
+async def test_overload_pauses_the_helpers_that_share_its_machine_or_have_no_live_work(pool):
+    node, sent = pool.node, {}
+    node.view = SimpleNamespace(machine_of={"n0": "here", "near": "here", "far": "there", "spare": "other"}.get)
+    node.network.send = sent.__setitem__
+    node.pacer.helpers.update(["n0", "near", "far"])
+    node.pacer.spare_helpers.update(["spare"])
+    node.overload.level, node.overload.standing = Level.BACKGROUND, True
+    await until(lambda: sent)
+    assert {name: strain.overloaded for name, strain in sent.items()} == {"near": True, "far": False, "spare": True}
 
 
 @pytest.mark.parametrize("cause", ["a closing", "time"])

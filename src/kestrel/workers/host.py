@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     import asyncio
     from collections.abc import Coroutine
 
+    from kestrel.cluster.view import ClusterView
     from kestrel.log.timing import Now
     from kestrel.net.rpc import Network
     from kestrel.overload import Overload
@@ -27,6 +28,7 @@ class LocalFiles(FileSource, Protocol):
 
 class Host(Protocol):
     name: str
+    view: ClusterView
     network: Network
     wal: Wal
     partitions: dict[int, Partition]

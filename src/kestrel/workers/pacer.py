@@ -1,7 +1,8 @@
 """Holds background work back. It pauses while the node is overloaded, and otherwise keeps to a budget of bytes.
 
-Until events are refused, the pause leaves it one tick in four. A machine near its limit is at the first levels of
-overload most of the time, and a replay there would otherwise never end. See `journal/pacing-by-one-signal.md`.
+The pause begins at the first level of overload, before anything else is shed, and ends as soon as live work no longer
+waits. The level falls only seconds later, and a machine near its limit is seldom without one.
+See `journal/pacing-by-one-signal.md`.
 
 The budget is for the disk and the network, which know no priorities. It follows how long commits and syncs take.
 """
@@ -21,7 +22,6 @@ from msgspec import Struct
 
 from kestrel import metrics
 from kestrel.errors import Invalid
-from kestrel.overload import Level
 from kestrel.python import cpu_s
 from kestrel.times import TICK_S, until_tick
 from kestrel.workers.budget import HARMLESS_DELAY_S, MIB, Budget
@@ -64,10 +64,10 @@ class Strain(Struct, frozen=True):
     """The worst that a node's live work has lately seen."""
 
     delay_s: float = 0.0
-    level: Level = Level.NONE
+    overloaded: bool = False
 
     def worst_with(self, other: Strain) -> Strain:
-        return Strain(max(self.delay_s, other.delay_s), max(self.level, other.level))
+        return Strain(max(self.delay_s, other.delay_s), self.overloaded or other.overloaded)
 
 
 class _Paced:
@@ -108,7 +108,7 @@ class Pacer:
         self.helpers: Counter[str] = Counter()
         """How many tasks each node is running for this one. It may have no live work of its own to go by."""
         self.spare_helpers: Counter[str] = Counter()
-        """The same for nodes that read only the bucket, on machines with no live work. They hear only of a pause."""
+        """The same for nodes that read only the bucket, on machines with no live work. They hear only of overload."""
         node.network.listen(Strain, self._hear)
 
     def holds(self, pid: int) -> bool:
@@ -140,20 +140,18 @@ class Pacer:
                     paced.allow(True)
 
     async def run(self) -> None:
-        worst = Strain()
         while True:
-            await asyncio.sleep(until_tick(2 * TICK_S if self.budget.available and not worst.level else TICK_S))
-            now, heard = self.node.now(), self._heard
+            await asyncio.sleep(until_tick(2 * TICK_S if self.budget.available else TICK_S))
+            now, overload = self.node.now(), self.node.overload
             commits = (partition.intake.waited(now) for partition in self.node.partitions.values())
-            own = Strain(max((self.node.wal.sync_seconds, *commits)), self.node.overload.level)
-            self._heard = Strain(0.0, heard.level if now.monotonic < self._heard_until else Level.NONE)
-            self._own, worst = self._own.worst_with(own), own.worst_with(heard)
-            is_guaranteed = round(now.wall_ms / 1000 / TICK_S - 0.4) % GUARANTEED_EVERY == 0
-            pauses_from = Level.EVENTS if is_guaranteed else Level.BACKGROUND
-            self.budget.observe(now.wall_ms / 1000, worst.delay_s, worst.level >= pauses_from)
+            own = Strain(max((self.node.wal.sync_seconds, *commits)), bool(overload.level) and overload.standing)
+            self._own, worst = self._own.worst_with(own), own.worst_with(self._heard)
+            self._heard = Strain(0.0, self._heard.overloaded and now.monotonic < self._heard_until)
+            self.budget.observe(now.wall_ms / 1000, worst.delay_s, worst.overloaded)
             if now.monotonic >= self._warned_at + WARN_EVERY_S:
                 self._warn_helpers(now.monotonic)
-                metrics.REPLAY_BUDGET.set(0 if worst.level else self.budget.rate)
+                metrics.REPLAY_BUDGET.set(0 if worst.overloaded else self.budget.rate)
+            is_guaranteed = round(now.wall_ms / 1000 / TICK_S - 0.4) % GUARANTEED_EVERY == 0
             for paced in self._paced:
                 with contextlib.suppress(OSError):
                     self.budget.spend(paced.newly_moved())
@@ -164,12 +162,16 @@ class Pacer:
 
     def _warn_helpers(self, now: float) -> None:
         strain, self._own, self._warned_at = self._own, Strain(), now
+        if not strain.overloaded and strain.delay_s <= HARMLESS_DELAY_S:
+            return
         self.helpers, self.spare_helpers = +self.helpers, +self.spare_helpers
-        if strain.level or strain.delay_s > HARMLESS_DELAY_S:
-            for helper in {*self.helpers, *(self.spare_helpers if strain.level else ())} - {self.node.name}:
-                self.node.network.send(helper, strain)
+        for helper in {*self.helpers, *(self.spare_helpers if strain.overloaded else ())} - {self.node.name}:
+            # Another machine's CPU is no use to this node, but spare helpers have no other reason to hold blocks back.
+            is_near = self.node.view.machine_of(helper) == self.node.view.machine_of(self.node.name)
+            pauses = strain.overloaded and (is_near or helper in self.spare_helpers)
+            self.node.network.send(helper, Strain(strain.delay_s, pauses))
 
     def _hear(self, sender: str, strain: Strain) -> None:
         self._heard = self._heard.worst_with(strain)
-        if strain.level >= self._heard.level:
-            self._heard_until = self.node.now().monotonic + 3 * WARN_EVERY_S
+        if strain.overloaded:
+            self._heard_until = self.node.now().monotonic + 2 * WARN_EVERY_S
