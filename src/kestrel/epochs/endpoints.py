@@ -39,7 +39,7 @@ def install(node: Host) -> None:
     if node.api is None:
         return
     node.api.route("POST", "/v1/epochs", partial(create, node), body_bytes=limits.ORDER_BYTES)
-    node.api.route("GET", "/v1/epochs", partial(_list, node))
+    node.api.route("GET", "/v1/epochs", partial(_list, node, {}))
     node.api.route("GET", "/v1/epochs/{epoch}", partial(_show, node))
     node.api.route("GET", "/v1/epochs/{epoch}/exemptions", partial(_exemptions, node))
     node.api.route("POST", "/v1/epochs/{epoch}/activate", partial(_activate, node), body_bytes=ACTION_BYTES)
@@ -49,12 +49,17 @@ def install(node: Host) -> None:
     node.api.route("GET", "/v1/files", partial(_files, node))
 
 
-async def _list(node: Host, request: Request) -> Download:
+async def _list(node: Host, spelled_out: dict[int, bytes], request: Request) -> Download:
+    """`spelled_out` keeps the rules of the epoch in force, so that a poll reads none of its files."""
     everything = await all_orders(node.view, to_describe=True)
     in_force, rendered = in_force_among(everything).epoch, []
     async for each in describe_each(node, everything, sees_authors(request)):
         if each["epoch"] == in_force.number and 0 < sum(one.values for one in in_force.lists.values()) <= LISTED_VALUES:
-            each["rules"] = msgspec.Raw(b"".join(await lists.whole_rules(node, in_force)))
+            rules = spelled_out.get(in_force.number) or b"".join(await lists.whole_rules(node, in_force))
+            spelled_out.clear()
+            if rules != lists.UNREADABLE:
+                spelled_out[in_force.number] = rules
+            each["rules"] = msgspec.Raw(rules)
         rendered.append(msgspec.json.encode(each))
     return _download(_array("epochs", rendered))
 

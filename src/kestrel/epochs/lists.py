@@ -30,6 +30,7 @@ T = TypeVar("T")
 SMALL_BYTES = 16 * limits.KIB
 """Work on less than this is not worth starting a process for."""
 KEEP_TIMEOUT_S = 120.0
+UNREADABLE = b"null"
 
 
 class KeepLists(Struct):
@@ -54,7 +55,7 @@ async def whole_rules(node: Host, epoch: Epoch) -> list[bytes]:
     try:
         return [*map(bytes, await _run(node, _size(epoch), render_rules, _here(node, epoch)))]
     except KestrelError:
-        return [b"null"]
+        return [UNREADABLE]
 
 
 def _here(node: Host, epoch: Epoch) -> Epoch:

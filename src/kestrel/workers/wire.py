@@ -4,12 +4,23 @@ Those are never joined or copied, so that a large job or reply crosses a node's 
 """
 
 import asyncio
+import copyreg
 import pickle
 import struct
 from types import SimpleNamespace
 from typing import IO, Any
 
+from msgspec import UNSET, UnsetType
+
 _NUMBER = struct.Struct("<Q")
+
+
+def _unset() -> UnsetType:
+    return UNSET
+
+
+# UNSET, which most jobs' settings hold, names no module, so pickle would search all of them: 0.1 to 0.5 ms each time.
+copyreg.pickle(UnsetType, lambda _: (_unset, ()))
 
 
 def pack(value: object) -> list[bytes]:
