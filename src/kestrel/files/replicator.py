@@ -32,6 +32,7 @@ from kestrel.settings import END_OF_TIME
 from kestrel.storage.copies import DAMAGED
 from kestrel.timeline.files import RUN_SUFFIX, FileRef
 from kestrel.timeline.records import Enforce, Placed, Record
+from kestrel.times import until_tick
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
@@ -114,7 +115,7 @@ class FileReplicator:
                     if name not in self._calling and holder.due <= time.monotonic():
                         self._calling.add(name)
                         tasks.create_task(self._tell(name, holder))
-                await asyncio.sleep(TICK_S)
+                await asyncio.sleep(until_tick(TICK_S))
 
     def follow(self, record: Record) -> None:
         self._catalog.follow(record, self._partition.timeline.table)
@@ -400,4 +401,4 @@ async def _repeat(step: Callable[[], Awaitable[bool]]) -> None:
         except KestrelError as error:
             log.debug("keeping files must wait: %s", error)
             more = False
-        await asyncio.sleep(0 if more else TICK_S)
+        await asyncio.sleep(0 if more else until_tick(TICK_S))
