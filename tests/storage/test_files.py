@@ -137,6 +137,25 @@ async def test_new_files_need_two_machines_and_an_intact_original(rig):
         await rig.publish(rig.write())
 
 
+async def test_a_steps_small_files_are_sent_along_and_only_its_large_one_is_pulled(rig, monkeypatch):
+    large, *small = (rig.write(size=size) for size in (9 * copies.CHUNK_BYTES + 1, 10, 5000))
+    released = hold_downloads(rig, "b", monkeypatch)
+    publishing = asyncio.create_task(rig.publish(large, *small))
+    await until(lambda: [rig.copies(ref) for ref in (large, *small)] == ["ac", "abc", "abc"])
+    released.set()
+    assert (await publishing).holders == ("a", "b", "c") and rig.copies(large) == "abc"
+
+
+@pytest.mark.parametrize("size", [copies.CHUNK_BYTES + 1, copies.CHECKED_BYTES, 2 * copies.CHECKED_BYTES + 1])
+async def test_the_scrub_reads_a_file_of_any_size_to_its_end(rig, monkeypatch, size):
+    monkeypatch.setattr(duties, "SCRUB_BYTES_PER_S", 2**30)
+    ref = await rig.publish(rig.write(size=size), rig.write())
+    await told(rig, "abc", ref)
+    flip(rig.path("b", ref), size - 1)
+    await until(lambda: rig.copies(ref) == "abc")
+    assert [rig.nodes[name].files.holdings.damaged for name in "abc"] == [0, 1, 0]
+
+
 @pytest.mark.parametrize("size", [files.SENT_ALONG_BYTES // 2, files.SENT_ALONG_BYTES // 2 + 1], ids=["sent", "pulled"])
 async def test_small_files_come_with_the_request_and_are_checked_like_others(rig, size):
     refs = rig.write(size=size), rig.write(size=size)
@@ -352,7 +371,7 @@ async def test_a_reader_does_not_wait_behind_a_paused_move(rig):
     ref = await rig.publish(rig.write())
     rig.paused = True
     move = asyncio.create_task(rig.nodes["a"].files.transfers.store_on("d", [ref], Urgency.MOVE))
-    await until(lambda: rig.nodes["d"].files.store.names(0))
+    await until(lambda: ref.name in rig.nodes["d"].files.transfers._downloads)
     await asyncio.gather(*(rig.nodes["d"].files.fetch([ref]) for _ in range(3)))
     assert rig.copies(ref) == "abcd"
     await move
