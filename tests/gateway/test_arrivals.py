@@ -63,6 +63,13 @@ def test_a_crowd_is_served_or_refused_within_a_second_and_never_holds_the_loop(l
     assert max(held) < 3 * TARGET_S and max(held[1:]) <= other_work_s + TARGET_S / 2
 
 
+def test_a_crowd_of_readers_is_served_from_both_ends_and_never_refused(loop):
+    for number in range(1500):
+        loop.add(number, is_read=True, waited_s=1 - number / 1e6)
+    loop.run()
+    assert {0, 1499} <= set(loop.served[:200]) and len(loop.served) == 1500 and not loop.refused
+
+
 def test_a_request_that_waited_for_a_paused_process_is_served(loop):
     loop.add("old", waited_s=30)
     loop.run()

@@ -58,7 +58,7 @@ def test_the_oldest_of_a_crowd_are_refused_and_the_newest_served(web, monkeypatc
     monkeypatch.setattr(arrivals, "TARGET_S", 0.0005)
     web.clients += (clients := [Client(web.port) for _ in range(400)])
     eventually(lambda: len(web.server.connections) == 400)
-    web.do(lambda: [client.send(HELLO) for client in clients])
+    web.do(lambda: [client.send(request("POST", "/v1/echo", b"{}")) for client in clients])
     statuses = [client.read().status for client in clients]
     assert set(statuses) == {200, 429} and statuses[:100].count(429) > statuses[-100:].count(429)
 

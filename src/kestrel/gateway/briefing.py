@@ -30,6 +30,7 @@ class Setup(Struct, frozen=True):
     query_names: dict[str, set[str]]
     tls: TlsFiles | None
     host: str
+    niceness: int = 0
 
 
 class Briefing(Struct, frozen=True):

@@ -37,6 +37,7 @@ def run(start: Start, line: str, handover: str) -> None:
 
 async def _serve(start: Start, line: socket.socket, end: socket.socket) -> None:
     setup = read_setup(line)
+    os.nice(setup.niceness)
     start_logging(setup.name, setup.log_level)
     child: Child | None = None
 

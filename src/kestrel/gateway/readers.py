@@ -30,6 +30,8 @@ STREAMS_EACH = SESSIONS_EACH = 700
 POLLERS_EACH = 3000
 SHARED_CONNECTIONS = 500
 """Polls share the first process with streams, until it has so many connections."""
+STREAMS_NICENESS, POLLS_NICENESS = 2, 10
+"""Both yield to the node. A starved stream reconnects, which only adds load, so streams go well before polls."""
 _CACHE_BYTES = 128 * limits.MIB
 _SHEDDING_PER_S = 500
 """Reads that the node answers itself don't yield to events through the scheduler, so it keeps fewer."""
@@ -46,8 +48,8 @@ class Readers:
         self._tasks: dict[Supervisor, asyncio.Task[None]] = {}
         cores = resources.cores() - (Role.STORE in node.config.roles)
         serving, self._polls_may_part = partial(self._start, "serving"), cores > 1
-        self._streaming = Pool(serving, self._stop, STREAMS_EACH, cores - 1, least=1)
-        self._polling = Pool(serving, self._stop, POLLERS_EACH, cores - 1, least=0)
+        self._streaming = Pool(partial(serving, STREAMS_NICENESS), self._stop, STREAMS_EACH, cores - 1, least=1)
+        self._polling = Pool(partial(serving, POLLS_NICENESS), self._stop, POLLERS_EACH, cores - 1, least=0)
         self._relays: Pool[Supervisor] | None = None
         if server.relay is not None:
             self._relays = Pool(partial(self._start, "relay"), self._stop, SESSIONS_EACH, cores, least=1)
@@ -90,12 +92,12 @@ class Readers:
     async def gather_metrics(self) -> None:
         await asyncio.gather(*(process.gather_metrics() for process in self._serving))
 
-    def _start(self, kind: str) -> Supervisor:
+    def _start(self, kind: str, niceness: int = 0) -> Supervisor:
         config, taken = self._node.config, {process.name for process in self._tasks}
         names = (f"{config.name}/{kind}{number or ''}" for number in itertools.count())
         name = next(name for name in names if name not in taken)
         query_names = {operation: set(each) for operation, each in self._server.api.query_names.items()}
-        setup = Setup(name, logging.getLogger().level, query_names, config.tls, config.advertise)
+        setup = Setup(name, logging.getLogger().level, query_names, config.tls, config.advertise, niceness)
         briefing = self._briefing if kind == "serving" else self._blank_briefing
         process = Supervisor(f"kestrel.gateway.{kind}_process", setup, briefing, self._server.adopt)
         self._tasks[process] = self._node.spawn(process.run())

@@ -1,7 +1,6 @@
 """A child of a gateway that answers reads of counts."""
 
 import asyncio
-import os
 import socket
 import sys
 import time
@@ -30,8 +29,6 @@ from kestrel.serving.reads import Reads
 
 T = TypeVar("T")
 
-NICENESS = 5
-"""On a core that it shares with its node, it gets a quarter of the time."""
 _GRACE_S = 0.05
 _CACHE_BYTES = 256 * limits.MIB
 
@@ -120,5 +117,4 @@ class ServingProcess:
 
 
 if __name__ == "__main__":
-    os.nice(NICENESS)
     child.run(ServingProcess, *sys.argv[1:])

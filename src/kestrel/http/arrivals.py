@@ -1,7 +1,8 @@
 """New requests wait here for the parser, which takes the newest first. The caller supplies the clock.
 
 In a queue that is served oldest first, every client may have timed out by its turn, and then none is ever served. So
-a request that has waited too long gets a 429, which costs far less.
+a request that has waited too long gets a 429, which costs less. A read never does: its client would stay and ask again,
+and once parsed it is known.
 """
 
 import bisect
@@ -30,7 +31,7 @@ class Arrivals:
         self._plan()
 
     def serve(self) -> None:
-        """Takes a slice of time for the newest, and another for refusals. Each is half of what other work took."""
+        """Takes a slice of time for the newest, and another for the overdue. Each is half of what other work took."""
         queues, clock = self._queues, self._clock
         if not any(queues):
             return
@@ -42,7 +43,7 @@ class Arrivals:
         until = clock() + slice_s
         while (now := clock()) < until and (late := [each for each in queues if _is_overdue(each, now)]):
             for queue in late:
-                queue.pop(0)[1](True)
+                queue.pop(0)[1](queue is queues[False])
         self._rested_at = clock()
         if any(queues):
             self._plan()
