@@ -3,7 +3,7 @@
 import heapq
 import math
 from collections import deque
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from itertools import count
 from typing import Any, Generic, TypeVar
 
@@ -63,10 +63,15 @@ class FairQueue(Generic[T]):
             entries.popleft()
         return entries[0][_ARRIVED] if entries else math.inf
 
-    def older_than(self, moment: float) -> Iterator[tuple[T, float]]:
-        """Takes out the items that arrived before this moment, each with the time of its arrival."""
+    def older_than(self, moment: float, spare: Callable[[T, float], bool] | None = None) -> Iterator[tuple[T, float]]:
+        """Takes out the items that arrived before this moment, each with the time of its arrival.
+
+        `spare` gets each with its rank. One that it spares keeps its place, and no longer has an age.
+        """
         while (arrived := self.oldest_arrival()) < moment:
-            yield self._remove(self._by_age.popleft()), arrived
+            entry = self._by_age.popleft()
+            if spare is None or not spare(entry[_ITEM], entry[_RANK]):
+                yield self._remove(entry), arrived
 
     def _remove(self, entry: list[Any]) -> T:
         item: T = entry[_ITEM]

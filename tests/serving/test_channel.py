@@ -21,7 +21,6 @@ from kestrel.names import partition_of
 from kestrel.overload import Level
 from kestrel.serving import calendar, direct, exact, publish, stream, tops
 from kestrel.serving.counts import ReadCounts
-from kestrel.serving.messages import Load
 from kestrel.serving.poll import Poll
 from kestrel.serving.reads import FEW_STREAMS
 from kestrel.serving.windows import Query
@@ -364,8 +363,10 @@ def test_a_stream_that_takes_advice_waits_with_comments_where_another_is_refused
         with running_site(tmp_path) as site:
             site.reads.rounds.machine, admission = Level.READS, site.reads._admission
             admission._room, admission._shedding_per_s, admission._filled_at = 0, 0, time.monotonic()
-            with pytest.raises(Overloaded):
-                await site.open_stream()
+            refusals = await asyncio.wait(
+                [asyncio.create_task(site.open_stream(reader=Reader())) for _ in range(4)], timeout=0.6
+            )
+            assert [type(each.exception()) for each in refusals[0]] == [Overloaded]
             feed = await site.open_stream(advice="true")
             await asyncio.sleep(3)
             assert (site.received, feed.closed) == (b": wait\n\n" * 5, False)
@@ -392,30 +393,16 @@ def test_a_stream_that_gets_its_head_while_the_leader_is_slow_begins_afterwards(
     on_virtual_clock(story(), monkeypatch)
 
 
-def test_polls_behind_a_backlog_of_loads_are_refused_in_time_and_their_next_ones_are_answered(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    async def story() -> None:
-        with running_site(tmp_path) as site:
-            site.world.settle()
-            load = site.handlers[Load]
-
-            async def slowly(request: Load) -> Any:
-                await asyncio.sleep(0.4)
-                return await load(request)
-
-            async def timed(number: int) -> tuple[int, float]:
-                began = time.monotonic()
-                return (await site.poll(f"a{number}")).get("status", 200), time.monotonic() - began
-
-            site.handlers[Load] = slowly
-            first = await asyncio.gather(*map(timed, range(2000)))
-            assert {status for status, _ in first} == {200, 429}
-            assert max(took for _, took in first) < 1
-            await asyncio.sleep(1.5)
-            assert all(status == 200 and took < 0.1 for status, took in await asyncio.gather(*map(timed, range(2000))))
-
-    on_virtual_clock(story(), monkeypatch)
+async def test_the_loop_has_turns_for_other_work_while_a_crowd_of_streams_opens(site: Site) -> None:
+    site.world.settle()
+    readers = [Reader() for _ in range(600)]
+    opening = asyncio.gather(*(site.open_stream(f"a{number}", reader) for number, reader in enumerate(readers)))
+    seen = [0]
+    while not opening.done():
+        await asyncio.sleep(0)
+        seen.append(sum(bool(reader.received) for reader in readers))
+    assert seen[-1] == 600
+    assert max(after - before for before, after in pairwise(seen)) <= 64
 
 
 async def test_the_loop_has_turns_for_other_work_while_a_flood_is_answered(site: Site) -> None:

@@ -5,7 +5,7 @@ the process is given, and there is no rate to estimate. See `journal/reads-under
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Protocol
 
 from kestrel import metrics
@@ -19,6 +19,10 @@ SHEDDING_PER_S = 15_000
 """While the machine sheds reads, they keep this many: about half a core, if its niceness gets it so much."""
 LONG_READ = 16
 """What opening a stream costs, or a read that needs a replica's worker."""
+FAIR_SHARE = 4 * LONG_READ
+"""An advertiser that has lately asked for less is never refused. That costs nearly as much as an answer."""
+LAST_REFUSAL_S = 0.8
+"""A 429 is due within a second of its request. A read whose refusal would come later waits its turn instead."""
 UNIT_BYTES = 16 * 1024
 """An answer costs a poll more for each of these."""
 
@@ -31,17 +35,13 @@ class Read(Protocol):
     def cost(self) -> int: ...
 
     @property
+    def arrived(self) -> float: ...
+
+    @property
     def begin(self) -> Callable[[], object]: ...
 
     @property
     def fail(self) -> Callable[[Overloaded], object]: ...
-
-
-def refuse_all(reads: Sequence[Read]) -> None:
-    metrics.REFUSED_READS.inc(len(reads))
-    error = Overloaded("this gateway is past its capacity, and serves first those who read least; try again")
-    for read in reads:
-        read.fail(error)
 
 
 class Admission:
@@ -64,7 +64,7 @@ class Admission:
         return True
 
     def round(self, shedding: bool, unfinished: int, now: float) -> bool:
-        """Begins the reads of the lightest advertisers, and refuses those that are overdue. Returns if any wait.
+        """Begins the reads of the lightest advertisers, and refuses the heavy ones' overdue. Returns if any wait.
 
         `unfinished` is the cost of the reads that were begun earlier, and now wait only for the process.
         """
@@ -73,6 +73,10 @@ class Admission:
         while waiting and self._room > 0:
             self._room -= (read := waiting.take()).cost
             read.begin()
-        if overdue := [read for read, _ in waiting.older_than(now - REFUSE_AFTER_S)]:
-            refuse_all(overdue)
+        overdue = waiting.older_than(
+            now - REFUSE_AFTER_S, spare=lambda read, used: used < FAIR_SHARE or now > read.arrived + LAST_REFUSAL_S
+        )
+        for read, _ in overdue:
+            metrics.REFUSED_READS.inc()
+            read.fail(Overloaded("this gateway is past its capacity, and serves first those who read least; try again"))
         return bool(waiting)

@@ -1,7 +1,7 @@
 """Fills a cache's gaps in exact minutes, from blocks that a replica's worker reads."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 from kestrel.errors import Invalid, KestrelError
 from kestrel.serving.cache import Cache, View
@@ -34,11 +34,6 @@ class Loader:
     def add(self, view: View, minutes: Iterable[int]) -> None:
         self._waiting[view] = self._waiting.pop(view, set()).union(minutes)
         self._filled.set()
-
-    @property
-    def backlog(self) -> Collection[View]:
-        """Those that wait, if they are more than any one batch holds."""
-        return self._waiting if len(self._waiting) * _WINDOWS_IN_A_LOOK_UP > self._batch_windows else ()
 
     async def run(self) -> None:
         crowd = 0

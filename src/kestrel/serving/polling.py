@@ -9,9 +9,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from kestrel.errors import Invalid, KestrelError, Overloaded
-from kestrel.overload import REFUSE_AFTER_S
 from kestrel.serving import source
-from kestrel.serving.admission import refuse_all
 from kestrel.serving.cache import Cache, Effects, View
 from kestrel.serving.channel import Channel, Memory
 from kestrel.serving.host import Asker
@@ -132,14 +130,16 @@ class PollChannel(Channel):
             self._wake()
 
     def _loaded(self, cache: Cache, views: list[tuple[View, KestrelError | None]]) -> None:
+        ready: list[Poll] = []
         for view, error in views:
             polls = self._loading.pop(view, [])
             if error is None or isinstance(error, Overloaded):  # Asking for each alone would only add to the overload.
-                self._answer(polls)
+                ready += polls
                 continue
             view.large = view.large or isinstance(error, Invalid)
             for poll in polls:
                 poll.question.pass_on(poll) if view.large else self._give_up(poll, error)
+        self._answer(ready)
 
     def _start_over(self, lost: int) -> None:
         self._confirmed += [*self.ready, *(poll for polls in self._loading.values() for poll in polls)]
@@ -153,10 +153,6 @@ class PollChannel(Channel):
                 polls[:] = [poll for poll in polls if now < poll.arrived + _patience(poll)]
             for poll in overdue:
                 self._give_up(poll, source.unanswered(self.partition, poll.after))
-        # Their windows are still loaded, so their next polls are answered.
-        backlog, since = self._exact.backlog, now - REFUSE_AFTER_S
-        for view in [view for view, polls in self._loading.items() if view in backlog and polls[-1].arrived < since]:
-            refuse_all(self._loading.pop(view))
         return bool(self._arrived or self._checking or self._confirmed or self._loading or self.ready)
 
     def _give_up(self, poll: Poll, error: KestrelError) -> None:

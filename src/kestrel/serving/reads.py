@@ -18,7 +18,7 @@ from kestrel.http.messages import Feed, Reply, Request, Response, problem
 from kestrel.names import partition_of
 from kestrel.overload import REFUSE_AFTER_S, Level
 from kestrel.serving import counts, source
-from kestrel.serving.admission import LONG_READ, SHEDDING_PER_S, Admission, Read
+from kestrel.serving.admission import LAST_REFUSAL_S, LONG_READ, SHEDDING_PER_S, Admission, Read
 from kestrel.serving.calendar import check_range
 from kestrel.serving.channel import Memory
 from kestrel.serving.host import Asker
@@ -37,7 +37,7 @@ T = TypeVar("T")
 
 COUNTS, STREAM = "/v1/counts", "/v1/counts/stream"
 FEW_STREAMS = 16
-_LAST_REFUSAL_S, _TIMER_ERROR_S = 0.8, 0.005
+_TIMER_ERROR_S = 0.005
 _CACHED = {"advertiser", "from", "to", "campaign", "after"}
 _CACHED_IF = {"step": "minute", "format": "json", "tz": "UTC"}
 _shared_range = lru_cache(maxsize=256)(range)
@@ -63,6 +63,7 @@ class _Ticket(Struct):
 
     advertiser: str
     cost: int
+    arrived: float
     begin: Callable[[], object]
     fail: Callable[[KestrelError], object]
 
@@ -109,7 +110,7 @@ class Reads:
         after, arrived = source.parse_cursor(request.query.get("after")), time.monotonic() - request.waited_s
         answer = _Awaited()
         if (question := self.question(request, answer.delegate)) is None:
-            self._queue(_Ticket(request.advertiser, LONG_READ, answer.delegate, answer.fail), arrived)
+            self.offer(_Ticket(request.advertiser, LONG_READ, arrived, answer.delegate, answer.fail))
         else:
             self.offer(Poll(question, after, answer, time.monotonic()))
         return await answer or await self.long_read(request, after, arrived)
@@ -136,7 +137,7 @@ class Reads:
             asyncio.get_running_loop().call_later(REFUSE_AFTER_S - request.waited_s, stream.keep_waiting)
             arrived = -math.inf
         begin = partial(self._open, stream, advertiser, top, arrived)
-        self._queue(_Ticket(advertiser, LONG_READ + max(0, hours), begin, stream.fail), arrived)
+        self.offer(_Ticket(advertiser, LONG_READ + max(0, hours), arrived, begin, stream.fail))
         try:
             if error := await stream.ready:
                 raise error
@@ -175,14 +176,6 @@ class Reads:
         unfinished = sum(poll.cost for channel in self._polls.values() for poll in channel.ready)
         return self._admission.round(self.rounds.machine >= Level.READS, unfinished, now)
 
-    def _queue(self, ticket: _Ticket, arrived: float) -> None:
-        """A 429 is due within a second. A read whose refusal would come later goes on waiting instead."""
-
-        def refuse(error: KestrelError) -> None:
-            ticket.fail(error) if time.monotonic() < arrived + _LAST_REFUSAL_S else self._queue(ticket, arrived)
-
-        self.offer(_Ticket(ticket.advertiser, ticket.cost, ticket.begin, refuse))
-
     def _partition(self, advertiser: str) -> int:
         return partition_of(advertiser, self._host.view.settings.partitions)
 
@@ -195,13 +188,13 @@ class Reads:
 
 
 async def _in_time(read: Callable[[], Awaitable[T]], arrived: float) -> T:
-    """The same for a replica's refusal: if it comes too late, the read is tried again."""
+    """If a replica's refusal comes too late to be passed on, the read is tried again."""
     while True:
         try:
             return await read()
         except Overloaded:
             await asyncio.sleep(max(0.0, arrived + REFUSE_AFTER_S + _TIMER_ERROR_S - time.monotonic()))
-            if time.monotonic() < arrived + _LAST_REFUSAL_S:
+            if time.monotonic() < arrived + LAST_REFUSAL_S:
                 raise
         await asyncio.sleep(REFUSE_AFTER_S)
 

@@ -39,7 +39,9 @@ Pool = dict[Stream, None]
 BYTES_PER_S = 16 * limits.MIB
 """A subject with large windows is fetched less often, rather than take over its leader's loop."""
 TURN_BYTES = 2 * limits.MIB
-"""A channel writes about this much in large messages, and then lets the loop turn."""
+"""A channel writes about this much in large or first messages, and then lets the loop turn."""
+_OPENING_BYTES = TURN_BYTES // 32
+"""Each step towards a first message counts as this much at least, so that a crowd can't hold up open streams."""
 UNSENT_BYTES = 128 * limits.MIB
 """No more large messages are begun for a subject while its readers have this much left to read."""
 _FEW = 128
@@ -126,7 +128,7 @@ class StreamChannel(Channel):
         provisional = range(mark.exact_until, cache.outline.settings.first_unreached(mark.time))
         wanted: dict[View, set[int]] = {view: set() for view in large}
         for stream in self._owing:
-            if not stream.congested:
+            if not (stream.congested or stream.awaits_load):
                 wanted.setdefault(stream.view, set()).update(filter(provisional.__contains__, stream.owed))
         for stream in self._joining:  # Their first windows come with the leader's confirmation.
             start = max(first_minute(stream.start, mark.floor, mark.time), provisional.start)
@@ -240,7 +242,7 @@ class StreamChannel(Channel):
             if room <= 0 and (view.large or not stream.started):
                 self._postponed[stream] = None
                 continue
-            room -= stream.deliver(cache)
+            room -= max(0 if stream.started else _OPENING_BYTES, stream.deliver(cache))
             if stream.owed and not stream.closed:
                 self._seek(stream, cache.mark.exact_until)
             elif stream.started:
@@ -269,6 +271,7 @@ class StreamChannel(Channel):
                 self._owing.pop(stream, None)
 
     def _loaded(self, cache: Cache, views: list[tuple[View, KestrelError | None]]) -> None:
+        owing: Pool = {}
         for view, error in views:
             for stream in [stream for stream, wanted in self._redirected.items() if wanted is view]:
                 del self._redirected[stream]
@@ -276,18 +279,18 @@ class StreamChannel(Channel):
                     del stream.view.streams[stream]
                     stream.follow(view.subject, cache)
                     self._followed = None
-            self._owing |= (owing := {stream: None for stream in view.streams if stream.owed})
             for stream in view.streams:
                 stream.awaits_load = False
             if view.large:
                 self._followed = None
-            error = Invalid(TOO_LARGE) if view.size > STREAMED_BYTES else error
-            if error is None:
-                self._deliver(owing)
+            self._owing |= (own := {stream: None for stream in view.streams if stream.owed})
+            if (error := Invalid(TOO_LARGE) if view.size > STREAMED_BYTES else error) is None:
+                owing |= own
                 continue
             for stream in list(view.streams):
                 if not isinstance(error, Unavailable | Overloaded if stream.started else Overloaded):
                     stream.fail(error)
+        self._deliver(owing)
 
     def _review(self, now: float, update: bool) -> bool:
         self._is_due = bool(self._streams) and (self._is_due or update)
