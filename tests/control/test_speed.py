@@ -1,6 +1,7 @@
 """Slower machines lead less."""
 
 import random
+from types import SimpleNamespace
 
 import pytest
 
@@ -16,9 +17,14 @@ def test_only_a_machine_well_behind_the_median_is_handicapped():
     assert handicaps([("new", 0)]) == {}
 
 
-def test_waits_for_a_core_count_and_the_nodes_own_work_does_not(monkeypatch):
-    def measure(own_work_s: float, waits_for_each_s: float) -> int:
+def test_waits_for_a_core_or_the_host_count_and_the_nodes_own_work_does_not(monkeypatch):
+    def measure(own_work_s: float, waits_for_each_s: float, stolen_for_each_s: float = 0) -> int:
         clock = [0.0]
+
+        def cpu_times() -> SimpleNamespace:
+            return SimpleNamespace(
+                user=clock[0], nice=0, system=0, irq=0, softirq=0, steal=stolen_for_each_s * clock[0]
+            )
 
         def thread_time() -> float:
             clock[0] += 0.0005
@@ -26,6 +32,7 @@ def test_waits_for_a_core_count_and_the_nodes_own_work_does_not(monkeypatch):
 
         monkeypatch.setattr(speed.time, "thread_time", thread_time)
         monkeypatch.setattr(speed.resources, "waited_s", lambda: waits_for_each_s * clock[0])
+        monkeypatch.setattr(speed.psutil, "cpu_times", cpu_times)
         meter = Speedometer()
         for _ in range(SAMPLES):
             assert meter.work_us == 0
@@ -34,6 +41,8 @@ def test_waits_for_a_core_count_and_the_nodes_own_work_does_not(monkeypatch):
         return meter.work_us
 
     assert (measure(0.01, 0), measure(1.9, 0), measure(0.5, 2)) == (500, 500, 1500)
+    assert (measure(1.9, 0, 1), measure(0.9, 2, 1)) == (1000, 3000)
+    assert measure(0.01, 0, 1) < 520, "an idle machine's figures are too coarse to count"
 
 
 @pytest.mark.parametrize(("machines", "partitions"), [(3, 6), (4, 8), (12, 24)])

@@ -8,13 +8,39 @@ from collections import defaultdict, deque
 from collections.abc import Iterable
 from statistics import median, median_low
 
+import psutil
+
 from kestrel import resources
 
-SAMPLES = 15
+SAMPLES = 7
 TOLERATED = 1.2
 """Like machines measure this far apart."""
 MOST_HANDICAP = 3.0
 _PROBE_ITEMS = 2000
+_LEAST_GIVEN_S = 0.5
+"""The kernel counts in steps of 10 ms, so the ratio on a nearly idle machine would be noise."""
+
+
+class Steal:
+    """The time in which a virtual machine's cores had work, but its host ran something else.
+
+    Linux counts it neither as a thread's CPU time nor as its wait for a core.
+    """
+
+    def __init__(self) -> None:
+        self._given_s = self._stolen_s = 0.0
+        self.stretch()
+
+    def stretch(self) -> float:
+        """How many times as long it has made work take, since the last call."""
+        try:
+            times = psutil.cpu_times()
+        except OSError:
+            return 1.0
+        total_s = times.user + times.nice + times.system + times.irq + times.softirq
+        given_s, stolen_s = total_s - self._given_s, times.steal - self._stolen_s
+        self._given_s, self._stolen_s = total_s, times.steal
+        return 1 + max(0.0, stolen_s) / max(_LEAST_GIVEN_S, given_s)
 
 
 class Speedometer:
@@ -23,10 +49,11 @@ class Speedometer:
     def __init__(self) -> None:
         self._samples: deque[float] = deque(maxlen=SAMPLES)
         self._ran_s, self._waited_s = time.thread_time(), resources.waited_s()
+        self._steal = Steal()
 
     @property
     def work_us(self) -> int:
-        """The time that a fixed piece of work takes here, waits for a core included. 0 until that is known."""
+        """The time that a fixed piece of work takes here, with waits for a core or the host. 0 until that is known."""
         return round(1e6 * median(self._samples)) if len(self._samples) == SAMPLES else 0
 
     def sample(self) -> None:
@@ -34,7 +61,7 @@ class Speedometer:
         {str(number): [number] for number in range(_PROBE_ITEMS)}
         ran_s, waited_s = time.thread_time(), resources.waited_s()
         stretch = 1 + max(0.0, waited_s - self._waited_s) / max(1e-6, ran_s - self._ran_s)
-        self._samples.append((ran_s - began_s) * stretch)
+        self._samples.append((ran_s - began_s) * stretch * self._steal.stretch())
         self._ran_s, self._waited_s = ran_s, waited_s
 
 

@@ -13,6 +13,7 @@ from statistics import median_low
 from msgspec import Struct
 
 from kestrel import resources
+from kestrel.control.speed import Steal
 from kestrel.http.server import Server
 from kestrel.net.rpc import Network
 from kestrel.times import until_tick
@@ -63,11 +64,11 @@ class Balance:
         network.listen(Load, self._hear)
 
     async def run(self) -> None:
-        shedding, server = Shedding(), self._server
+        shedding, server, steal = Shedding(), self._server, Steal()
         while True:
             began, before = time.monotonic(), resources.runnable_s()
             await asyncio.sleep(until_tick(ROUND_S))
-            self._busy = (resources.runnable_s() - before) / (time.monotonic() - began)
+            self._busy = (resources.runnable_s() - before) * steal.stretch() / (time.monotonic() - began)
             peers, self._heard = list(self._heard.values()), {}
             senders = [each for each in server.connections if each.sends_events] if self._busy >= BUSY else []
             for connection in random.sample(senders, shedding.review(len(senders), self._busy, peers)):
