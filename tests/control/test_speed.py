@@ -1,6 +1,7 @@
 """Slower machines lead less."""
 
 import random
+import tracemalloc
 from types import SimpleNamespace
 
 import pytest
@@ -43,6 +44,15 @@ def test_waits_for_a_core_or_the_host_count_and_the_nodes_own_work_does_not(monk
     assert (measure(0.01, 0), measure(1.9, 0), measure(0.5, 2)) == (500, 500, 1500)
     assert (measure(1.9, 0, 1), measure(0.9, 2, 1)) == (1000, 3000)
     assert measure(0.01, 0, 1) < 520, "an idle machine's figures are too coarse to count"
+
+
+def test_the_probe_does_not_depend_on_the_heap():
+    tracemalloc.start()
+    try:
+        speed._time_probe()
+        assert tracemalloc.get_traced_memory()[1] < 20_000
+    finally:
+        tracemalloc.stop()
 
 
 @pytest.mark.parametrize(("machines", "partitions"), [(3, 6), (4, 8), (12, 24)])

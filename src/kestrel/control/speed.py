@@ -6,17 +6,19 @@ A node's own load is left out. Otherwise a hot partition would mark each of its 
 import time
 from collections import defaultdict, deque
 from collections.abc import Iterable
+from itertools import repeat
 from statistics import median, median_low
 
 import psutil
 
 from kestrel import resources
 
-SAMPLES = 7
+SAMPLES = 15
 TOLERATED = 1.2
 """Like machines measure this far apart."""
 MOST_HANDICAP = 3.0
-_PROBE_ITEMS = 2000
+_PROBE_STEPS = 5000
+_PROBE_TRIES = 3
 _LEAST_GIVEN_S = 0.5
 """The kernel counts in steps of 10 ms, so the ratio on a nearly idle machine would be noise."""
 
@@ -57,12 +59,19 @@ class Speedometer:
         return round(1e6 * median(self._samples)) if len(self._samples) == SAMPLES else 0
 
     def sample(self) -> None:
-        began_s = time.thread_time()
-        {str(number): [number] for number in range(_PROBE_ITEMS)}
+        probe_s = min(_time_probe() for _ in range(_PROBE_TRIES))
         ran_s, waited_s = time.thread_time(), resources.waited_s()
         stretch = 1 + max(0.0, waited_s - self._waited_s) / max(1e-6, ran_s - self._ran_s)
-        self._samples.append((ran_s - began_s) * stretch * self._steal.stretch())
+        self._samples.append(probe_s * stretch * self._steal.stretch())
         self._ran_s, self._waited_s = ran_s, waited_s
+
+
+def _time_probe() -> float:
+    """It allocates nothing, since that takes twice as long in the heap of a node that has led a partition."""
+    began_s, small = time.thread_time(), 1
+    for _ in repeat(None, _PROBE_STEPS):
+        small = (small + 3) % 250
+    return time.thread_time() - began_s
 
 
 def handicaps(measured: Iterable[tuple[str, int]]) -> dict[str, float]:
