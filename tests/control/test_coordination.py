@@ -217,3 +217,32 @@ async def test_a_node_refuses_the_wrong_folder_secret_or_settings(fleet, tmp_pat
         with pytest.raises(Conflict, match=cause):
             await node.start()
         await node.stop()
+
+
+async def test_moves_for_balance_wait_while_the_store_is_slow_to_write(fleet, monkeypatch):
+    monkeypatch.setattr(coordinator, "REST_S", 0)
+    monkeypatch.setattr(coordinator, "_TRY_STORE_EVERY_S", 3600)
+    await fleet.add(*names(3), expected_nodes=3)
+    boss = fleet.nodes[(await fleet.settled()).coordinator]
+    tries, writable = [], asyncio.Event()
+
+    async def try_writing():
+        tries.append(None)
+        await writable.wait()
+
+    monkeypatch.setattr(boss.view.meta, "try_writing", try_writing)
+    before = dict(boss.view.plans)
+    busy = fleet.nodes[before[0].nodes[0]]
+    for node in fleet.nodes.values():
+        node.loads = {number: 500_000.0 for number, plan in before.items() if plan.nodes[0] == busy.name}
+
+    async def has_tried_twice():
+        return len(tries) >= 2
+
+    async def has_moved():
+        return boss.view.plans != before
+
+    await eventually(has_tried_twice)
+    assert not await has_moved()
+    writable.set()
+    await eventually(has_moved)

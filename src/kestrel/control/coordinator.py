@@ -6,8 +6,10 @@ import logging
 import math
 import random
 import time
+from collections import deque
 from collections.abc import Mapping
 from itertools import islice
+from statistics import median
 
 from msgspec.structs import replace
 
@@ -53,6 +55,8 @@ _BURDEN_OF_A_NODE = 10.0
 _STALL_S = 0.5
 _TRY_STORE_EVERY_S = 3.0
 _ELECTION_S = 2.0
+_QUICK_WRITE_S, _SLOW_WRITE_RATIO, _TIMED_WRITES = 0.05, 3, 100
+"""A write is slow beyond that time, and that many times the median of the latest ones."""
 
 
 class Coordinator:
@@ -69,6 +73,7 @@ class Coordinator:
         self._moved_at: dict[int, float] = {}
         self._began = self._balanced_at = time.monotonic()
         self._finder: HomeFinder | None = None
+        self._writes_s: deque[float] = deque(maxlen=_TIMED_WRITES)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -194,7 +199,9 @@ class Coordinator:
         """An idle cluster writes nothing, and would learn only at its next takeover that the store is full."""
         while True:
             await asyncio.sleep(_TRY_STORE_EVERY_S)
+            began = time.monotonic()
             await self._view.meta.try_writing()
+            self._writes_s.append(time.monotonic() - began)
 
     async def _watch_quorum(self) -> None:
         """A store that has lost one server works as before, so nothing else would notice."""
@@ -270,7 +277,18 @@ class Coordinator:
             # Weighing moves holds up the loop, which may lead partitions too, so only a few get their turn each time.
             turn = set(random.sample(range(len(standings)), min(len(standings), _WEIGHED_AT_ONCE)))
             standings = [s if index in turn else s._replace(rested=False) for index, s in enumerate(standings)]
-        return placement.next_plans(hosts, standings, balance)
+        if (needed := placement.next_plans(hosts, standings, balance=False)) or not balance:
+            return needed
+        moves = placement.next_plans(hosts, standings)
+        return moves if moves and await self._store_is_quick() else []
+
+    async def _store_is_quick(self) -> bool:
+        """A handover pauses its partition for two writes to the store, so a move for balance waits for quick ones."""
+        limit_s = max(_QUICK_WRITE_S, _SLOW_WRITE_RATIO * median(self._writes_s or [0.0]))
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._view.meta.try_writing(), limit_s)
+            return True
+        return False
 
     def _gathered(self, now: float) -> bool:
         heard = sum(record.liveness == Liveness.UP for record in self.roster.records.values())
