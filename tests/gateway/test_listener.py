@@ -85,5 +85,6 @@ def test_a_client_is_refused_even_when_no_descriptor_is_left(web):
                 taken.callback(os.close, os.dup(client.fileno()))
         client.settimeout(20)
         client.connect(("127.0.0.1", web.port))
-        assert client.recv(1000).startswith(b"HTTP/1.1 429 ")
+        refusal = client.recv(1000)
+        assert refusal.startswith(b"HTTP/1.1 429 ") and b"descriptor" in refusal
     assert web.connect().send(HELLO).read().body == b"hello"

@@ -24,7 +24,7 @@ def with_pulses(seed, story):
         world.deliver = lambda sender, *rest: world.later(delays.get(sender, 0), deliver, sender, *rest)
         members = {name: Member(name, "", "", name, ()) for name in world.names}
         clock = SimpleNamespace(monotonic=world.loop.time, process_time=float)
-        with patch("kestrel.control.pulse.time", clock), patch("kestrel.control.pulse.until_tick", lambda _: 0.08):
+        with patch("kestrel.control.pulse.time", clock), patch("kestrel.control.pulse.until_tick", lambda _: 0.1):
             for name, process in world.processes.items():
                 view = SimpleNamespace(
                     me=members[name], voting=members.keys, directory=SimpleNamespace(known=members.get)

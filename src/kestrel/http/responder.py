@@ -281,7 +281,7 @@ class Responder:
         feed.congested = self.congested
         if self.chunked and not feed.closed:
             feed.write_chunk = self.socket.write
-        if self.held:
+        if self.held and not turn.head_only:
             self.hold_input()
             self.socket.settle()
         if turn.head_only or self.at_end:

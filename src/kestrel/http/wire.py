@@ -28,11 +28,7 @@ class Wire:
 
     def whole(self, response: Response, keep_alive: bool, head_only: bool, public: bool) -> bytes:
         """Pages of other origins may read any answer but a `public` one, for which they would need no token."""
-        headers = response.headers
-        key = (response.status, response.content_type, keep_alive, public, tuple(headers.items()) if headers else ())
-        if (head := self._heads.get(key)) is None:
-            extra = {**({} if public else _ANY_ORIGIN), **(headers or {})}
-            head = self._heads[key] = self._head(response.status, response.content_type, keep_alive, extra)
+        head = self._head(response.status, response.content_type, keep_alive, public, response.headers)
         if response.status in (204, 304):
             return b"%b%b\r\n" % (head, response.lines)
         size = len(response.body) + (sum(map(len, response.rest)) if response.rest else 0)
@@ -40,17 +36,21 @@ class Wire:
 
     def stream_head(self, content_type: str, headers: Mapping[str, str], chunked: bool, keep_alive: bool) -> bytes:
         framing = b"Transfer-Encoding: chunked\r\n\r\n" if chunked else b"\r\n"
-        return self._head(200, content_type, keep_alive, {**_ANY_ORIGIN, **headers}) + framing
+        return self._head(200, content_type, keep_alive, False, headers) + framing
 
-    def _head(self, status: int, content_type: str, keep_alive: bool, headers: Mapping[str, str]) -> bytes:
+    def _head(self, status: int, kind: str, keep_alive: bool, public: bool, headers: Mapping[str, str] | None) -> bytes:
+        if head := self._heads.get(key := (status, kind, keep_alive, public, tuple(headers.items()) if headers else ())):
+            return head
         fields = {
             "Date": self._date,
-            "Content-Type": content_type,
+            "Content-Type": kind,
             "Connection": "keep-alive" if keep_alive else "close",
             **_DEFAULT_HEADERS,
             **self._advice,
-            **headers,
+            **({} if public else _ANY_ORIGIN),
+            **(headers or {}),
         }
         # A value may hold a name that a client chose, which must not be able to start a header of its own.
         lines = (f"{name}: {value if value.isprintable() else repr(value)}\r\n" for name, value in fields.items())
-        return f"HTTP/1.1 {status} {HTTPStatus(status).phrase}\r\n{''.join(lines)}".encode()
+        head = self._heads[key] = f"HTTP/1.1 {status} {HTTPStatus(status).phrase}\r\n{''.join(lines)}".encode()
+        return head
