@@ -8,6 +8,7 @@ import pytest
 
 from kestrel import limits
 from kestrel.cluster.config import TlsFiles
+from kestrel.http.connection import Connection
 from tests.gateway.harness import eventually, request, running
 
 BOTH = pytest.mark.parametrize("path", ["/v1/direct", "/v1/echo"])
@@ -80,6 +81,23 @@ def test_head_has_no_body(web, path):
     assert client.send(request("HEAD", path)).read_head().status == (404 if path == "/nowhere" else 200)
     assert client.call("GET", "/open").body == b"hello"
     assert web.server.streams == 0
+
+
+def test_a_pipeline_goes_on_after_the_head_of_a_stream(web):
+    client = web.connect().send(request("HEAD", "/v1/feed?advertiser=a") + request("GET", "/open") * 2)
+    assert [client.read_head().status, client.read().body, client.read().body] == [200, b"hello", b"hello"]
+
+
+@pytest.mark.parametrize("step", ["_take", "_accept_head", "_check_unfinished"])
+def test_a_failure_while_reading_ends_only_that_connection(web, monkeypatch, step):
+    def fail(*_):
+        raise MemoryError
+
+    other = web.connect()
+    with monkeypatch.context() as patches:
+        patches.setattr(Connection, step, fail)
+        assert web.connect().send(request("POST", "/v1/echo", b"body")[:-1]).is_ended()
+    assert other.call("GET", "/open").body == b"hello"
 
 
 @BOTH

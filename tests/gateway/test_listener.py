@@ -78,7 +78,7 @@ def test_clients_leave_the_node_a_reserve_of_descriptors(web, monkeypatch):
 def test_a_client_is_refused_even_when_no_descriptor_is_left(web):
     limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     with socket.socket() as client, ExitStack() as taken:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (client.fileno() + 20, limit[1]))
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(map(int, os.listdir("/proc/self/fd"))) + 20, limit[1]))
         taken.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limit)
         with suppress(OSError):
             while True:

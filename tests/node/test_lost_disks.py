@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from kestrel.node.node import fail_on_callback_errors
+from kestrel.callbacks import fail_on_callback_errors
 from tests.cluster import event, wait_until
 from tests.storage.waiting import flip
 

@@ -14,6 +14,7 @@ from typing import Protocol
 
 import uvloop
 
+from kestrel.callbacks import fail_on_callback_errors
 from kestrel.gateway.briefing import Briefing, Line, Report, Setup, read_setup
 from kestrel.logs import start_logging
 
@@ -39,6 +40,8 @@ async def _serve(start: Start, line: socket.socket, end: socket.socket) -> None:
     setup = read_setup(line)
     os.nice(setup.niceness)
     start_logging(setup.name, setup.log_level)
+    loop = asyncio.get_running_loop()
+    fail_on_callback_errors(loop, lambda _: loop.call_soon(os._exit, 1))
     child: Child | None = None
 
     def follow(briefing: Briefing) -> None:
@@ -48,5 +51,5 @@ async def _serve(start: Start, line: socket.socket, end: socket.socket) -> None:
 
     async with asyncio.TaskGroup() as tasks:
         briefings = Line(Briefing, follow, lambda: os._exit(0))
-        await asyncio.get_running_loop().connect_accepted_socket(lambda: briefings, line)
+        await loop.connect_accepted_socket(lambda: briefings, line)
         await asyncio.Event().wait()

@@ -107,6 +107,18 @@ class Connection(Socket):
     # What the socket reports
 
     def on_input(self, data: bytes | None) -> None:
+        self._try(self._take_input, data)
+
+    def _try(self, step: Callable[..., None], *arguments: object) -> None:
+        """A bug or a lack of memory ends only this connection, and not the pass that reads many."""
+        try:
+            step(*arguments)
+            self.settle()
+        except Exception:
+            log.exception("handling a request failed")
+            self.out.abort("internal_error")
+
+    def _take_input(self, data: bytes | None) -> None:
         self.waiting, mover = False, self._server.mover
         if data is None or self.closed:
             self.close()
@@ -118,7 +130,6 @@ class Connection(Socket):
             self._unread += data
         elif not (mover is not None and self._should_move(mover, data) and self._move(mover, data)):
             self._take(data)
-        self.settle()
 
     def on_congestion(self, congested: bool) -> None:
         self.out.set_congested(congested)
@@ -219,7 +230,7 @@ class Connection(Socket):
         if is_known and self._take_poll(data):
             self.waiting = False
         elif is_new:
-            self._server.arrivals.add(partial(self._take_arrival, data), is_read, self.waited_s())
+            self._server.arrivals.add(partial(self._try, self._take_arrival, data), is_read, self.waited_s())
         else:
             self._parse(data)
 
@@ -228,7 +239,6 @@ class Connection(Socket):
             self._refusing = refusing
             self._parse(data)
             self._refusing = False
-            self.settle()
 
     def _parse(self, data: bytes) -> None:
         self._opening = data if self._started_at is None else b""
@@ -455,9 +465,8 @@ class Connection(Socket):
             except (httptools.HttpParserError, httptools.HttpParserUpgrade) as another:
                 error = another
         if isinstance(error, httptools.HttpParserCallbackError):
-            log.error("handling a request failed", exc_info=error.__context__)
-            self.out.abort("internal_error")
-        elif isinstance(error, httptools.HttpParserUpgrade):
+            raise error
+        if isinstance(error, httptools.HttpParserUpgrade):
             self._fail(BadRequest("this server makes no tunnels"))
         else:
             self._fail(BadRequest(f"this is not valid HTTP/1.1: {error}"))

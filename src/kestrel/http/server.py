@@ -90,6 +90,7 @@ class Server:
             self.listener.close()
             for connection in list(self.connections):
                 connection.out.abort("shutdown")
+            self.others.close()
             for task in self.tasks:
                 task.cancel()
             await asyncio.gather(*self.tasks, return_exceptions=True)

@@ -39,7 +39,8 @@ class Wire:
         return self._head(200, content_type, keep_alive, False, headers) + framing
 
     def _head(self, status: int, kind: str, keep_alive: bool, public: bool, headers: Mapping[str, str] | None) -> bytes:
-        if head := self._heads.get(key := (status, kind, keep_alive, public, tuple(headers.items()) if headers else ())):
+        key = status, kind, keep_alive, public, tuple(headers.items()) if headers else ()
+        if head := self._heads.get(key):
             return head
         fields = {
             "Date": self._date,

@@ -21,6 +21,7 @@ from kestrel.billing import advertisers, filing
 from kestrel.billing import endpoints as invoices
 from kestrel.billing import leader as books
 from kestrel.breakdown import endpoint as breakdown
+from kestrel.callbacks import fail_on_callback_errors
 from kestrel.changes import endpoint as changes
 from kestrel.cluster.config import NodeConfig, Role
 from kestrel.cluster.leaders import Leaders
@@ -236,17 +237,6 @@ class Node:
         if self._memory.is_short():
             return f"memory: {self.name} has no room for more ids"
         return ""
-
-
-def fail_on_callback_errors(loop: asyncio.AbstractEventLoop, fail: Callable[[BaseException], None]) -> None:
-    """The loop would only log an error in a timer or other callback, and whoever waits on it would wait for ever."""
-
-    def handle(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        if "handle" in context and "exception" in context:
-            fail(context["exception"])
-        loop.default_exception_handler(context)
-
-    loop.set_exception_handler(handle)
 
 
 async def run_node(config: NodeConfig) -> None:
