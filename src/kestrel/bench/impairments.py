@@ -9,7 +9,7 @@ import random
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import wraps
 from pathlib import Path
 from typing import Any
@@ -18,9 +18,8 @@ from weakref import WeakKeyDictionary, WeakSet
 import msgspec
 from msgspec import Struct
 
-from kestrel.http.messages import Feed
 from kestrel.http.responder import Responder
-from kestrel.http.sockets import SocketBatch
+from kestrel.http.sockets import Socket, SocketBatch
 from kestrel.limits import MIB
 from kestrel.net.connection import SILENCE_MS, Connection
 
@@ -67,13 +66,14 @@ class _Impaired:
         """What one connection sends stays in order."""
 
         @wraps(send)
-        def delayed(connection: object, *arguments: Any) -> None:
+        def delayed(sender: object, *arguments: Any) -> None:
+            connection = sender.socket if isinstance(sender, Responder) else sender
             delay_s = self._now.delay_s + _RESEND_S * (random.random() < self._now.loss) if self._suffers else 0.0
             if not (delay_s or self._held.get(connection)):
-                send(connection, *arguments)
+                send(sender, *arguments)
                 return
             loop, held = asyncio.get_running_loop(), self._held.setdefault(connection, deque())
-            held.append(lambda: send(connection, *arguments))
+            held.append(lambda: send(sender, *arguments))
             self._due[connection] = due = max(loop.time() + delay_s, self._due.get(connection, 0.0))
             loop.call_at(due, lambda: held.popleft()())
 
@@ -111,9 +111,9 @@ class _Impaired:
         return slowed
 
 
-def _through_responder(_: Callable[..., None]) -> Callable[[Feed, bytes], None]:
-    """A feed otherwise writes straight to its transport, past the delay."""
-    return lambda feed, data: feed.send_pieces([data])
+def _joining(_: Callable[..., None]) -> Callable[[Socket, Sequence[bytes]], None]:
+    """Large pieces would otherwise pass the delay."""
+    return lambda socket, pieces: socket.write(b"".join(pieces))
 
 
 def install() -> None:
@@ -123,10 +123,9 @@ def install() -> None:
     wrappers: list[tuple[object, str, Callable[[Any], Any]]] = [
         (Connection, "write", impaired.delaying),
         (Connection, "write", impaired.cutting),
-        (Responder, "write", impaired.delaying),
-        (Responder, "push", impaired.delaying),
+        (Socket, "write", impaired.delaying),
+        (Socket, "write_pieces", _joining),
         (SocketBatch, "respond_ok", impaired.delaying),
-        (Feed, "send", _through_responder),
         (Responder, "_linger", impaired.delaying),
         (os, "pwritev", impaired.counting),
         (os, "fsync", impaired.slowing),
