@@ -5,12 +5,13 @@ import os
 import socket
 import ssl
 import threading
+from functools import partial
 
 import pytest
 
 from kestrel import limits
 from kestrel.cluster.config import TlsFiles
-from kestrel.http import relay
+from kestrel.http import arrivals, relay
 from kestrel.http.listener import Listener
 from kestrel.http.relay import Relay, address_of
 from tests.gateway.harness import Client, eventually, request, running
@@ -92,3 +93,21 @@ def test_a_handshake_that_fails_or_never_ends_is_dropped(relayed, monkeypatch, g
             assert b"HTTP" not in answer.read()
     eventually(lambda: not relayed.relay.connections)
     assert not relayed.peers
+
+
+def test_handshakes_of_clients_that_have_left_hold_up_no_later_one(relayed, monkeypatch):
+    monkeypatch.setattr(arrivals, "REFUSE_AFTER_S", -1.0)
+    monkeypatch.setattr(arrivals, "TARGET_S", 0.0005)
+    hello, greeted, greet = ssl.MemoryBIO(), [], Relay._greet
+    with contextlib.suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), hello, server_hostname="localhost").do_handshake()
+    monkeypatch.setattr(Relay, "_greet", lambda self, session: greeted.append(session) or greet(self, session))
+
+    def come_and_go(greeting):
+        for _ in range(400):
+            with socket.create_connection(("127.0.0.1", relayed.port)) as client:
+                client.sendall(greeting)
+
+    relayed.web.do(partial(come_and_go, hello.read()))
+    assert relayed.connect().call("GET", "/open").body == b"hello"
+    assert len(set(greeted)) < 300

@@ -1,4 +1,4 @@
-"""New requests wait here for the parser, which takes the newest first. The caller supplies the clock.
+"""New requests wait here for the parser, and new TLS connections for their handshake. The newest go first.
 
 In a queue that is served oldest first, every client may have timed out by its turn, and then none is ever served. So
 a request that has waited too long gets a 429, which costs less. A read never does: its client would stay and ask again,
@@ -15,7 +15,7 @@ from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 _SHORTEST_SLICE_S = TARGET_S / 10
 
 Take = Callable[[bool], None]
-"""Parses a request. Its argument says whether to refuse it."""
+"""Its argument says whether to refuse."""
 
 
 class Arrivals:
@@ -25,6 +25,9 @@ class Arrivals:
         """By time of arrival. Readers and all others take turns, so that a crowd of either can't shut the other out."""
         self._rested_at = -math.inf
         self._planned = False
+
+    def __len__(self) -> int:
+        return sum(map(len, self._queues))
 
     def add(self, take: Take, is_read: bool, waited_s: float) -> None:
         bisect.insort(self._queues[is_read], (self._clock() - waited_s, take), key=itemgetter(0))

@@ -14,8 +14,11 @@ import ssl
 import time
 from collections.abc import Callable
 from enum import Enum, IntEnum, auto
+from functools import partial
 
 from kestrel import limits
+from kestrel.http.arrivals import Arrivals
+from kestrel.http.sockets import has_hung_up, waited_s
 
 _RECORD_BYTES = 16 * limits.KIB
 _READ_BYTES = 256 * limits.KIB
@@ -29,10 +32,9 @@ _NO_INPUT = BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError
 class Rank(IntEnum):
     SENDER = 0
     OTHER = 1
-    GREETING = 2
 
 
-_IN_TURN = {Rank.SENDER: 256, Rank.OTHER: 16, Rank.GREETING: 1}
+_IN_TURN = {Rank.SENDER: 256, Rank.OTHER: 16}
 
 
 class Stage(Enum):
@@ -57,7 +59,7 @@ class _Session:
     __slots__ = ("deadline", "inner", "inward", "outer", "outward", "rank", "stage", "watched")
 
     def __init__(self, outer: ssl.SSLSocket) -> None:
-        self.outer, self.stage, self.rank = outer, Stage.HANDSHAKE, Rank.GREETING
+        self.outer, self.stage, self.rank = outer, Stage.HANDSHAKE, Rank.OTHER
         self.inner: socket.socket | None = None
         self.inward = self.outward = b""
         """What has been read and not yet written. Nothing more is read meanwhile."""
@@ -73,20 +75,28 @@ class Relay:
         self._pollers = {rank: select.epoll() for rank in Rank}
         self._sessions: set[_Session] = set()
         self._by_descriptor: dict[int, _Session] = {}
+        self._arrivals = Arrivals(time.monotonic, lambda serve: asyncio.get_running_loop().call_soon(serve))
         self._served = 0
         """Since the last sweep."""
 
     @property
     def connections(self) -> int:
-        return len(self._sessions)
+        return len(self._sessions) + len(self._arrivals)
 
     def add(self, client: socket.socket) -> None:
+        if self.connections > 2 * limits.CONNECTIONS:
+            client.close()
+        else:
+            self._arrivals.add(partial(self._begin, client), False, waited_s(client))
+
+    def _begin(self, client: socket.socket, overdue: bool) -> None:
+        """A refusal would cost a handshake too, so only a client that has left is turned away."""
         with client, contextlib.suppress(OSError):
-            if len(self._sessions) <= 2 * limits.CONNECTIONS:
+            if not (overdue and has_hung_up(client)):
                 client.setblocking(False)
                 session = _Session(self._context.wrap_socket(client, server_side=True, do_handshake_on_connect=False))
                 self._sessions.add(session)
-                self._watch(session, {session.outer.fileno(): select.EPOLLIN})
+                self._try(session, session.outer.fileno(), select.EPOLLIN)
 
     async def run(self) -> None:
         try:
@@ -140,11 +150,14 @@ class Relay:
             left, self._served = left or len(ready) == most, self._served + len(ready)
             for descriptor, events in ready:
                 if session := self._by_descriptor.get(descriptor):
-                    try:
-                        self._serve(session, descriptor, events)
-                    except OSError:
-                        self._close(session)
+                    self._try(session, descriptor, events)
         return left
+
+    def _try(self, session: _Session, descriptor: int, events: int) -> None:
+        try:
+            self._serve(session, descriptor, events)
+        except OSError:
+            self._close(session)
 
     def _serve(self, session: _Session, descriptor: int, events: int) -> None:
         if (inner := session.inner) is None:
@@ -181,7 +194,6 @@ class Relay:
             if not self._deliver(theirs):
                 raise ConnectionRefusedError
         session.stage = Stage.OPEN
-        self._rank(session, Rank.OTHER)
         self._follow(session, session.inner)
 
     def _read_client(self, session: _Session, inner: socket.socket) -> None:

@@ -30,6 +30,22 @@ _FLUSHED_BYTES = 4 * limits.MIB
 """In one iteration of the loop, however fast the client reads."""
 
 
+def waited_s(raw: socket.socket) -> float:
+    """Since its last input reached the kernel, so also before this process had it. 0 for a relay's local socket."""
+    return int.from_bytes(_tcp_info(raw)[52:], sys.byteorder) / 1000  # tcpi_last_data_recv
+
+
+def has_hung_up(raw: socket.socket) -> bool:
+    return not _tcp_info(raw).startswith(b"\1")  # tcpi_state is ESTABLISHED
+
+
+def _tcp_info(raw: socket.socket) -> bytes:
+    try:
+        return raw.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
+    except OSError:
+        return b""
+
+
 class Socket(_sockets.Socket):
     """Writes at once what the kernel takes, and keeps the rest. A subclass supplies the three `on_` methods."""
 
@@ -44,12 +60,7 @@ class Socket(_sockets.Socket):
         return self.descriptor < 0
 
     def waited_s(self) -> float:
-        """Since its last input reached the kernel, so also before this process had the connection. 0 under TLS."""
-        try:
-            info = self.raw.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
-        except OSError:
-            return 0.0
-        return int.from_bytes(info[52:], sys.byteorder) / 1000  # tcpi_last_data_recv
+        return waited_s(self.raw)
 
     def read_with(self, batch: SocketBatch | None) -> None:
         """None pauses reading. Raises `OSError` if the kernel is short of memory."""
