@@ -22,7 +22,8 @@ _LONGEST_PAUSE_S = 5.0
 _CONNECTIONS = 8
 _QUICK_S = 0.1
 _HURRY_S = 0.2
-_HURRIED_ATTEMPTS = 10
+_HURRIED_ATTEMPTS, _NEXT_ATTEMPT_S = 30, 0.07
+"""A write that a member passes to a dead leader is lost in silence, so only a later attempt can succeed."""
 _MEMBER_TIMEOUT_S = 3.0
 _NO_GATEWAY = (
     "it has no JSON gateway under /v3. Use the client URL of etcd 3.4 or newer, and if etcd reads a --config-file, "
@@ -156,7 +157,7 @@ class EtcdStore(MetaStore):
                 attempts.append(asyncio.create_task(attempt()))
                 last = len(attempts) == _HURRIED_ATTEMPTS
                 with contextlib.suppress(TimeoutError):
-                    for ended in asyncio.as_completed(attempts, timeout=None if last else _HURRY_S):
+                    for ended in asyncio.as_completed(attempts, timeout=None if last else _NEXT_ATTEMPT_S):
                         with contextlib.suppress(Unavailable):
                             return await ended
                     return await attempts[-1]
