@@ -28,6 +28,22 @@ native splitter would avoid that.
 Side by side, a higher threshold for the garbage collector then gave 89,000 against 78,000, and was kept. Keeping freed
 memory (81,000) and batches of 2,000 (71,000) were not.
 
+## A native splitter
+
+That left a mapping flag at 0.35 of the plain rate. `Text.split` now runs the decoder's own JSON scanner over a column, in 29 lines of C, and notes where
+each member's name and value lie. Names are dictionary-encoded, so choosing a key is a look-up for each distinct name. Repeated names are neighbours
+among the chosen members, which replaces the count of colons. msgspec reads only the lines that the scanner refuses, for its message.
+
+| | Plain | `--set advertiser=a`, before | After |
+|---|---|---|---|
+| Conversion alone, ns for each event | 1,400 | 10,900 | 3,500 |
+| `consume`, events for each CPU-second; all three at once, twice | 196,000; 208,000 | 69,000; 74,000 | 122,000; 131,000 |
+
+So it does 0.63 of the plain rate. The rest is flat: joining the columns into JSON again is the largest part, at 4% of the process.
+
+On 18,000 random lines, a sixth of them broken, both versions gave the same columns and rejected the same lines. They differ only when two members that are
+passed on have one name. Both are now kept, as without a mapping.
+
 ## Other inputs
 
 `python checks/import_speed.py --events 600000`, in events for each CPU-second, start-up included:

@@ -184,6 +184,12 @@ def test_counts_and_caps_hold_while_their_tables_grow():
     assert not expected
 
 
+def test_the_click_cap_takes_under_40_bytes_a_click():
+    counter, clicks = Counter(), [event(user=f"u{n}", type="click") for n in range(45_000)]
+    counter.add(columns_of(clicks), [(0, epoch(max_clicks_per_user=1))])
+    assert 20 * len(clicks) < counter.memory_bytes < 40 * len(clicks)
+
+
 @pytest.mark.parametrize("traffic_goes_on", [True, False])
 def test_a_large_minute_is_freed_by_later_batches_or_by_the_next_cutover(traffic_goes_on):
     counter, schedule = Counter(), [(0, epoch(max_clicks_per_user=1))]

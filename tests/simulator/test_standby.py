@@ -1,0 +1,29 @@
+"""A standby folds several entries in a row, and has caught up before it may have to take over."""
+
+import asyncio
+
+from kestrel.log import timing
+from tests.simulator.run import simulate
+from tests.simulator.test_named_failures import SEED, Scene
+
+
+def test_a_standby_lets_entries_gather_until_its_leader_falls_silent():
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("first")
+        await asyncio.sleep(5)
+        leader, positions = scene.leader, set()
+        others = (each.partitions.get(scene.number) for each in world.processes.values() if each is not leader)
+        (standby,) = [partition for partition in others if partition and partition.fold]
+        began = world.loop.time()
+        while world.loop.time() < began + 3 or standby.state.position == standby.replica.commit:
+            await scene.send(f"at {world.loop.time()}")
+            positions.add(standby.state.position)
+        assert 8 <= len(positions) <= 15
+
+        leader.paused = True
+        await asyncio.sleep(timing.AGREE_SILENCE + 0.1)
+        assert standby.state.position == standby.replica.commit and not standby.replica.candidate
+        world.loop.resume(leader)
+
+    simulate(SEED, story)
