@@ -31,6 +31,9 @@ Two causes stood out, both in the ids.
 | Small pages for entries | In the first two generations, on fresh memory and with the above: 220 and 177 ns became 148 and 117. The longest call went from 30 to 11 ms. |
 | The standby lets 0.25 s of entries gather | 517 to 414 ns, switched every 2.3 s in a running cluster. The leaders, as a control, had 664 and 606. In a loop: 450 to 300. |
 
+The price is paid by tables that grow from nothing and are then thrown away, as in an import's search for duplicates. There the host has not yet taken
+the huge pages back, and moving ids hardly pays off. From 100,000 to 5 million ids, marking takes 48 to 153 ns, where it took 34 to 143.
+
 A takeover is as quick as before. It begins after 0.5 s of silence, and the standby has caught up after 0.35 s at the latest. In a handover the standby
 has at most 2 MiB of log to fold, which takes about 15 ms.
 
