@@ -11,7 +11,7 @@ import pytest
 from kestrel.archive.query import CountsReader, TooMany
 from kestrel.errors import Expired, NotLeader
 from kestrel.serving.render import Label, csv_rows, finish_csv
-from kestrel.serving.small import Sums
+from kestrel.serving.small import Layout, Sums, snapshot
 from kestrel.serving.windows import Query, outline
 from kestrel.settings import Settings
 from kestrel.storage.store import MissingFiles
@@ -126,6 +126,14 @@ def test_a_reader_that_outlives_a_block_names_it_as_missing(tmp_path: Path) -> N
         world.store.path(block.name).unlink()
     with pytest.raises(MissingFiles):
         reader.read("a10", None)
+
+
+def test_a_long_range_before_the_first_cutover_costs_only_its_minutes_with_counts(tmp_path: Path) -> None:
+    world = World(tmp_path, 2)
+    world.accept([{"id": "e", "type": "click", "advertiser": "a1", "campaign": "c1", "time": world.now}])
+    world.timeline.exact_until, query = 0, Query("a1", None, [START - 90_000, START + 9], True)
+    taken = snapshot(world.timeline, world.fold, query, Layout(world.timeline, query.edges, True))
+    assert [*taken.live] == [world.now // 60_000]
 
 
 def test_csv_keeps_names_as_text_and_lists_empty_windows() -> None:

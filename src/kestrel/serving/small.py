@@ -97,12 +97,14 @@ class Snapshot(Struct, frozen=True):
     query: Query
     labels: list[Label]
     live: dict[int, bytes]
-    """The campaigns of each provisional minute."""
+    """The campaigns of each provisional minute that has any."""
 
 
 def snapshot(timeline: Timeline, fold: Fold | None, query: Query, layout: Layout) -> Snapshot:
     closed, minutes = layout.closed_labels, provisional_minutes(timeline, query)
-    live = {minute: counting(fold).render(query.advertiser, minute, query.campaign) for minute in minutes}
+    # Before the first cutover, or while the slow path is stuck, a long range has very many empty ones.
+    held = minutes and counting(fold).cells(query.advertiser, minutes.start, minutes.stop, query.campaign, named=False)
+    live = {minute: counting(fold).render(query.advertiser, minute, query.campaign) for minute in held}
     return Snapshot(query, closed + labels_of(timeline, query.edges[len(closed) :], query.rollup), live)
 
 
