@@ -15,11 +15,29 @@ import pytest
 
 from kestrel.cli import machine
 from kestrel.errors import Invalid
+from kestrel.node.supervisor import Child
 from tests.cluster import KESTREL, Etcd, Ports, event, wait_until
 from tests.launch.certificates import issue, make_certificates
 
 EXAMPLE = Path(__file__).parents[2] / "deploy" / "machine.toml"
 MONITORING = Path(__file__).parents[2] / "monitoring"
+
+
+def test_each_run_of_each_node_is_favoured_once_and_a_refusal_is_harmless(monkeypatch):
+    written = []
+
+    def refuse(path, text):
+        written.append((str(path), text))
+        raise PermissionError
+
+    monkeypatch.setattr(Path, "write_text", refuse)
+    children, favoured = [Child(f"n{pid}", [], process=object(), pid=pid) for pid in (11, 12)], {}
+    children.append(Child("dead", []))
+    for _ in range(4):
+        machine.favour_one(children, favoured)
+    children[0].pid, children[0].started_at = 13, 1.0
+    machine.favour_one(children, favoured)
+    assert written == [(f"/proc/{pid}/autogroup", "-10") for pid in (11, 12, 13)]
 
 
 def test_the_example_file_is_valid():

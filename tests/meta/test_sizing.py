@@ -28,8 +28,8 @@ async def join(meta, folder, name, settings=None, **fields):
     return cluster.settings.partitions
 
 
-@pytest.mark.parametrize(("stores", "partitions"), [(3, 6), (20, 20), (70, 64)])
-async def test_a_new_cluster_has_a_partition_for_each_store(meta, tmp_path, stores, partitions):
+@pytest.mark.parametrize(("stores", "partitions"), [(3, 6), (10, 10), (20, 12), (70, 20)])
+async def test_a_new_cluster_has_partitions_for_its_stores(meta, tmp_path, stores, partitions):
     gateways = [join(meta, tmp_path, f"g{n}", roles=frozenset([Role.GATEWAY])) for n in range(4)]
     found = await asyncio.gather(*gateways, *(join(meta, tmp_path, f"s{n}", Settings()) for n in range(stores)))
     assert set(found) == {partitions}
@@ -38,6 +38,10 @@ async def test_a_new_cluster_has_a_partition_for_each_store(meta, tmp_path, stor
 
 async def test_expected_nodes_need_not_be_counted(meta, tmp_path):
     assert await join(meta, tmp_path, "first", expected_nodes=12) == 12
+
+
+def test_partitions_grow_with_the_square_root_of_a_large_cluster():
+    assert [sizing.partitions_for(stores) for stores in (24, 96, 384, 683, 3000)] == [12, 24, 48, 64, 64]
 
 
 async def test_a_cluster_keeps_its_partitions_and_checks_the_other_settings(meta, tmp_path):

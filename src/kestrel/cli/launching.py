@@ -25,7 +25,7 @@ _DURATIONS = {
 def add_counting_arguments(parser: argparse.ArgumentParser) -> None:
     group = parser.add_argument_group("counting (if new; `kestrel cluster set` changes lateness and retention)")
     group.add_argument(
-        "--partitions", type=int, metavar="N", help="units of parallel counting (default: one a node, 6 to 64)"
+        "--partitions", type=int, metavar="N", help="units of parallel counting (default: by the nodes, 6 to 64)"
     )
     for name, meaning in _DURATIONS.items():
         default = format_duration(getattr(Settings(), f"{name}_ms"))

@@ -16,6 +16,7 @@ Node i is called MACHINE-i and uses the ports PORT + 10 i and the next. docs/dep
 
 import argparse
 import asyncio
+import contextlib
 import signal
 import socket
 import time
@@ -34,6 +35,8 @@ from kestrel.node.supervisor import PORTS_FOR_EACH_NODE, Child, Supervisor, node
 from kestrel.storage.lock import locked
 
 _STOP_S = 15.0
+SESSION_NICENESS = -10
+"""Of each node's session, where Linux shares cores between sessions first. See `journal/cores-for-loops.md`."""
 Count = Annotated[int, Meta(ge=1, le=1000)]
 
 
@@ -111,10 +114,25 @@ def run(args: argparse.Namespace) -> int:
         with Supervisor(children, signal.SIGTERM, _STOP_S) as supervisor:
             for child in children:
                 supervisor.start(child)
+            favoured: dict[str, float] = {}
             while not supervisor.stopping:
                 supervisor.tend(restart=True)
+                favour_one(children, favoured)
                 time.sleep(0.2)
     return 0
+
+
+def favour_one(children: list[Child], favoured: dict[str, float]) -> None:
+    """Lets a node take a core before other programs do, if this process may. `favoured` has each one's start time.
+
+    Without privileges, the whole machine may make only one such change in a tenth of a second.
+    """
+    for child in children:
+        if child.process and favoured.get(child.name) != child.started_at:
+            favoured[child.name] = child.started_at
+            with contextlib.suppress(OSError):
+                Path(f"/proc/{child.pid}/autogroup").write_text(str(SESSION_NICENESS))
+            return
 
 
 def load(path: Path) -> Machine:
