@@ -12,7 +12,7 @@ from operator import itemgetter
 
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
-_SHORTEST_SLICE_S = TARGET_S / 10
+_SHORTEST_SLICE_S, LONGEST_SLICE_S = TARGET_S / 10, 2 * TARGET_S
 
 Take = Callable[[bool], None]
 """Its argument says whether to refuse."""
@@ -38,7 +38,7 @@ class Arrivals:
         queues, clock = self._queues, self._clock
         if not any(queues):
             return
-        slice_s = min(max((clock() - self._rested_at) / 2, _SHORTEST_SLICE_S), 2 * TARGET_S)
+        slice_s = min(max((clock() - self._rested_at) / 2, _SHORTEST_SLICE_S), LONGEST_SLICE_S)
         until = clock() + slice_s
         while any(queues) and clock() < until:
             for queue in filter(None, queues):

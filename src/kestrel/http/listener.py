@@ -1,4 +1,4 @@
-"""Accepts connections, and refuses with a 429 those for which there is no descriptor."""
+"""Accepts connections, and refuses with a 429 those that the server has no room or time for."""
 
 import asyncio
 import contextlib
@@ -6,14 +6,15 @@ import errno
 import os
 import resource
 import socket
+import time
 from collections import deque
 from collections.abc import Callable
 
 from kestrel import limits, metrics
+from kestrel.http.arrivals import LONGEST_SLICE_S
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
 _BACKLOG = 4096
-_AT_ONCE = 512
 _LINGERING = 32
 """Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
 
@@ -71,7 +72,8 @@ class Listener:
             asyncio.get_running_loop().add_reader(listening, self._accept, listening)
 
     def _accept(self, listening: socket.socket) -> None:
-        for _ in range(_AT_ONCE):
+        until = time.monotonic() + LONGEST_SLICE_S
+        while time.monotonic() < until:
             try:
                 client, _ = listening.accept()
             except BlockingIOError:

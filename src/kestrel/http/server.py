@@ -7,6 +7,7 @@ import socket
 import ssl
 import time
 from collections.abc import Callable, Coroutine, Iterator
+from functools import partial
 from typing import Any
 
 from kestrel import limits, times
@@ -17,7 +18,7 @@ from kestrel.http.connection import Connection, Mover
 from kestrel.http.listener import Listener, usable_descriptors
 from kestrel.http.messages import Response, problem
 from kestrel.http.relay import Relay
-from kestrel.http.sockets import SocketBatch
+from kestrel.http.sockets import SocketBatch, waited_s
 from kestrel.http.spool import Spool
 from kestrel.http.wire import Wire
 
@@ -25,6 +26,7 @@ _SWEEP_S = 1.0
 _SWEEP_SLICE = 2000
 _READ_BYTES = 2 * limits.MIB
 _REFUSALS = {
+    "crowd": "clients are connecting faster than this gateway can take them; try again, and keep connections open",
     "too_many": "this gateway has as many connections as it can hold; use another, or share them",
     "descriptors": "this gateway has no file descriptor to spare; use another, or share connections",
 }
@@ -181,8 +183,14 @@ class Server:
         if (probe := self.probes.get(first)) and (response := probe()):
             with client, contextlib.suppress(OSError):
                 client.send(self.wire.whole(response, False, False, True), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+        elif self.arrivals and first.startswith(b"POST ") and client.fileno() < usable_descriptors():
+            # Behind a queue, a sender waits unopened. That halves the cost of refusing it.
+            self.arrivals.add(partial(self._take_queued, client, first), False, waited_s(client))
         else:
             self.adopt(client, first)
+
+    def _take_queued(self, client: socket.socket, first: bytes, refusing: bool) -> None:
+        self.listener.refuse(client, "crowd") if refusing else self.adopt(client, first)
 
     def _take_decrypted(self, inner: socket.socket) -> bool:
         self.adopt(inner.dup())
