@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from kestrel.bench import faults
+from kestrel.bench.impairments import Impairment
 from kestrel.client import Client
 from tests.cluster import event, wait_until
 
@@ -61,6 +62,23 @@ def test_leaders_and_clients_leave_a_machine_with_a_slow_network_and_come_back(c
             assert cluster.send([event("still served")], node=slow).status == 200
     wait_until(lambda: cluster.get("/readyz", node=slow).status == 200, "the machine to be let back")
     assert "Kestrel-Avoid" not in cluster.get("/readyz", node=slow).headers
+
+
+def test_leaders_leave_a_machine_with_a_slow_disk_and_clients_stay(cluster, tmp_path):
+    slow = cluster.index(cluster.leader(0))
+    name = cluster.nodes[slow]["name"]
+
+    def moved():
+        status = cluster.status((slow + 1) % 3)
+        is_found = any(each["name"] == name and each["slow"] == "disk" for each in status["nodes"])
+        return is_found and all(each["leader"] not in (None, name) for each in status["partitions"])
+
+    crawling = Impairment({name: cluster.nodes[slow]["pid"]}, disk_operations_per_s=15, disk_mib_per_s=20)
+    with faults._impaired(tmp_path, crawling):
+        wait_until(moved, "the leaders to move", 40)
+        ready = cluster.get("/readyz", node=slow)
+        assert ready.status == 200 and "Kestrel-Avoid" not in ready.headers
+        assert cluster.send([event("still served")], node=slow).status == 200
 
 
 def test_the_client_leaves_a_frozen_gateway_without_waiting_for_a_time_out(cluster):

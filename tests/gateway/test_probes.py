@@ -18,7 +18,7 @@ def node():
         certificates=None,
         network=None,
         control=SimpleNamespace(leaving=False),
-        pulse=SimpleNamespace(slow=None),
+        pulse=SimpleNamespace(slow=None, delays_clients=False),
         partitions={0: SimpleNamespace(caught_up=True)},
     )
 
@@ -49,9 +49,9 @@ def test_a_ready_gateway_says_so_and_closes(node):
 
 
 def test_a_slow_gateway_gives_the_cause(node):
-    node.pulse.slow = "disk"
+    node.pulse.slow, node.pulse.delays_clients = "network", True
     answer = answer_to(node, PROBE)
-    assert answer.startswith(b"HTTP/1.1 503 ") and b"slow disk" in answer
+    assert answer.startswith(b"HTTP/1.1 503 ") and b"slow network" in answer
 
 
 @pytest.mark.parametrize("sent", [PROBE[:-2], PROBE + PROBE, request("GET", "/healthz")])

@@ -287,7 +287,7 @@ def about_nodes(
                 name
             )
         if slow := record.report.slow:
-            what = f"machine {record.member.machine} has a slow {slow}, so leaders and clients move away"
+            what = f"machine {record.member.machine} has a slow {slow}, so work moves away from it"
             troubles["warning", what, "Mend the machine, or drain it. The node's log has the figures."].append(name)
         if record.failures >= _FLAPPING and now < record.suspect_until:
             troubles[

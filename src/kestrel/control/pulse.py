@@ -48,6 +48,11 @@ class Pulse:
         return self._comparison.slow.resource if self._comparison.slow else None
 
     @property
+    def delays_clients(self) -> bool:
+        """A gateway never waits for its disk, so moving clients away from a slow one would only disturb them."""
+        return self.slow not in (None, Resource.DISK)
+
+    @property
     def cut_off(self) -> bool:
         return self._comparison.cut_off
 

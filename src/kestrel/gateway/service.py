@@ -121,7 +121,7 @@ class Front:
         pulse = self._node.pulse
         if self._ingest is not None:
             self._ingest.dispatcher.cut_off = pulse.cut_off
-        self.server.avoid(bool(pulse.slow) or pulse.cut_off)
+        self.server.avoid(pulse.delays_clients or pulse.cut_off)
         if self._readers is not None:
             self._readers.brief()
 
@@ -146,7 +146,7 @@ class Front:
             return problem(Unavailable("this node lacks the gateway role"))
         if node.control.leaving:
             return problem(Unavailable("this node is stopping"))
-        if node.pulse.slow:
+        if node.pulse.delays_clients:
             return problem(Unavailable(f"this gateway's machine has a slow {node.pulse.slow}; use another"))
         return _READY if any(partition.caught_up for partition in node.partitions.values()) else None
 
