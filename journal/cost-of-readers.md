@@ -93,7 +93,7 @@ The rest was in how a crowd behaves. These came from profiles of [the storm](sto
 
 | Fault | Change |
 |---|---|
-| A new stream's fetch moved the cache without updating the others. All that had changed then took the slow path. | Every fetch is an update. Beside many open streams, new ones wait for the next. |
+| A new stream's fetch moved the cache without updating the others. All that had changed then took the slow path. | Every fetch is an update. Beside many busy streams, new ones wait for the next. At first idle ones counted too, and 720 streams that opened in turn took 95 s. |
 | A new stream needed one fetch to be confirmed, and another for its provisional windows. | The first brings both. |
 | A batch of 30 streams for each round trip left the workers idle. | A batch holds 150 streams or 500 polls. |
 | In a long queue, the oldest readers gave up while their batch was being read. | The newest go first. |

@@ -379,6 +379,26 @@ def test_a_stream_that_takes_advice_waits_with_comments_where_another_is_refused
     on_virtual_clock(story(), monkeypatch)
 
 
+def test_a_new_stream_waits_for_an_update_only_beside_many_busy_ones(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story() -> None:
+        with running_site(tmp_path) as site:
+            names, began = [f"a{number}" for number in range(200)], time.monotonic()
+            for name in names:
+                await site.open_stream(name, Reader())
+            assert time.monotonic() - began < 0.5
+            for name in names:
+                site.send("busy", name)
+            fetches = site.fetches
+            await site.until(lambda: site.fetches > fetches)
+            began = time.monotonic()
+            await site.open_stream()
+            assert 0.1 < time.monotonic() - began < 0.16
+
+    on_virtual_clock(story(), monkeypatch)
+
+
 def test_a_stream_that_gets_its_head_while_the_leader_is_slow_begins_afterwards(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -45,7 +45,7 @@ _OPENING_BYTES = TURN_BYTES // 32
 UNSENT_BYTES = 128 * limits.MIB
 """No more large messages are begun for a subject while its readers have this much left to read."""
 _FEW = 128
-"""Every fetch updates all streams. New ones cause one only if the others outnumber them by less than this."""
+"""Every fetch updates all streams. New ones cause one early, unless the last had this many more subjects to send."""
 _STALLED_S = 1.0
 _SWITCH_S = 3.0
 """A switch reaches a crowd of streams over about this long, so that live counts keep their pace."""
@@ -65,7 +65,7 @@ class StreamChannel(Channel):
         self._redirected: dict[Stream, View] = {}
         self._followed: tuple[Interest, dict[View, None]] | None = None
         """What each update asks for: the small subjects, and the large ones."""
-        self._is_due = False
+        self._is_due, self._last_sent = False, 0
         self._beat_at = 0.0
         # Apart, so that neither a crowd of new readers nor a replay's switch can delay a reader who lacks events.
         self._for_new, self._for_events = self._loader(True), self._loader(True)
@@ -110,7 +110,7 @@ class StreamChannel(Channel):
     @property
     def waiting(self) -> int:
         joining = len(self._joining)
-        return (joining if len(self._streams) < _FEW + joining else 0) + self._is_due
+        return (joining if self._last_sent < _FEW + joining or not self._streams else 0) + self._is_due
 
     def request(self) -> Fetch | None:
         if not (self.streams and (self.waiting or self._behind)):
@@ -177,6 +177,7 @@ class StreamChannel(Channel):
         for minutes, view in effects.amended:
             self._note(view.streams, minutes, effects)
         self._pass_on(effects, cache)
+        self._last_sent = len(effects.counted)
         for stream, is_confirmed in list(self._joining.items()):
             if is_confirmed and (stream.after is not None or not update.by_replica):
                 del self._joining[stream]
