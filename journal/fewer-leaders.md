@@ -24,7 +24,7 @@ The price is a hotter largest partition: under the benchmark's skew it has 17% o
 
 The earlier runs' counters explain why 0.2.0 saved more. It kept clients off its 64 stores, so a store had 32 gateways and no senders.
 
-| A leading machine, at 1.8 million offered | Packets a second | Cores for the virtual network | For the node |
+| A sample of the leading machines, at 1.8 million offered | Packets a second | Cores for the virtual network | For the node |
 |---|---|---|---|
 | 0.2.0 | 3,300 to 4,200 | 0.38 to 0.56 | 0.30 to 0.44 |
 | With every node a gateway | 9,900 to 13,300 | 0.68 to 0.78 | 0.36 to 0.51 |
@@ -49,7 +49,7 @@ An operator gets the same by giving the gateway role to a third of the nodes. Th
 [The measure of a machine's speed](machine-speed.md) had never been run on separate machines.
 
 - **It measured the heap.** Its work built 2,000 lists. That took 1,470 µs in the median leader and 820 in a node without a fold, and stayed high after the leader had
-  moved. So leaders looked slow, and all 24 were moved within 20 s of the load's start. Earlier runs had made 22 to 32 moves on 24 machines. The work now allocates nothing.
+  moved. So leaders looked slow, and 22 of 24 were moved within 20 s of the load's start. Earlier runs had made 22 to 32 moves on 24 machines. The work now allocates nothing.
 - **It missed time that a host withholds.** Linux charges that to no thread. One of six machines lost 46% of its time for a whole run, 70% of turns waited for it, and
   the standard load fell 5 s behind. From its counters, its handicap was about 1.05, and is now 2. Gateways count that time too when they compare their load.
   I can't make a host withhold time, so the gain in latency is not measured.

@@ -3,7 +3,7 @@
 This continues [slow machines](slow-machines.md) and [overload and freezes](overload-and-freezes.md). Nodes logged each phase of a takeover (`experiments/switching`).
 Six machines in three zones had **etcd's leader moved to the bad machine** before each fault, which is the worst case. Counts were not checked.
 
-Two of five runs at the standard load were swamped by a host that withheld over 40% of one machine, and one more by its generator. So designs were compared at a quarter
+Two of six runs at the standard load were swamped by a host that withheld over 40% of one machine, and a third had a late generator. So designs were compared at a quarter
 of the load, on two-core machines, with 5 MiB a second for the slow disk. Each variant changed several things, each meant for another fault. Figures are freshness p99 in the worst 10 s,
 in seconds. With two runs each, only the timelines are firm.
 
@@ -58,7 +58,8 @@ New leaders serve 0.5 to 0.9 s after the cut, of which etcd's election takes up 
 must then connect elsewhere, some twice. **The limit is those two serial waits,** and the backlog that they leave.
 
 - Making a cut-off gateway unready at once, with the shorter silence, gained nothing.
-- **Kept:** repeating etcd's requests every 70 ms. A takeover's first write then took 0.08 to 0.19 s, and not 0.14 to 0.25.
+- **Kept:** repeating etcd's requests every 70 ms. At a quarter of the load, a takeover's first write then took 0.08 to 0.19 s, and not 0.14 to 0.25.
+  At the standard load it took 0.28 and 0.77 s, against 0.21 to 0.42: the election decides more than the repetition does.
 
 ## A freeze at the peak
 
