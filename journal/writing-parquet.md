@@ -51,14 +51,14 @@ the text is not copied. Spark 4.3, DuckDB 2.0 and Polars 2.2 read a file that jo
 
 `perf` also showed 7% in clearing fresh huge pages for the tables of ids. That was mended in `counting/ids.py`, for all three folds.
 
-In a cluster with a third of the standard load, steps went from 1,646 to 1,133, 1,174 and 1,174 ns, with the change to the ids.
-Stages that had hardly changed fell by 10 to 15% between those runs, so about 20% of the 30 is real. In the harness, 1,233 became 945,
-in runs that were half an hour apart.
+All together, with the change to the ids, four runs beside four of the control averaged 1,112 ns against 1,257: **12% less**. That
+leaves out the writeback thread. In a cluster with a third of the standard load, runs in turn went from 1,646 to 1,133, 1,174 and 1,174 ns,
+but stages that had hardly changed fell by 10 to 15% between them too.
 
 ## Memory
 
-At 67,000 events/s a worker's heap peaks near 85 MB for a step, and its ids take 80 to 120 MB. The changes above saved 15 to
-20 MB of the harness's 420, and the smaller tables of ids about 75. Releasing the heap between steps would save up to 85 MB in each
+At 67,000 events/s a worker's heap peaks near 85 MB for a step, and its ids take 80 to 120 MB. The harness went from 423 MB to
+between 304 and 333. The changes above saved 15 to 20 of that, and the tables of ids the rest. Releasing the heap between steps would save up to 85 MB in each
 worker, but touching it again costs 45 to 90 ns an event by [the measured price of a fresh page](cost-of-files.md), so it was not built.
 
 ## Not built
