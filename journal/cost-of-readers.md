@@ -7,7 +7,7 @@ CPU-second were 1.41 times 0.2.0's, against a target of 1.5, and their p99 had r
 |---|---|---|
 | Streams | No measurable change: **missed** | The kernel's write, and then cache misses |
 | Range queries | A tenth less in all, and the worker's part halved: **missed** | Seven wake-ups through cold code |
-| Polls | 9% less CPU. Their median is unchanged, and the old p99 is **missed** | A round's fixed cost |
+| Polls | 9% less CPU. Both 1.5 times 0.2.0 and its p99 are **missed** | A round's fixed cost, and what nodes use without any reader |
 | A first answer | A quarter less for a poll, and a third less for a stream | No single part |
 | The size of `serving/` | Unchanged, against an aim of 600 lines less: **missed** | See the end |
 
@@ -33,7 +33,7 @@ cores, from the kernel's accounting. Gaps under 5% are noise.
 | One native pass | 12.6 | 13.0 | 11.5 |
 
 So the write alone is 420 ns for each event on this machine, and not 310. In a busier hour it took 32 µs, and `perf` put two fifths of that on
-waking the reader. A native pass would save about 1 µs beside the native `send` that feeds now have. It would also have to read the clock between
+releasing a lock with interrupts off, which I take to be the waking of the reader. A native pass would save about 1 µs beside the native `send` that feeds now have. It would also have to read the clock between
 writes, since a paused process must not send a message that understates its age. I didn't put it in.
 
 I expected the work for each message to fall when its calls were merged. It didn't. A message touches a dozen objects that the 150 ms since
@@ -51,7 +51,9 @@ the last one have pushed out of the caches, and whichever loop touches them firs
 | **Rounds of 50 ms; a waiting poll is one object; a range that moves on isn't parsed: kept** | 0.444; 0.680 | 0.382; 0.643 | 43; 104 | 41; 85 |
 
 The middle rows ran for 20 s across the turn of a minute, the last for 60 s. In the same setting 0.2.0 took 1.28 cores with a p99 of 46 ms, and the
-kept design 1.02 with 74 ms. The nodes took 0.44 of those with few events and no reader at all.
+kept design 1.02 with 74 ms: 1.25 times the polls for each CPU-second, and 1.57 times in the serving processes alone. The nodes took 0.44 of those cores with few
+events and no reader at all. Six nodes with 12,000 polls a second, one run each in turn on the same busy cores, gave 1.12 times: serving 0.90 against 1.32,
+and nodes 1.55 against 1.43. The earlier 1.41 came from a quiet machine, which I did not have.
 
 A poll must wait for a check that began after it arrived, so its latency is the round. A round costs about 4 ms of cold code at both ends, whatever it
 holds. I had hoped that cheaper fetches would pay for rounds half as long, but those cost a fifth more. The target for CPU is the binding one, so

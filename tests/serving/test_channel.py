@@ -422,7 +422,8 @@ async def test_the_loop_has_turns_for_other_work_while_a_crowd_of_streams_opens(
         await asyncio.sleep(0)
         seen.append(sum(bool(reader.received) for reader in readers))
     assert seen[-1] == 600
-    assert max(after - before for before, after in pairwise(seen)) <= 64
+    # An update, a load and those that were put off may each take a slice in one turn.
+    assert max(after - before for before, after in pairwise(seen)) <= 3 * 32
 
 
 async def test_the_loop_has_turns_for_other_work_while_a_flood_is_answered(site: Site) -> None:
