@@ -51,7 +51,7 @@ def test_the_window_closes_only_while_the_node_is_short_of_cpu(busy, room):
     window = Window()
     for turn in range(200):
         window.inflight += 2_000_000
-        window.finish(2_000_000, 0.3)
+        window.finish(2_000_000)
         window.update(busy * turn / 20, turn / 20)
     assert window.room.ordinary == pytest.approx(room, rel=0.01)
 

@@ -64,7 +64,13 @@ class Front:
         self._readers = Readers(node, self.server)
         receipts = Receipts(node.keyring, node.leaders, view.cluster.id, node.restore_lock.source)
         context, server = Context(view.settings, receipts.issue, node.rejections), self.server
-        self._ingest = Ingest(node, context, SocketBatch(server), lambda: len(server.connections) - server.streams)
+        self._ingest = Ingest(
+            node,
+            context,
+            SocketBatch(server),
+            lambda: len(server.connections) - server.streams,
+            is_relayed=bool(server.relay),
+        )
         api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
         api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)
         api.route("GET", "/v1/dedup-window", self._dedup_window, Access.INGEST)

@@ -22,9 +22,11 @@ Arrival = tuple[Exchange, bytes]
 
 
 class Admission:
-    def __init__(self, decode: Callable[[Exchange, bytes], int]) -> None:
+    def __init__(self, decode: Callable[[Exchange, bytes], int], is_relayed: bool = False) -> None:
         """`decode` takes an admitted request, and returns its body's size once unzipped."""
         self._decode = decode
+        self._refuse_after_s = REFUSE_AFTER_S / 2 if is_relayed else REFUSE_AFTER_S
+        """How long a request has waited in a TLS relay is unknown, so half of the time is left for that."""
         self._fresh = FairQueue[Arrival]()
         self._overdue: deque[tuple[Arrival, float]] = deque()
         self._overdue_by_connection = Counter[int]()
@@ -61,11 +63,11 @@ class Admission:
         share = OVERDUE_SHARE if level is Level.EVENTS else 1
         while self._overdue and work < share * room[len(self._overdue[0][0][1]) > BULK_BYTES]:
             work += REQUEST_WORK + decode(*self._take_overdue())
-        patience_s = -1 if self._is_full else OVERDUE_S if work and level is Level.EVENTS else REFUSE_AFTER_S
+        patience_s = -1 if self._is_full else OVERDUE_S if work and level is Level.EVENTS else self._refuse_after_s
         for arrival, arrived in self._fresh.older_than(now - patience_s):
             self._put_off(arrival, arrived)
         refused = []
-        while self._overdue and (self._is_full or self.wait_s(now) > REFUSE_AFTER_S):
+        while self._overdue and (self._is_full or self.wait_s(now) > self._refuse_after_s):
             refused.append(self._take_overdue())
         return work, refused
 

@@ -57,13 +57,14 @@ class Ingest:
         connections: Callable[[], int],
         clock: Callable[[], float] = time.monotonic,
         runnable_s: Callable[[], float] = resources.runnable_s,
+        is_relayed: bool = False,
     ) -> None:
         """`connections` counts those that may be sending events."""
         self.batch = batch
         self.dispatcher = Dispatcher(node.leaders, node.network.session_with, context.settings.partitions)
         self._overload, self._context, self._connections, self._clock = node.overload, context, connections, clock
         self._runnable_s = runnable_s
-        self._linger, self._window, self._admission = Linger(), Window(), Admission(self._decode)
+        self._linger, self._window, self._admission = Linger(), Window(), Admission(self._decode, is_relayed)
         self._large = LargeBodies(context, node.overload, self._start_group, self._offer)
         self._router = Router(context.settings.partitions)
         self._arrived: tuple[list[Exchange], list[bytes]] = [], []
@@ -138,7 +139,7 @@ class Ingest:
         exchanges, arrived = self._arrived
         more = self.batch.read(exchanges, arrived, MOST_IN_A_TURN)
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
-        is_dear = len(self._awaited_by) >= MANY_LEADERS or self._window.round_trip_s > TICK_S
+        is_dear = len(self._awaited_by) >= MANY_LEADERS
         offered = sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
         self._linger.update(exchanges, offered, self._connections(), is_dear, now)
         self._review(now)
@@ -227,7 +228,7 @@ class Ingest:
     def _answer(self, partly_before: float = float("-inf")) -> None:
         """Answers the groups that have all their results, and what can be answered of those that began before then."""
         for group in [group for group in self._inflight if group.is_mostly_settled]:
-            self._window.finish(self._inflight.pop(group), self._clock() - self._groups[group])
+            self._window.finish(self._inflight.pop(group))
             if self._admission.has_waiting:
                 self._plan_turn(at_once=not self._inflight)
         for group in [group for group, began in self._groups.items() if not group.unsettled or began < partly_before]:

@@ -19,8 +19,8 @@ BUSY_WORK_PER_S = 3 * MIB
 """Beside such a connection, the linger grows with the square of the load, and reaches a whole tick here."""
 SHARE_OF_SENDERS = 0.45
 """At most this share of the connections wait for one turn, so senders that wait for each answer are not held back."""
-MANY_LEADERS = 12
-"""With so many, or while a turn takes more than a tick to be saved, a busy gateway lingers for two ticks."""
+MANY_LEADERS = 20
+"""With so many, a busy gateway lingers for two ticks. With fewer, that holds senders back more than it saves."""
 _SHORTEST_S = TICK_S / 8
 
 

@@ -31,16 +31,13 @@ class Room(NamedTuple):
 class Window:
     def __init__(self) -> None:
         self.inflight = 0
-        self.round_trip_s = 0.0
-        """Lately, until most of a turn's batches were answered."""
         self._rate = self._busy = self._runnable_s = 0.0
         self._finished = 0
         self._updated_at = -math.inf
 
-    def finish(self, work: int, round_trip_s: float) -> None:
+    def finish(self, work: int) -> None:
         self.inflight -= work
         self._finished += work
-        self.round_trip_s += (round_trip_s - self.round_trip_s) / 8
 
     def update(self, runnable_s: float, now: float) -> None:
         """`runnable_s` is how long the node has run or waited for a core since it started."""
