@@ -97,7 +97,7 @@ def test_a_handshake_that_fails_or_never_ends_is_dropped(relayed, monkeypatch, g
 
 def test_handshakes_of_clients_that_have_left_hold_up_no_later_one(relayed, monkeypatch):
     monkeypatch.setattr(arrivals, "REFUSE_AFTER_S", -1.0)
-    monkeypatch.setattr(arrivals, "LONGEST_SLICE_S", 0.001)
+    monkeypatch.setattr(arrivals, "_LONGEST_SLICE_S", 0.001)
     hello, greeted, greet = ssl.MemoryBIO(), [], Relay._greet
     with contextlib.suppress(ssl.SSLWantReadError):
         ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), hello, server_hostname="localhost").do_handshake()

@@ -12,10 +12,23 @@ from operator import itemgetter
 
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
-_SHORTEST_SLICE_S, LONGEST_SLICE_S = TARGET_S / 10, 2 * TARGET_S
+_SHORTEST_SLICE_S, _LONGEST_SLICE_S = TARGET_S / 10, 2 * TARGET_S
 
 Take = Callable[[bool], None]
 """Its argument says whether to refuse."""
+
+
+class Share:
+    """Work that could fill the loop gets half as long as all else took since its last slice.
+
+    So it keeps a third of a busy loop, and in an otherwise idle one it holds up no answer for long.
+    """
+
+    def __init__(self) -> None:
+        self.rested_at = -math.inf
+
+    def slice_s(self, now: float) -> float:
+        return min(max((now - self.rested_at) / 2, _SHORTEST_SLICE_S), _LONGEST_SLICE_S)
 
 
 class Arrivals:
@@ -23,8 +36,7 @@ class Arrivals:
         self._clock, self._call_soon = clock, call_soon
         self._queues: list[list[tuple[float, Take]]] = [[], []]
         """By time of arrival. Readers and all others take turns, so that a crowd of either can't shut the other out."""
-        self._rested_at = -math.inf
-        self._planned = False
+        self._share, self._planned = Share(), False
 
     def __len__(self) -> int:
         return sum(map(len, self._queues))
@@ -34,11 +46,11 @@ class Arrivals:
         self._plan()
 
     def serve(self) -> None:
-        """Takes a slice of time for the newest, and another for the overdue. Each is half of what other work took."""
+        """Takes a slice of time for the newest, and another for the overdue."""
         queues, clock = self._queues, self._clock
         if not any(queues):
             return
-        slice_s = min(max((clock() - self._rested_at) / 2, _SHORTEST_SLICE_S), LONGEST_SLICE_S)
+        slice_s = self._share.slice_s(clock())
         until = clock() + slice_s
         while any(queues) and clock() < until:
             for queue in filter(None, queues):
@@ -47,7 +59,7 @@ class Arrivals:
         while (now := clock()) < until and (late := [each for each in queues if _is_overdue(each, now)]):
             for queue in late:
                 queue.pop(0)[1](queue is queues[False])
-        self._rested_at = clock()
+        self._share.rested_at = clock()
         if any(queues):
             self._plan()
 

@@ -11,10 +11,11 @@ from collections import deque
 from collections.abc import Callable
 
 from kestrel import limits, metrics
-from kestrel.http.arrivals import LONGEST_SLICE_S
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
 _BACKLOG = 4096
+_SLICE_S = TARGET_S
+"""More would spend a slow core on refusals. What it can't accept waits in the kernel, at no cost."""
 _LINGERING = 32
 """Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
 
@@ -72,7 +73,7 @@ class Listener:
             asyncio.get_running_loop().add_reader(listening, self._accept, listening)
 
     def _accept(self, listening: socket.socket) -> None:
-        until = time.monotonic() + LONGEST_SLICE_S
+        until = time.monotonic() + _SLICE_S
         while time.monotonic() < until:
             try:
                 client, _ = listening.accept()

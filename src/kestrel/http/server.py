@@ -13,7 +13,7 @@ from typing import Any
 from kestrel import limits, times
 from kestrel.errors import Overloaded
 from kestrel.http.api import Api, Polls
-from kestrel.http.arrivals import Arrivals
+from kestrel.http.arrivals import Arrivals, Share
 from kestrel.http.connection import Connection, Mover
 from kestrel.http.listener import Listener, usable_descriptors
 from kestrel.http.messages import Response, problem
@@ -24,7 +24,7 @@ from kestrel.http.wire import Wire
 
 _SWEEP_S = 1.0
 _SWEEP_SLICE = 2000
-_READ_BYTES = 2 * limits.MIB
+_READ_BYTES = 512 * limits.KIB
 _REFUSALS = {
     "crowd": "clients are connecting faster than this gateway can take them; try again, and keep connections open",
     "too_many": "this gateway has as many connections as it can hold; use another, or share them",
@@ -47,6 +47,7 @@ class Server:
         self.listener = Listener(self._take_new, self._refusal)
         self.others = SocketBatch(self)
         """The connections that repeat no request. They are read at once."""
+        self._reading = Share()
         self.arrivals = Arrivals(time.monotonic, lambda serve: asyncio.get_running_loop().call_soon(serve))
         self.wire = Wire()
         self.spool = Spool()
@@ -79,7 +80,7 @@ class Server:
 
     async def run(self) -> None:
         """Serves the connections until cancelled, and then ends them."""
-        (loop := asyncio.get_running_loop()).add_reader(self.others.fileno(), self.others.read, [], [], _READ_BYTES)
+        (loop := asyncio.get_running_loop()).add_reader(self.others.fileno(), self._read_others)
         try:
             async with asyncio.TaskGroup() as tasks:
                 if self.relay is not None:
@@ -168,6 +169,12 @@ class Server:
             yield
         finally:
             self.incoming_bytes -= size
+
+    def _read_others(self) -> None:
+        until = (now := time.monotonic()) + self._reading.slice_s(now)
+        while self.others.read([], [], _READ_BYTES) and time.monotonic() < until:
+            pass
+        self._reading.rested_at = time.monotonic()
 
     def _take_new(self, client: socket.socket) -> None:
         if self.relay is not None:

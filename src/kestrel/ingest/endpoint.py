@@ -26,7 +26,7 @@ from kestrel.ingest.rejections import causes_of
 from kestrel.ingest.window import MOST_IN_A_TURN, Window
 from kestrel.net.rpc import Network
 from kestrel.net.session import Session
-from kestrel.overload import Overload
+from kestrel.overload import Level, Overload
 from kestrel.partition.submit import Submit, Submitted
 from kestrel.times import TICK_S
 
@@ -139,7 +139,7 @@ class Ingest:
         exchanges, arrived = self._arrived
         more = self.batch.read(exchanges, arrived, MOST_IN_A_TURN)
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
-        is_dear = len(self._awaited_by) >= MANY_LEADERS
+        is_dear = len(self._awaited_by) >= MANY_LEADERS or self._overload.level is Level.EVENTS
         offered = sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
         self._linger.update(exchanges, offered, self._connections(), is_dear, now)
         self._review(now)

@@ -20,7 +20,7 @@ BUSY_WORK_PER_S = 3 * MIB
 SHARE_OF_SENDERS = 0.45
 """At most this share of the connections wait for one turn, so senders that wait for each answer are not held back."""
 MANY_LEADERS = 20
-"""With so many, a busy gateway lingers for two ticks. With fewer, that holds senders back more than it saves."""
+"""With so many, or while events are shed, a busy gateway lingers for two ticks. Otherwise that holds senders back."""
 _SHORTEST_S = TICK_S / 8
 
 

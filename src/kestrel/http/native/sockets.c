@@ -82,8 +82,9 @@ static PyObject *read_requests(PyObject *module, PyObject *args) {
                           &PyList_Type, &bodies, &PyList_Type, &others))
         return NULL;
     /* The poller is edge-triggered, so every socket that it names must be read. Asking for few at a time bounds that. */
-    for (int count = MOST_READY; count == MOST_READY && room > 0;) {
-        count = epoll_wait(poller, ready, MOST_READY, 0);
+    for (int count = 0, most = 0; count == most && room > 0;) {
+        most = (int)Py_MIN(MOST_READY, 1 + room / READ_BYTES);
+        count = epoll_wait(poller, ready, most, 0);
         for (int i = 0; i < count; i++) {
             PyObject *descriptor = PyLong_FromLong(ready[i].data.fd);
             PyObject *found = descriptor ? PyDict_GetItemWithError(sockets, descriptor) : NULL;
