@@ -14,7 +14,7 @@ from kestrel import limits, metrics
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
 _BACKLOG = 4096
-_SLICE_S = TARGET_S
+_SLICE_S = TARGET_S / 2
 """More would spend a slow core on refusals. What it can't accept waits in the kernel, at no cost."""
 _LINGERING = 32
 """Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
