@@ -37,7 +37,7 @@ The change in events saved a second, in percent, with its standard error:
 | Design | 3 × 4 cores | 6 × 4, the peak | 24 × 2, with 24 leaders | |
 |---|---|---|---|---|
 | **The node's session at niceness -10** | +9.0 ± 2.9 | +7.9 ± 3.4 | +22.5 ± 3.8 | Kept |
-| **A linger of 50 ms, never 100** | +1.4 ± 2.9 | +10.6 ± 3.9 | -2.9 ± 3.7 | Kept below 20 leaders |
+| **A linger of 50 ms, never 100** | +1.4 ± 2.9 | +10.6 ± 3.9 | -2.9 ± 3.7 | Kept below 20 leaders, unless events are being shed |
 | Leaders don't wait for other gateways | +1.5 ± 3.6 | | -2.0 ± 4.6 | |
 | The same, with gateways' turns staggered | +2 | +1.8 ± 3.6 | +3 | |
 | Files are copied at 40 MB/s at most; 20 on the small machines | -0.2 ± 2.9 | | -6.1 ± 3.6 | |
@@ -67,3 +67,20 @@ A fetch took 45 ms, and the last part of a turn 134. So this is the same limit. 
 
 Serving first loses, even for polls, since each poll waits for a leader's loop. Conditional requests cut bytes and not packets, and
 [were measured earlier](runs-of-0.3.0.md): polls' p99 went from 454 to 391 ms.
+
+## The result
+
+One run each of commit `0d889fa` under the ruler, for 30 s after a warm-up of 10. The runs of 0.2.0 came next on the same machines, and were not checked.
+
+| Machines | Offered | Saved a second | Freshness p99 | Counts | 0.2.0 |
+|---|---|---|---|---|---|
+| 3 × 4 | 800,000 | 687,000 | 7.9 s | Right | 600,000; 12 s |
+| 3 × 2, no replay | 330,000 | All | 1.8 s; 0.80 s on other machines with `a4325ab` | Right | 293,000; 4.4 s |
+| 24 × 2, no replay | 1,700,000 | 1,639,000 | 7 s | No score | |
+| 6 × 4, 44 s, one machine frozen for 14 | 1,200,000 | 945,000 | 5 s before the freeze, then 14 s | No score | |
+| 6 × 4, busy dashboards | 400,000 | All | 0.64 s; polls 538 ms, all answered | Right | |
+
+The two runs without a score had no wrong count, but their pending events were not saved in the 22 s allowed. At the peak, a host withheld 27% of one machine. Both that run and the one on 24 machines
+began 3 to 4 s behind, from their warm-up. The 24 made 5 moves, where earlier runs had made over 20.
+
+So the gains within a run are real, but smaller than the difference between two sets of machines: others had saved 750,000 to 900,000 on three machines, and 1.25 million on six. Every target is still missed.
