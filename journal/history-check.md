@@ -429,3 +429,97 @@ A power cut drops every unsynced write. The control without `fsync` was not repe
   second, and logs a `Found` record, so status and errors agree, also after a takeover. With `--seed 10090 --rate 1000
   --duration 280 --faults lose-archive,lose-recent-archive,hostile-parameters`, `aa2bf32` failed `advice` and `bd4a9ba` passed, in one run each.
 - **Seed 10080.** See [errors of shortage](errors-of-shortage.md).
+
+## After the sockets lost their transports
+
+**The problem.** The front stopped using asyncio's transports, serving got new fetches and caches, a generation's ids moved
+between tables, and the standby began to fold later. A model that wrote none of it read most of those changes, and then ran the checks below. No
+check was changed. **No run lost or doubled an event, or gave a wrong count.**
+
+### Raw connections
+
+The history check's clients are mostly well behaved, so throwaway scripts tried the front on three local nodes, with TLS and without.
+
+| Tried | Result |
+|---|---|
+| 120,000 answers to random scripts: pipelines, pieces, half-closes, resets, HTTP/1.0, `Expect`, chunks, and moves between processes. Each answer names its request. | Two faults, below |
+| 74,000 answers to requests with mutated bytes | No 500, and no process ended |
+| Expiry and revocation, on repeated heads, known polls and streams | Nothing that was sent afterwards got a 200 |
+| Readers of 8 to 12 MB at 400 kB/s, and readers that stall | The slow got everything, and the stalled were dropped |
+| 30,000 short connections to one gateway | Its sockets and memory stayed level |
+| 60 seeds of up to 1.4 million ids in uneven batches, against a plain array | The same flags |
+
+- `HEAD` of a stream ended its connection, although requests were pipelined behind it. Mended in `7fc43f2`.
+- Found by reading: an error in a serving process's pass over its sockets was only logged, and would have left them unread
+  and open for good. Mended in `117c162`.
+- **Still open, and in `aa2bf32` too:** the HTTP version is kept for each connection. So an HTTP/1.0 request that is pipelined
+  behind `HEAD` of a stream makes that answer say `Connection: close`, and another answer still follows.
+
+### Runs
+
+Each was made once, on three or four cores of a shared machine. `0d889fa` is the last change to the source.
+
+| Seed | Commit | Options | Faults | Durable events | Verdict |
+|---|---|---|---|---|---|
+| 11001 | 4beae80 | `parts`, 300 pollers | 13 | 384,469 | Passed |
+| 11002 | 08d12f8 | `strains`, beside other tests on its cores | 18 | 916,118 | **Failed** `quick refusals` |
+| 11003 | 3ec209d | Only `flood-connections`, for 100 s | 4 | 192,956 | **Failed** `quick refusals`, and `substance`: it activated no epoch |
+| 11003 | aa2bf32 | A control: `flood-connections` and `flood-reads` | 3 | 173,859 | **Failed** `quick refusals` |
+| 11004 | 757d5cb | TLS; floods, shortages and relays | 10 | 389,065 | **Failed** `quick refusals` |
+| 11005 | 160c458 | 750 idle streams at each gateway, 300 pollers | 9 | 463,279 | Passed |
+| 11006 | bc88499 | Floods and kills | 7 | 385,017 | Passed |
+| 11101 | bc88499 | `strains` | 19 | 918,832 | Passed |
+| 11102 | bc88499 | etcd, 4 partitions, 9,603 events/s | 17 | 2,881,002 | Passed |
+| 11103 | bc88499 | etcd, all 19 disasters | 19 | 1,012,646 | Passed |
+| 11104 | bc88499 | A bucket | 15 | 580,989 | Passed |
+| 11105 | bc88499 | TLS, 200 pollers | 19 | 409,127 | Passed |
+| 11201 | 0d889fa | `strains` | 19 | 921,457 | **Failed** `quick refusals` |
+| 11202 | 0d889fa | etcd, six nodes in three zones | 13 | 858,378 | Passed |
+| 11203 | 0d889fa | TLS; floods of events and reads, descriptors and relays | 10 | 374,802 | Passed |
+| 11204 | 0d889fa | etcd, disasters | 11 | 568,656 | Passed |
+| 11205 | 0d889fa | Floods of connections and events, and kills | 7 | 328,536 | **Failed** `quick refusals` |
+| 11206 | 0d889fa | TLS, 750 idle streams, 300 pollers | 11 | 232,250 | Passed |
+| 11207 | 0d889fa | A bucket | 10 | 552,882 | Passed |
+
+**The simulator** passed every seed, all from 4,000,000 up: on `0d889fa` 800 without `--serving` and 200 with it, and on `bc88499` 60 and 416.
+
+**On separate machines**, `bc88499` passed `--seed 11110 --rate 20000 --requests 200 --duration 240` with 4,635,103 durable
+events and 15 activated epochs. Five 3-core machines ran etcd and 4 partitions, at about half their CPU, with disks capped at 500 operations
+a second. Under load, all lost power four times, within 3 s before a closing, and single ones twice. The network was cut four
+times, twice one way. One more cut of all followed the load. Saving paused for at most 6.6 s at a cut of all, and 0.87 s
+otherwise. No node logged an error. The control without `fsync` was not repeated.
+
+### Late refusals
+
+| Seed | Flood | 429s over a second | Slowest | No answer in the client's 2 s |
+|---|---|---|---|---|
+| 11002 | Connections, on a shared core | 3,054 of 8,291 | 1.92 s | 9,159 of 19,619 |
+| 11003 | Connections, four times | 43 of 6,669 | 1.03 s | 3,330 of 71,980 |
+| 11003, `aa2bf32` | Connections | None was refused | | 357 of 17,220 |
+| 11006, 11101 | Connections | 0 of 6,277 | 0.99 s | 5,869 of 37,039 |
+| 11201 | Connections | 839 of 7,311 | 1.30 s | 480 of 25,936 |
+| 11205 | Connections, three times | 36 of 6,034 | 1.10 s | 554 of 67,809 |
+| 11004 | Events, under TLS | 75 of 2,947 | 1.18 s | |
+| 11203 | The same, with refusals after 0.25 s | 0 of 5,014 | 0.61 s | |
+
+- **Three nodes on one core still refuse late** when 4,500 clients keep reconnecting. The runs without a late 429 left a sixth of
+  their requests unanswered, which `quick refusals` does not count. Since `f8c2543` that is 1%.
+- My first reading was that this had improved on `aa2bf32`. But those figures came from another machine, and here the control
+  refused nothing in its one flood. Its one late 429 was a read's, after 1.08 s.
+- **In `flood-reads`, 2 to 9% of the reads get neither an answer nor a 429 within 10 s.** The control had 5 and 8%. The cause was not traced.
+
+### Changed tests
+
+I read the changes to existing tests since `aa2bf32`. Three had become weaker, and are as strict again.
+
+| Test | Had become weaker by |
+|---|---|
+| Leaders leave a slow machine, in the simulator | A pulse fixed at 0.08 s, where the product's is 0.1 s |
+| Probes that are answered without the parser | Deletion without a successor |
+| A client is refused when no descriptor is left | No check of the cause |
+
+- Some tests went with their mechanisms: refusing a half-closed connection unread, diverting at the listener, and the writeback thread.
+- The descriptor test now sets its limit above the highest open descriptor. It still uses them all up.
+- A new test of a crowd of streams had its limit raised from 64 to 96 in one turn, since three slices of 32 can meet. With the slices
+  taken out it sees 256, and fails.
+- The benchmark's imitated delays and disks did nothing from `88a6493` to `28a1b5a`, because they wrapped a method that was gone.
