@@ -15,8 +15,6 @@ LOWER_AFTER_S = 1.0
 """Shedding ends the queue, so the level falls more slowly than it rises."""
 REFUSE_AFTER_S = 0.5
 """A request that won't be served gets its 429 after this long. An instant one would invite instant retries."""
-LAST_REFUSAL_S = 0.8
-"""A 429 is due within a second. A read or a new request that has waited longer than this is served after all."""
 
 
 class Level(IntEnum):

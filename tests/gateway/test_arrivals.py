@@ -63,14 +63,6 @@ def test_a_crowd_is_served_or_refused_within_a_second_and_never_holds_the_loop(l
     assert max(held) < 3 * TARGET_S and max(held[1:]) <= other_work_s + TARGET_S / 2
 
 
-def test_nobody_is_refused_late_and_those_too_late_hold_up_no_refusal(loop):
-    for number in range(1000):
-        loop.add(number, waited_s=5 if number < 500 else REFUSE_AFTER_S)
-    loop.run()
-    assert set(range(500)) <= set(loop.served) and len(loop.refused) > 300
-    assert max(loop.refused.values()) + REFUSE_AFTER_S < 1
-
-
 def test_a_crowd_of_readers_is_served_from_both_ends_and_never_refused(loop):
     for number in range(1500):
         loop.add(number, is_read=True, waited_s=1 - number / 1e6)

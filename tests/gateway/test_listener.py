@@ -57,7 +57,6 @@ def test_a_refused_client_of_http_1_0_is_let_go(web, overdue):
 
 def test_the_oldest_of_a_crowd_are_refused_and_the_newest_served(web, monkeypatch):
     monkeypatch.setattr(arrivals, "REFUSE_AFTER_S", -1.0)
-    monkeypatch.setattr(arrivals, "LAST_REFUSAL_S", 3600)
     monkeypatch.setattr(arrivals, "_LONGEST_SLICE_S", 0.001)
     web.clients += (clients := [Client(web.port) for _ in range(400)])
     eventually(lambda: len(web.server.connections) == 400)
@@ -68,7 +67,6 @@ def test_the_oldest_of_a_crowd_are_refused_and_the_newest_served(web, monkeypatc
 
 def test_new_senders_behind_a_queue_are_refused_unopened(web, monkeypatch):
     monkeypatch.setattr(arrivals, "REFUSE_AFTER_S", -1.0)
-    monkeypatch.setattr(arrivals, "LAST_REFUSAL_S", 3600)
     monkeypatch.setattr(arrivals, "_LONGEST_SLICE_S", 0.001)
     web.do(lambda: web.clients.extend(Client(web.port).send(request("POST", "/v1/echo", b"{}")) for _ in range(400)))
     answers = [(answer.status, answer.headers["connection"]) for answer in (each.read() for each in web.clients)]

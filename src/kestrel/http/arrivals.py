@@ -10,7 +10,7 @@ import math
 from collections.abc import Callable
 from operator import itemgetter
 
-from kestrel.overload import LAST_REFUSAL_S, REFUSE_AFTER_S, TARGET_S
+from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
 _SHORTEST_SLICE_S, _LONGEST_SLICE_S = TARGET_S / 10, 2 * TARGET_S
 
@@ -58,10 +58,7 @@ class Arrivals:
         until = clock() + slice_s
         while (now := clock()) < until and (late := [each for each in queues if _is_overdue(each, now)]):
             for queue in late:
-                # Those that can still be refused in time go first.
-                first = bisect.bisect_left(queue, now - LAST_REFUSAL_S, key=itemgetter(0))
-                refusing = queue is queues[False] and _is_overdue(queue[first : first + 1], now)
-                queue.pop(first if refusing else 0)[1](refusing)
+                queue.pop(0)[1](queue is queues[False])
         self._share.rested_at = clock()
         if any(queues):
             self._plan()

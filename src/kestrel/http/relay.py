@@ -89,10 +89,10 @@ class Relay:
         else:
             self._arrivals.add(partial(self._begin, client), False, waited_s(client))
 
-    def _begin(self, client: socket.socket, _: bool) -> None:
+    def _begin(self, client: socket.socket, overdue: bool) -> None:
         """A refusal would cost a handshake too, so only a client that has left is turned away."""
         with client, contextlib.suppress(OSError):
-            if not has_hung_up(client):
+            if not (overdue and has_hung_up(client)):
                 client.setblocking(False)
                 session = _Session(self._context.wrap_socket(client, server_side=True, do_handshake_on_connect=False))
                 self._sessions.add(session)

@@ -18,7 +18,7 @@ from kestrel.http.connection import Connection, Mover
 from kestrel.http.listener import Listener, usable_descriptors
 from kestrel.http.messages import Response, problem
 from kestrel.http.relay import Relay
-from kestrel.http.sockets import SocketBatch, has_hung_up, waited_s
+from kestrel.http.sockets import SocketBatch, waited_s
 from kestrel.http.spool import Spool
 from kestrel.http.wire import Wire
 
@@ -197,7 +197,7 @@ class Server:
             self.adopt(client, first)
 
     def _take_queued(self, client: socket.socket, first: bytes, refusing: bool) -> None:
-        self.listener.refuse(client, "crowd") if refusing or has_hung_up(client) else self.adopt(client, first)
+        self.listener.refuse(client, "crowd") if refusing else self.adopt(client, first)
 
     def _take_decrypted(self, inner: socket.socket) -> bool:
         self.adopt(inner.dup())
