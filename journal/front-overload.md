@@ -75,6 +75,40 @@ whole request now gets its 429 on a connection that stays open and keeps waiting
 A sender that must connect anew during such a spike is refused like the crowd: its p99 was 6 to 10 s. Nothing tells them apart
 before their first request, since each has its own address.
 
+### Refusing a crowd within a second
+
+After [sockets lost their transports](storm-of-readers.md#the-second-attempt), the queue moved from the listener to the parser (`http/arrivals.py`), and takes
+a request's age from the kernel. Two aims then pull apart. Each refusal must come within a second, and each takes CPU from the recovery.
+**The limit is the cost of a refusal,** most of it the kernel's accept, send and close. 4,500 clients that come straight back ask for more of those than
+a third of a core can make. Times are until the spike's last failed attempt. Floods are the history check's, with three nodes on one core.
+
+| Design | Spike | Flood of connections |
+|---|---|---|
+| No queue: parsed as they are read (`experiments/controls`) | 11 s, on a fully busy machine | Not run |
+| 512 accepts in a pass, refusals through the parser | 3 s on a busy machine, with 2,500 time-outs a second | 43 of 6,669 late, up to 1.03 s |
+| Accepts for 50 ms, and new senders refused unopened | 6 s. On a fully busy machine 18, 18, 20 s. | None late in two runs, but 16% got no answer. On busy cores, 288 were late. |
+| Accepts for 25 ms | 4, 4, 5 s | Not run |
+| **Accepts for 12 ms: kept** | 4, 3 s, with no time-out after its fourth second | 839 of 7,311 late, up to 1.30 s; 36 of 6,034, up to 1.10 s. 1% got no answer. |
+| The same, but a request that is over 0.8 s old is served, never refused (`3bd0aa9`) | 6, 5, 6 s | None late, but up to half got no answer in 2 s |
+
+The last design passes the check, and is worse for every client: a 429 after 1.2 s is more use than a time-out. So it was reverted, and the check still fails there.
+Under TLS a request's wait in its relay is unknown, so it is refused after 0.25 s. The slowest 429 of events fell from 1.18 s to 0.61.
+
+### The backlog again
+
+Live senders' p99, on one core:
+
+| Change | Idle machine | Fully busy machine |
+|---|---|---|
+| Uploads read 64 at a time, up to 8 MiB in one iteration | Not run; 0.84 s on a half-busy one | 11, 8.2, 5.0 s |
+| The same without the window; without credits | | 17 s; 1.6 s |
+| **Read in slices of a third of the loop's time** | 1.2, 0.61, 0.72 s | Not run |
+| **Bulk earns its room, as in slow start** | 1.2, 0.71, 0.63 s | Not run |
+
+I expected the slow start to cut the tail at the flood's beginning. These runs show no gain from it, and the backlog was saved more slowly: 45,000 to 126,000
+a second against 151,000 to 195,000, though beside one more load. It should go unless a run beside its control shows a gain.
+One partition's credits do nothing for this load, where all are equally slow. They are for a slow leader.
+
 ## Stalled uploads
 
 Room was reserved by `Content-Length`. Now only bytes that have arrived count, and a body that stops for 2 s while half the room is
@@ -85,3 +119,7 @@ in use gets 408. The slowest batch beside 400 stalled heads took 0.06 s, against
 The four packages were to be a fifth smaller. They went from 10,164 lines of Python to 10,089, with 142 more in `overload.py` and `fair.py`.
 So they did not shrink. The lobby, the beat, both bypasses and
 the moving averages went, and about as much came: credits, the window, the listener, conditional polls and new endpoints' shapes.
+
+A second design dropped asyncio's transports, two of the three places that recognised a request, and the parser's own shortcut for repeated heads.
+The packages then had 10,074 lines, since writing to sockets and the cure for storms took what that saved. Most of the rest is documented behaviour:
+HTTP/1.0, pipelines, TLS relays, tops, deltas, and 600 lines of OpenAPI. There are still 12 controls.

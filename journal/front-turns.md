@@ -9,7 +9,7 @@ others. The targets were a median of 50 ms, no more CPU than before, and 8 ms fo
 | Piece | In place of |
 |---|---|
 | `Submit` and `Submitted` are one-way messages on one connection (`net/session.py`). Results leave as each partition has them. | A task, a call, a timer and a future for each gateway and leader, and a future for each part. A reply waited for its slowest partition, which needed three rules for sending parts apart. |
-| `http/batching.py` and `native/sockets.c` read and answer all repeating connections in one call each. | Parking, and a shortcut object for each connection |
+| `http/sockets.py` and `native/sockets.c` read and answer all repeating connections in one call each. | Parking, and a shortcut object for each connection |
 | `Router.pack` sorts and packs a turn's rows in C. | Seven NumPy calls, and nine views for each partition |
 | A request group looks at no event again unless some result is unusual or late. | Two NumPy passes for each reply |
 | `ingest/linger.py` chooses the period. `partition/gathering.py` waits for the sources that are due, for writes and for syncs. | The beat's thirds and announcements, and the sync plan |
@@ -64,6 +64,23 @@ their floor. What would get near it is the whole protocol in C, or fewer nodes t
 
 So three times the turns cost what the cheaper requests saved, and 1.6 times the events for each CPU-second is out of reach at a
 median of 50 ms. A longer linger would not reach it either: at 150 ms the nodes take about what 0.2.0 did.
+
+### Two designs with fewer or cheaper messages
+
+Six nodes at half the standard load without a replay, beside the control on other cores, and then with the cores swapped. Cores of the nodes:
+
+| Design | Control | It |
+|---|---|---|
+| The follower that is no standby gets entries only with each heartbeat | 1.73; 1.66 | 1.75; 1.72 |
+| Unix sockets between the nodes of one machine | 1.58; 1.86 | 1.54; 1.81 |
+
+Neither is kept. The second gains 2%, and only on one machine. Packing the standard load onto five cores, so that none halts for long, gave 112,000 events
+per CPU-second against 117,000 on fourteen. So neither the messages nor the halts are the cost. It is the cold Python: the interpreter has half of a node's samples.
+
+### The median of 50 ms
+
+It is 51 to 52 ms. Half a tick is 25. By a trace, submissions leave 4 ms after the tick, leaders write at 6.5, syncs end at 12.5, folds at 14, and answers
+begin at 16.5. The rest is the 1.6 ms of writing them, and the generator, which gets 600 at once. A linger of 25 ms gives 38 ms, for a quarter more CPU in the nodes.
 
 ## Wrong guesses
 

@@ -36,4 +36,28 @@ On the standard load, on an idle 32-core machine, three runs of each in turn, th
 |---|---|---|---|---|---|
 | `ba76064`, 30 s | The new front alone | 103, 119, 110 | 99, 100, 96 | 0.90 | 60 ms |
 | `f915924`, 30 s | Also reads in rounds, forked workers, drafts, and a shorter wait | 101, 114, 125 | 121, 121, 130 | 1.06 | 49 to 52 ms |
-| `ae5fdc0`, 90 s | Everything | 98, 106, 105 | 113, 112, 114 | 1.07 | 54 to 55 ms |
+| `ae5fdc0`, 90 s | Also cheaper steps and files | 98, 106, 105 | 113, 112, 114 | 1.07 | 54 to 55 ms |
+| `ed0e618`, 30 s | Also the changes below | 107, 105, 116 | 133, 142, 139 | 1.30 | 49 to 50 ms |
+| `0d889fa`, 90 s | Everything | 102, 116, 116 | 132, 133, 131 | 1.14 | 51 to 52 ms |
+
+The last two differ in length, and hardly in code. I took the 1.30 for the result until the longer runs came.
+
+## The second pass
+
+The standard load on six nodes, for 30 s. Once each, two hours apart, on a machine that had other work, so a difference under a tenth is noise.
+
+| ns for each event | `aa2bf32` | `0d889fa` | Designs, each by itself |
+|---|---|---|---|
+| Reading and answering requests | 1,404 | 1,417 | [Turns](front-turns.md) |
+| Decoding and packing | 756 | 736 | [Turns](front-turns.md), [packing](packed-batches.md) |
+| Log protocol, RPC, event loop | 2,494 | 2,343 | [Turns](front-turns.md) |
+| Log writer | 672 | 578 | [The writer](log-writer.md) |
+| Two folds | 1,377 | 1,095 | [Cold folds](cold-folds.md) |
+| Steps | 1,418 | 1,224 | [Parquet](writing-parquet.md) |
+| Files, and replays' bookkeeping | 1,008 | 819 | [Files](waking-for-files.md) |
+| Streams, polls and queries | 2,150 | 1,870 | [Readers](cost-of-readers.md) |
+| Control plane and timers | 450 | 444 | [Timers](timers.md) |
+| **All, with other workers** | **11,758** | **10,554** | |
+
+Untried: one native call for a whole entry's fold, worth 130 ns at most; filters shared between a node and its step worker, worth 0.8 GiB; and keeping range
+queries off the node's own loop, where about half of the generator's run.

@@ -1,4 +1,6 @@
-# A storm of readers: not solved
+# A storm of readers
+
+The first half of this entry is the attempt that failed. [The second](#the-second-attempt) mostly cured it.
 
 **Problem.** Three nodes on three cores save 100,000 events a second, and then 12,000 streams and 12,000 pollers connect within seconds.
 Acknowledgements should stay within 1.5 times their p99. On a quiet machine the rebuilt front saved 16,000 to 20,000 a second and
@@ -44,8 +46,35 @@ The kept changes might have slowed the recovery from a spike of reconnecting sen
 deferred accept, in turn on three machines, both took 6 to 8 s, with thousands of time-outs. [An earlier commit](front-overload.md#new-connections)
 had taken 3 s with none, on another machine. I did not find out whether the machines or the commits between make that difference.
 
-## What to try next
+## The second attempt
 
-- Serving processes that accept readers themselves, with the native pass in place of a transport, so that a reader costs a tenth.
-- Newest first in the handover, as in the listener, so that some readers get in for good while the others time out.
-- Clients that share one probe for each gateway, and back off for longer. The shipped client and the dashboard could; the ruler must not change.
+The same load, one run each on a busy machine unless stated. The steps are in order, and each includes those before it. None cured it alone, since the
+state is metastable, so most rows give what the step removed from the profile.
+
+| Step | What it showed |
+|---|---|
+| **Sockets without a transport.** A connection is a socket of the native pass from its accept on. One parser serves and refuses, behind one queue. | Still 15,900 saved. Probes were now 60% of the nodes' time, at about 150 µs each: I had deleted their shortcut. |
+| **Tokens that are issued together share a commit.** | Issuing the pollers' 12,000 had taken 2.1 cores for 20 s. It was over before the streams came. |
+| **A stream that takes advice waits, with comments.** A refused one comes back on a new connection, for as much as to open it. | No gain at first: my change raised an error whenever a stream got its head before it had begun. I read profiles for twenty minutes before I read the log. |
+| **A repeated probe is answered at the accept,** by its bytes, and closed. | The generator's search for ports fell from 44% of its cores to nothing, for twelve seconds. The server must close first, or the client keeps the port. |
+| Large batches of loads, newest first ([readers' cost](cost-of-readers.md)), and that error mended | 53,000 saved, 8 polls a second. A third of the serving processes' time went on parsing, half of it for refusals. |
+| **Light readers are never refused.** Side by side with the row above. | 61,000 saved, 1,950 polls a second. A poll's refusal costs about 70% of its answer, and the poller asks again at once. |
+| Niceness of streams and of polls, on an idle machine: 5 and 10; 5 and 5; **2 and 10** | 35,000; 41,000; 99,700 saved with 16,600 polls. The machine's speed also differed by two times, so this is weak evidence. |
+| **Streams open 32 at a time, and a poll whose range has moved skips the parser.** | Before, one iteration took up to 2.4 s, and the last row broke down at the next whole minute. |
+
+With all of it, on an idle machine:
+
+| Commit | Saved a second | Acknowledgement p99, ms; without the readers | Polls a second; their p99 |
+|---|---|---|---|
+| `ed0e618` | All, three times | 115, 124, 97 | 24,000; 2.9, 2.7, 1.9 s |
+| `3bd0aa9` | 95,700; all; all | 1,616, 99, 103; 85, 75, 76 | 1,073; 24,000; 24,000; 25, 2.3, 1.4 s |
+
+**What limits it now** is the first ten seconds. Both processes spend about 180 µs on a new reader's connection, and its first answer takes 250 to 540 more,
+with no large part. On a slow core that outlasts the pollers' patience, and the loop of reconnecting returns.
+
+## Wrong guesses
+
+- **That cheaper connections would be enough.** They halved the cost, and changed nothing by themselves. What mattered was that no client has a reason to come back.
+- **That refusing is the way to shed readers.** It is only when a refusal is much cheaper than an answer, and keeps the client away.
+- **That TLS needed no queue.** Without the listener's, handshakes went oldest first, and a flood of connections stopped saving for 29 s (history check, seed 10071).
+  They now wait in the same kind of queue, and the same seed passes.
