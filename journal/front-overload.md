@@ -103,10 +103,10 @@ Live senders' p99, on one core:
 | Uploads read 64 at a time, up to 8 MiB in one iteration | Not run; 0.84 s on a half-busy one | 11, 8.2, 5.0 s |
 | The same without the window; without credits | | 17 s; 1.6 s |
 | **Read in slices of a third of the loop's time** | 1.2, 0.61, 0.72 s | Not run |
-| **Bulk earns its room, as in slow start** | 1.2, 0.71, 0.63 s | Not run |
+| Bulk also earns its room, as in slow start (`0d889fa`) | 1.2, 0.71, 0.63 s | Not run |
 
 I expected the slow start to cut the tail at the flood's beginning. These runs show no gain from it, and the backlog was saved more slowly: 45,000 to 126,000
-a second against 151,000 to 195,000, though beside one more load. It should go unless a run beside its control shows a gain.
+a second against 151,000 to 195,000, though beside one more load. So I took it out again.
 One partition's credits do nothing for this load, where all are equally slow. They are for a slow leader.
 
 ## Stalled uploads

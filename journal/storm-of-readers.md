@@ -54,7 +54,7 @@ state is metastable, so most rows give what the step removed from the profile.
 | Step | What it showed |
 |---|---|
 | **Sockets without a transport.** A connection is a socket of the native pass from its accept on. One parser serves and refuses, behind one queue. | Still 15,900 saved. Probes were now 60% of the nodes' time, at about 150 µs each: I had deleted their shortcut. |
-| **Tokens that are issued together share a commit.** | Issuing the pollers' 12,000 had taken 2.1 cores for 20 s. It was over before the streams came. |
+| **Tokens that are issued together share a commit.** | Issuing the pollers' 12,000 had taken 2.1 cores for 20 s. Now it is over before the streams come. |
 | **A stream that takes advice waits, with comments.** A refused one comes back on a new connection, for as much as to open it. | No gain at first: my change raised an error whenever a stream got its head before it had begun. I read profiles for twenty minutes before I read the log. |
 | **A repeated probe is answered at the accept,** by its bytes, and closed. | The generator's search for ports fell from 44% of its cores to nothing, for twelve seconds. The server must close first, or the client keeps the port. |
 | Large batches of loads, newest first ([readers' cost](cost-of-readers.md)), and that error mended | 53,000 saved, 8 polls a second. A third of the serving processes' time went on parsing, half of it for refusals. |
@@ -74,7 +74,7 @@ with no large part. On a slow core that outlasts the pollers' patience, and the 
 
 ## Wrong guesses
 
-- **That cheaper connections would be enough.** They halved the cost, and changed nothing by themselves. What mattered was that no client has a reason to come back.
+- **That cheaper connections would be enough.** By themselves they changed nothing. What mattered was that no client has a reason to come back.
 - **That refusing is the way to shed readers.** It is only when a refusal is much cheaper than an answer, and keeps the client away.
 - **That TLS needed no queue.** Without the listener's, handshakes went oldest first, and a flood of connections stopped saving for 29 s (history check, seed 10071).
   They now wait in the same kind of queue, and the same seed passes.

@@ -51,6 +51,7 @@ class Window:
     def room(self) -> Room:
         opening = max(0.1, self._busy) ** -_OPENING
         size = max(BULK_BYTES, self._rate * TARGET_S) * opening
-        # A node looks idle for a moment after a flood begins. So bulk has to earn its room, as in TCP's slow start.
-        bulk = min(BULK_SHARE * size, LEAST_WORK + self._rate * MEMORY_S)
-        return Room(*(min(MOST_IN_A_TURN, each - self.inflight) for each in (max(LEAST_WORK, size), bulk)))
+        ordinary, bulk = (
+            min(MOST_IN_A_TURN, each - self.inflight) for each in (max(LEAST_WORK, size), BULK_SHARE * size)
+        )
+        return Room(ordinary, bulk)
