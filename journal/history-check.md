@@ -457,7 +457,8 @@ The history check's clients are mostly well behaved, so throwaway scripts tried 
 
 ### Runs
 
-Each was made once, on three or four cores of a shared machine. `0d889fa` is the last change to the source.
+Each was made once, on three or four cores of a shared machine. The source changed once more after `0d889fa`: `80896ac` took out
+that commit's slow start for bulk, and no run here was made on it.
 
 | Seed | Commit | Options | Faults | Durable events | Verdict |
 |---|---|---|---|---|---|
@@ -523,3 +524,44 @@ I read the changes to existing tests since `aa2bf32`. Three had become weaker, a
 - A new test of a crowd of streams had its limit raised from 64 to 96 in one turn, since three slices of 32 can meet. With the slices
   taken out it sees 256, and fails.
 - The benchmark's imitated delays and disks did nothing from `88a6493` to `28a1b5a`, because they wrapped a method that was gone.
+
+## Serving instead of refusing late
+
+**The problem.** Seeds 11201 and 11205 failed `quick refusals`. So `3bd0aa9` served any new request that had waited over 0.8 s,
+instead of refusing it. Both seeds then passed, but clients fared worse, and `3d80e7c` reverted it. **Their failures on `0d889fa` stand.**
+
+Each run was made once on `3bd0aa9`, on four cores, while the test suite ran on others. No check was changed.
+
+| Seed | Options | Faults | Durable events | Verdict |
+|---|---|---|---|---|
+| 11201 | `--faults strains --duration 480 --rate 2000` | 18 | 922,404 | Passed |
+| 11205 | `--faults flood-connections,flood-events,kill --duration 170 --rate 2000` | 7 | 328,389 | Passed |
+| 11301 | `--tls --faults flood-connections,flood-events,flood-reads --duration 240 --rate 1500` | 6 | 344,321 | Passed |
+| 11302 | `--duration 240 --rate 2000` | 17 | 463,212 | Passed |
+
+The simulator passed 100 seeds from 4,100,000, without `--serving`.
+
+### What the passes hid
+
+These are the floods of connections, whose clients wait 2 s. `quick refusals` counts only the 429s that arrive.
+
+| Seed | Commit | Requests | 200 | 429 | Slowest 429 | No answer |
+|---|---|---|---|---|---|---|
+| 11201 | 0d889fa | 25,936 | 18,145 | 7,311 | 1.30 s | 480 (2%) |
+| 11201 | 3bd0aa9 | 22,632 | 5,636 | 1,093 | 0.72 s | **15,903 (70%)** |
+| 11205, three floods | 0d889fa | 67,809 | 61,221 | 6,034 | 1.10 s | 554 (1%) |
+| 11205, three floods | 3bd0aa9 | 61,745 | 45,337 | 6,703 | 0.80 s | **9,705 (16%)**, 9,105 of them in one flood |
+
+- The likely cause is that serving the oldest costs more than refusing them, so the queue grows until its clients have left.
+  That was not traced. The machine was also busier than in the earlier runs.
+- **It refused senders that half-close.** `has_hung_up` is true for them too, and the commit asked it of every queued `POST`.
+  Of ten that reached an idle server together, nine got a 429. Without that clause all got 200.
+- **Its changed tests were as strict.** The two in `test_listener.py` kept their assertions, and only put the new limit out of
+  reach. The new one in `test_arrivals.py` had a single burst, so it could not show a queue that keeps growing.
+
+### Still open
+
+- **`quick refusals` passes a gateway that stays silent.** It needs a bound on the requests that get no answer.
+- **Under TLS, a flood of connections gets almost nothing through** (11301). In two floods only 97 and 146 requests were sent,
+  and 56 and 78 of those got no answer. The second cost six takeovers and paused saving for 8.5 s. There was no control on another commit.
+- In `flood-reads`, 11% of the reads got no answer in 10 s (11201), and 15 to 16% under TLS (11301).
