@@ -89,7 +89,7 @@ a third of a core can make. Times are until the spike's last failed attempt. Flo
 | Accepts for 50 ms, and new senders refused unopened | 6 s. On a fully busy machine 18, 18, 20 s. | None late in two runs, but 16% got no answer. On busy cores, 288 were late. |
 | Accepts for 25 ms | 4, 4, 5 s | Not run |
 | **Accepts for 12 ms: kept** | 4, 3 s, with no time-out after its fourth second | 839 of 7,311 late, up to 1.30 s; 36 of 6,034, up to 1.10 s. 1% got no answer. |
-| The same, but a request that is over 0.8 s old is served, never refused (`3bd0aa9`) | 6, 5, 6 s | None late, but up to half got no answer in 2 s |
+| The same, but a request that is over 0.8 s old is served, never refused (`3bd0aa9`) | 6, 5, 6 s | None late, but 16 and 70% got no answer in 2 s |
 
 The last design passes the check, and is worse for every client: a 429 after 1.2 s is more use than a time-out. So it was reverted, and the check still fails there.
 Under TLS a request's wait in its relay is unknown, so it is refused after 0.25 s. The slowest 429 of events fell from 1.18 s to 0.61.

@@ -516,3 +516,14 @@ start. So the standard load ran once more, for 30 s each and in turn, on an idle
 | Millions replayed a second | 14.1; 14.8; 14.8 | 11.3; 13.1; 13.3 |
 
 That is 1.14 times. Few of these runs had a closing in them, so the manual keeps the 1.07 of the runs of 90 s.
+
+## The 30-minute run of `0d889fa`
+
+Ten nodes, two on each of five 4-core machines, with the standard load and default windows. All 724 million events were counted right. Freshness was 141 ms at the
+median and 249 at p99, and acknowledgements 78 and 188. In the last 30 s, two machines' disks were too full for compaction, which waited.
+
+- GiB by minute: 6.2, 6.7, 6.7, 7.2, 7.6, 8.1, 8.5, 8.7, 9.1, 9.2, 9.5, 9.7, 9.9, 10.1, 10.4, 10.5, 10.6, 11.9, 11.0, 10.9, 11.3, 11.9, 11.7, 11.5, 11.3, 11.4, 11.0, 11.0, 11.1, 11.1
+- Freshness p99 by minute, ms: 244, 232, 230, 223, 223, 228, 244, 239, 239, 239, 235, 235, 242, 252, 254, 237, 252, 298, 239, 237, 407, 259, 247, 242, 247, 252, 249, 254, 259, 254
+
+The earlier run, of `1075aba` with one node on each of ten machines, ended at 12.7 GiB after a peak of 13.5. Two nodes now share each machine's libraries, so not all of the
+fall is the code's. That run's freshness was over 300 ms in three minutes, and up to 657.
