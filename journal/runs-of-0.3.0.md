@@ -527,3 +527,18 @@ median and 249 at p99, and acknowledgements 78 and 188. In the last 30 s, two ma
 
 The earlier run, of `1075aba` with one node on each of ten machines, ended at 12.7 GiB after a peak of 13.5. Two nodes now share each machine's libraries, so not all of the
 fall is the code's. That run's freshness was over 300 ms in three minutes, and up to 657.
+
+## The front and the standard load on `0d889fa`
+
+The standard load's runs are in [the ledger](ledger.md), the storm's in [its entry](storm-of-readers.md), and the spike's and backlog's in [overload](front-overload.md).
+Polls alone, in turn on an idle machine, per CPU-second: 13,949, 13,140 and 13,718, against 0.2.0's 11,068, 10,784 and 11,009.
+
+`overload`, three times on one core of a machine that had other work. Thousands a second offered and saved, with the share of attempts refused:
+
+| Run | The ladder | Four times its best |
+|---|---|---|
+| 1 | 100: 84, 32%. 150: 115, 29%. | 461: 134, 24% |
+| 2 | 100: 105, 5%. 150: 150, 11%. 225: 153, 20%. | 612: 188, 12% |
+| 3 | 100: 96, 24%. 150: 159, 15%. 225: 101, 39%. | 635: 152, 21% |
+
+The core's speed drifted, so more than the capacity was sometimes saved. Events were also refused at 100,000, well below what the same core saved a minute later. I did not trace that.
