@@ -35,7 +35,7 @@ def answer_to(node, sent):
         server.adopt(first, PROBE)
         server.adopt = lambda _, data: adopted.append(data)
         theirs.sendall(sent)
-        server._take_new(ours)
+        server._take_plain(ours)
         if adopted:
             assert adopted == [sent]
             return None

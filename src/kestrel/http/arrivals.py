@@ -5,8 +5,10 @@ a request that has waited too long gets a 429, which costs less. A read never do
 and once parsed it is known.
 """
 
+import asyncio
 import bisect
 import math
+import time
 from collections.abc import Callable
 from operator import itemgetter
 
@@ -71,6 +73,10 @@ class Arrivals:
     def _serve_as_planned(self) -> None:
         self._planned = False
         self.serve()
+
+
+def arrivals_on_running_loop() -> Arrivals:
+    return Arrivals(time.monotonic, lambda serve: asyncio.get_running_loop().call_soon(serve))
 
 
 def _is_overdue(queue: list[tuple[float, Take]], now: float) -> bool:

@@ -17,7 +17,7 @@ from enum import Enum, IntEnum, auto
 from functools import partial
 
 from kestrel import limits
-from kestrel.http.arrivals import Arrivals
+from kestrel.http.arrivals import arrivals_on_running_loop
 from kestrel.http.sockets import has_hung_up, waited_s
 
 _RECORD_BYTES = 16 * limits.KIB
@@ -75,7 +75,7 @@ class Relay:
         self._pollers = {rank: select.epoll() for rank in Rank}
         self._sessions: set[_Session] = set()
         self._by_descriptor: dict[int, _Session] = {}
-        self._arrivals = Arrivals(time.monotonic, lambda serve: asyncio.get_running_loop().call_soon(serve))
+        self._arrivals = arrivals_on_running_loop()
         self._served = 0
         """Since the last sweep."""
 

@@ -301,8 +301,11 @@ class Responder:
             try:
                 while chunk is not None and not turn.head_only:
                     self.push(chunk)
-                    self._drained = asyncio.Event()
-                    await (self._drained.wait() if self.congested else asyncio.sleep(0))
+                    if self.congested:
+                        self._drained = asyncio.Event()
+                        await self._drained.wait()
+                    else:
+                        await asyncio.sleep(0)
                     chunk = await anext(chunks, None)
             except Exception as error:
                 log.warning("%s was cut short: %s", request.path, error, exc_info=not isinstance(error, KestrelError))

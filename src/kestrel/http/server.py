@@ -13,7 +13,7 @@ from typing import Any
 from kestrel import limits, times
 from kestrel.errors import Overloaded
 from kestrel.http.api import Api, Polls
-from kestrel.http.arrivals import Arrivals, Share
+from kestrel.http.arrivals import Share, arrivals_on_running_loop
 from kestrel.http.connection import Connection, Mover
 from kestrel.http.listener import Listener, usable_descriptors
 from kestrel.http.messages import Response, problem
@@ -44,11 +44,11 @@ class Server:
         """A client that has finished sending may still wait for answers. Under TLS it has left."""
         if tls:
             tls.set_alpn_protocols(["http/1.1"])
-        self.listener = Listener(self._take_new, self._refusal)
+        self.listener = Listener(self._take_plain if tls is None else self._take_encrypted, self._refusal)
         self.others = SocketBatch(self)
         """The connections that repeat no request. They are read at once."""
         self._reading = Share()
-        self.arrivals = Arrivals(time.monotonic, lambda serve: asyncio.get_running_loop().call_soon(serve))
+        self.arrivals = arrivals_on_running_loop()
         self.wire = Wire()
         self.spool = Spool()
         self.connections: set[Connection] = set()
@@ -176,13 +176,13 @@ class Server:
             pass
         self._reading.rested_at = time.monotonic()
 
-    def _take_new(self, client: socket.socket) -> None:
-        if self.relay is not None:
-            if client.fileno() >= usable_descriptors():
-                client.close()
-            elif not self.relay_elsewhere(client):
-                self.relay.add(client)
-            return
+    def _take_encrypted(self, client: socket.socket) -> None:
+        if client.fileno() >= usable_descriptors():
+            client.close()
+        elif not self.relay_elsewhere(client):
+            self.adopt(client)
+
+    def _take_plain(self, client: socket.socket) -> None:
         try:
             first = client.recv(limits.HEADER_BYTES, socket.MSG_DONTWAIT)
         except OSError:
