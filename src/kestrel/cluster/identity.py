@@ -21,6 +21,8 @@ from kestrel.settings import Settings
 from kestrel.times import format_duration
 
 FILE_NAME = "identity"
+FOLDER_FORMAT = 2
+"""Of a node's folder as a whole. Raise it when an earlier release would misread anything that the folder may hold."""
 
 
 class Identity(Struct, frozen=True):
@@ -28,6 +30,15 @@ class Identity(Struct, frozen=True):
 
     cluster: str
     node: str
+    format: int = FOLDER_FORMAT
+
+
+class _File(Struct, frozen=True):
+    cluster: str
+    node: str
+    """In format 1, the name. Releases before 0.4.0 ignore `format`, but refuse another name, and show it."""
+    name: str = ""
+    format: int = 1
 
 
 async def read_cluster(meta: MetaStore) -> Cluster | None:
@@ -83,22 +94,26 @@ def read_folder(folder: Path) -> Identity | None:
     """None for a new folder. A damaged record counts as none: losing it must not keep a node from healing."""
     path = folder / FILE_NAME
     try:
-        return codec.decode(path.read_bytes(), Identity, str(path))
+        stored = codec.decode(path.read_bytes(), _File, str(path))
     except (FileNotFoundError, Damaged):
         return None
+    if stored.format > FOLDER_FORMAT:
+        raise Conflict(f"{folder} was written by a newer Kestrel, in format {stored.format}; upgrade this node")
+    return Identity(stored.cluster, stored.name or stored.node, stored.format)
 
 
 def claim_folder(config: NodeConfig, cluster: Cluster) -> None:
     mine = Identity(cluster.id, config.name)
     found = read_folder(config.dir)
-    if found is None:
-        config.dir.mkdir(parents=True, exist_ok=True)
-        write_private(config.dir / FILE_NAME, codec.encode(mine))
-    elif found != mine:
+    if found and (found.cluster, found.node) != (mine.cluster, mine.node):
         raise Conflict(
             f"{config.dir} holds the data of node {found.node} of cluster {found.cluster}, "
             f"but this is node {mine.node} of cluster {mine.cluster}; use another folder, or correct the name or store"
         )
+    if found != mine:
+        config.dir.mkdir(parents=True, exist_ok=True)
+        label = f"{mine.node} (which needs Kestrel 0.4.0 or newer)"
+        write_private(config.dir / FILE_NAME, codec.encode(_File(mine.cluster, label, mine.node, mine.format)))
 
 
 def write_private(path: Path, content: bytes) -> None:

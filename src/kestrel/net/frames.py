@@ -7,7 +7,7 @@ from enum import IntEnum
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
-VERSION = 3
+VERSION = 4
 MESSAGE_BYTES = 256 * 1024 * 1024
 HANDSHAKE_BYTES = 1024
 
