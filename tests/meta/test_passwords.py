@@ -32,7 +32,7 @@ def test_a_cluster_logs_in_again_after_etcd_has_restarted(guarded, start_cluster
     wait_until(lambda: "etcd can't be used" in str(cluster.status()["problems"]), "the outage to show")
     assert "hunter2" not in str(cluster.status())
     guarded.start(0)
-    token = cluster.post("/v1/tokens", {"kind": "ingest"}).json()
+    token = wait_until(lambda: (reply := cluster.post("/v1/tokens", {"kind": "ingest"})).status == 201 and reply).json()
     wait_until(lambda: cluster.request("DELETE", f"/v1/tokens/{token['id']}", node=0).status == 200)
     wait_until(lambda: cluster.get("/v1/token", token=token["token"], node=2).status == 401, "the watch to resume")
     cluster.restart(cluster.leader(0))

@@ -52,8 +52,6 @@ def run(args: argparse.Namespace) -> int:
             answer = client.call(
                 "POST", "/v1/tokens", {"kind": args.kind, "name": args.name, "expires_in": args.expires_in, **owner}
             )
-            if "listed" in answer:
-                note("The metadata store is down, so `kestrel token list` will lack this token. Note its id.")
             if "cut_short" in answer:
                 note(f"It expires at {answer['expires']}, sooner than asked for: no token outlives its issuer.")
             text = answer["token"]

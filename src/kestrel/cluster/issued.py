@@ -11,12 +11,12 @@ from kestrel.cluster.records import TOKENS
 from kestrel.cluster.view import ClusterView
 from kestrel.errors import Unavailable
 from kestrel.http.messages import Request
-from kestrel.http.tokens import Author, Kind, Token
+from kestrel.http.tokens import Author, Kind, Token, Unauthorized
 from kestrel.meta import codec
 
 TOKENS_IN_TURN = 500
 STORE_PATIENCE_S = 2.0
-"""Tokens work without the store, so nothing waits longer than this for their list."""
+"""Nothing waits longer than this for the list of tokens."""
 _IN_ONE_COMMIT = 100
 """etcd takes 128 operations in a transaction."""
 _REMEMBERED = 1024
@@ -40,22 +40,35 @@ class Register:
 
     def __init__(self, view: ClusterView) -> None:
         self._view, self._turn = view, asyncio.Lock()
-        self._unwritten: dict[str, bytes] = {}
+        self._unwritten: dict[str, tuple[Token, bytes]] = {}
+        """By key: the issuer, and the record."""
 
-    async def add(self, record: Issued) -> bool:
-        """Returns whether the store has it."""
-        self._unwritten[key := TOKENS + record.token.id] = codec.encode(record)
+    async def add(self, record: Issued, issuer: Token) -> None:
+        """Raises unless the store has taken it at a time when it held no revocation of the issuer.
+
+        So a gateway that has missed a revocation issues nothing, and a revocation's answer lists all that came before.
+        """
+        self._unwritten[key := TOKENS + record.token.id] = issuer, codec.encode(record)
         try:
             async with asyncio.timeout(STORE_PATIENCE_S), self._turn:
-                if key in self._unwritten:  # It is the oldest, since the lock is fair.
-                    await self._view.meta.commit({}, records := dict(islice(self._unwritten.items(), _IN_ONE_COMMIT)))
-                    for written in records:
-                        self._unwritten.pop(written, None)
-        except (Unavailable, TimeoutError):
-            return False
+                while key in self._unwritten:  # It is the oldest, since the lock is fair.
+                    if issuer.is_among(self._view.revoked):
+                        raise Unauthorized(f"token {issuer.id} was revoked; ask an admin for a new one")
+                    await self._write_oldest()
+        except (Unavailable, TimeoutError) as error:
+            raise Unavailable(
+                f"no token was issued, since the metadata store could not record it ({str(error) or 'timed out'}); "
+                "try again, or make an admin token from the secret with `kestrel cluster admin-token`"
+            ) from error
         finally:
             self._unwritten.pop(key, None)
-        return True
+
+    async def _write_oldest(self) -> None:
+        oldest, revoked = islice(self._unwritten.items(), _IN_ONE_COMMIT), self._view.revoked
+        records = {key: record for key, (issuer, record) in oldest if not issuer.is_among(revoked)}
+        if await self._view.commit_unless_revoked_since(records):
+            for key in records:
+                self._unwritten.pop(key, None)
 
 
 async def issued(view: ClusterView) -> AsyncIterator[Issued]:

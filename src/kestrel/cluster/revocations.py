@@ -13,6 +13,8 @@ from kestrel.meta import codec
 from kestrel.meta.store import Item
 
 _LISTS = REVOKED + "lists/"
+LATEST = _LISTS + "latest"
+"""An empty list that is written with every record. Whoever has heard of its revision knows every revocation."""
 IDS_IN_RECORD = 16_384
 """At most 0.5 MiB, a third of what etcd takes in one write."""
 

@@ -174,7 +174,15 @@ class ClusterView:
 
     async def revoke(self, *ids: str) -> None:
         for key, value in revocations.records(ids):
-            await self.commit({}, {key: value})
+            if revision := await self.meta.commit({}, {key: value, revocations.LATEST: codec.wrap(b"")}):
+                self._apply([Item(key, value, revision)])  # Not `LATEST`: earlier revocations may be on their way.
+
+    async def commit_unless_revoked_since(self, values: Mapping[str, bytes]) -> bool:
+        """Writes only if `revoked` holds all that the store does. Otherwise it catches up, and returns False."""
+        if await self.commit({revocations.LATEST: self.revision_of(revocations.LATEST)}, values):
+            return True
+        self._apply(await self.meta.list(REVOKED))
+        return False
 
     def learn_revoked(self, ids: Iterable[str]) -> None:
         """From a node that has seen them in the store."""

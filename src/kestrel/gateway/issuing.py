@@ -89,9 +89,8 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
         # Under the issuer's own secret, so that whoever has a leaked one gains nothing that outlasts it.
         text = tokens.mint(order.kind, order.advertiser, origin, expires, issuer.secret)
         token = tokens.read(text)
+        await register.add(Issued(token, order.name, now_ms, issuer.id, cut_short=expires != asked), issuer)
         answer = {"token": text, **_claims(token)} | ({"cut_short": True} if expires != asked else {})
-        if not await register.add(Issued(token, order.name, now_ms, issuer.id, cut_short=expires != asked)):
-            answer["listed"] = False  # An outage is when a token is needed most.
         return json_response(answer, 201)
 
     async def list_all(request: Request) -> Download:

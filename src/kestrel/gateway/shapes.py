@@ -283,7 +283,7 @@ SCHEMAS: dict[str, Schema] = {
         optional={"advertiser": nullable(NAME), "name": TEXT, "expires_in": nullable(TEXT)}, kind=choice(*Kind)
     ),
     "Claims": record(_CLAIMS),
-    "Token": record(_CLAIMS, optional={"listed": FLAG, "cut_short": _CUT_SHORT}, token=TEXT),
+    "Token": record(_CLAIMS, optional={"cut_short": _CUT_SHORT}, token=TEXT),
     "Tokens": record(tokens=array(_LISTED_TOKEN)),
     "Revocation": record(
         id=TEXT, revoked=FLAG, issued=said(array(_LISTED_TOKEN), "The tokens that came from it, and stay valid.")
