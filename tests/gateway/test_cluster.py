@@ -3,7 +3,7 @@
 import gzip
 import json
 import re
-from http.client import HTTPConnection, IncompleteRead
+from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
 import pytest
@@ -112,8 +112,8 @@ def test_an_expired_token_loses_its_streams_its_connections_and_its_offspring(sh
 
     assert statuses() == statuses() == statuses() == {200}
     stream.request("GET", "/v1/counts/stream?advertiser=a1", headers=headers)
-    with pytest.raises((IncompleteRead, ConnectionError)):
-        stream.getresponse().read()
+    last = stream.getresponse().read().split(b"\n\n")[-2]
+    assert last.startswith(b"event: error\n") and b'"status":401' in last
     wait_until(lambda: statuses() == {401})
     listed = {each["id"]: each for each in cluster.get("/v1/tokens").json()["tokens"]}
     assert (listed[admin["id"]]["name"], listed[admin["id"]]["state"]) == ("visitor", "expired")

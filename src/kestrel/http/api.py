@@ -218,13 +218,17 @@ class Api:
             raise Unauthorized(f"token {token.id} expired at {times.format_time(token.expires)}; ask for a new one")
         self.next_expiry = min(self.next_expiry, token.expires or math.inf)
 
-    def is_valid(self, token: Token | None) -> bool:
+    def ending_of(self, token: Token | None) -> Unauthorized | None:
+        """Why a token that was accepted is no longer valid, if so."""
         try:
             if token is not None:
                 self.check(token)
-        except Unauthorized:
-            return False
-        return True
+        except Unauthorized as error:
+            return error
+        return None
+
+    def is_valid(self, token: Token | None) -> bool:
+        return self.ending_of(token) is None
 
     def _check_names(self, endpoint: Endpoint, query: Mapping[str, str]) -> None:
         """A parameter that was ignored would look like a filter that had been applied."""

@@ -26,6 +26,7 @@ from kestrel.http.head import (
     expects_continue,
     has_body,
     head_too_large,
+    is_encoded,
     template_of,
     without_upgrade,
 )
@@ -301,6 +302,8 @@ class Connection(Socket):
                 self._reads_to_stay = READS_BEFORE_MOVING
             if len(body) > head.endpoint.body_bytes:
                 self._fail(head.too_large())
+            elif ended := self._server.api.ending_of(head.request.token):  # A body may take minutes to arrive.
+                self._refuse(ended, head.request.method == "HEAD")
             elif not (keep_alive and self._accept_poll(head)):
                 self.out.take(head, body, keep_alive)
         self._whole = b""
@@ -312,9 +315,10 @@ class Connection(Socket):
         self._framing_bytes = self._received_bytes = 0
 
     def _accept_poll(self, head: Head) -> bool:
+        """The next read with these bytes will be taken for a whole request, so they must be all of this one."""
         data, polls = self._whole, self._server.polls
-        is_alone = data.find(_HEAD_END) + len(_HEAD_END) == len(data) and self.out.idle and self.out.chunked
-        if head.request.method != "GET" or not is_alone:
+        is_whole = not head.has_body and data.find(_HEAD_END) + len(_HEAD_END) == len(data)
+        if not (head.request.method == "GET" and is_whole and head.takes_chunks and self.out.idle):
             return False
         if head.endpoint.probe is not None:
             self._server.probes[data] = head.endpoint.probe
@@ -345,9 +349,9 @@ class Connection(Socket):
 
     def review_token(self) -> None:
         """A repeated head and an open stream rest on a check that was made earlier."""
-        if not self._server.api.is_valid(self.out.stream_token):
-            self.out.abort("revoked")
-        elif self._template is not None and not self._server.api.is_valid(self.head.request.token):
+        if ended := self._server.api.ending_of(self.out.stream_token):
+            self.out.stop_stream(ended)
+        if self._template is not None and not self._server.api.is_valid(self.head.request.token):
             self._leave_batch()
 
     def check_time(self, now: float) -> None:
@@ -372,9 +376,10 @@ class Connection(Socket):
         return [*self._replaced, *self._fields.items()]
 
     def _accept_head(self) -> None:
-        method = self._parser.get_method()
-        self.out.chunked = self._parser.get_http_version() == "1.1"
-        self._must_continue = self.out.chunked and expects_continue(self._fields)
+        method, version = self._parser.get_method(), self._parser.get_http_version()
+        self._must_continue = version == "1.1" and expects_continue(self._fields)
+        if version != "1.1" and is_encoded(self._fields):
+            self._welcome = False  # A proxy on the way may have framed it otherwise: RFC 9112, 6.1.
         if (mover := self._server.mover) is not None and mover.only_reads and has_body(self._fields):
             self._welcome = False  # There is no telling where the next request would begin.
         try:
@@ -383,9 +388,9 @@ class Connection(Socket):
                 raise Overloaded("new requests are coming faster than this gateway can read them; try again")
             if time.monotonic() > self._server.informed_until:
                 raise Unavailable("this gateway's node has stopped answering; use another")
-            check_lines(bytes(self._target), self._parser.get_http_version(), self._lines())
+            check_lines(bytes(self._target), version, self._lines())
             client = Sender(address_of(self.raw), self._number)
-            self._head = Head(self._server.api, client, method, bytes(self._target), self._fields)
+            self._head = Head(self._server.api, client, method, bytes(self._target), version, self._fields)
         except KestrelError as error:
             self._refuse(error, method == b"HEAD")
 

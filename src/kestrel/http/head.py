@@ -22,7 +22,10 @@ _LENGTH = re.compile(rb"\r\ncontent-length: *([0-9]+)\r\n", re.IGNORECASE)
 class Head:
     """An accepted head. The constructor raises the reason if there is none."""
 
-    def __init__(self, api: Api, client: Sender, method: bytes, target: bytes, fields: Fields) -> None:
+    def __init__(self, api: Api, client: Sender, method: bytes, target: bytes, version: str, fields: Fields) -> None:
+        self.takes_chunks = version == "1.1"
+        """Otherwise an answer of unknown length ends with the connection."""
+        self.has_body = has_body(fields)
         try:
             address = target.decode()
         except UnicodeDecodeError:
@@ -90,6 +93,10 @@ def expects_continue(fields: Fields) -> bool:
 def has_body(fields: Fields) -> bool:
     framing = b"content-length", b"transfer-encoding"
     return any(name.lower() in framing and value.strip() != b"0" for name, value in fields.items())
+
+
+def is_encoded(fields: Fields) -> bool:
+    return any(name.lower() == b"transfer-encoding" for name in fields)
 
 
 def without_upgrade(method: bytes, target: bytes, version: str, lines: list[tuple[bytes, bytes]]) -> bytes:

@@ -198,6 +198,10 @@ class Feed:
         elif not self.closed:
             self._early += pieces
 
+    def fail(self, error: KestrelError) -> None:
+        self.send(b"event: error\ndata: %b\n\n" % problem(error).body)
+        self.close()
+
     def close(self) -> None:
         if self.closed:
             return

@@ -59,13 +59,14 @@ OPEN = Phase.OPEN
 class Turn:
     """One request's place in the order of answers."""
 
-    __slots__ = ("_responder", "answer", "head_only", "keep_alive", "public", "unstarted")
+    __slots__ = ("_responder", "answer", "head_only", "keep_alive", "public", "takes_chunks", "unstarted")
 
     def __init__(self, responder: Responder, keep_alive: bool, head_only: bool = False) -> None:
         self._responder = responder
         self.keep_alive = keep_alive
         self.head_only = head_only
         self.public = False
+        self.takes_chunks = True
         self.answer: Response | None = None
         self.unstarted: tuple[Endpoint, Request, bytes] | None = None
 
@@ -99,8 +100,6 @@ class Responder:
         self.phase = Phase.OPEN
         self.stream_token: Token | None = None
         """The token of the feed or download being sent."""
-        self.chunked = True
-        """False for HTTP/1.0, where a body of unknown length ends with the connection."""
         self.congested = False
         self.held = False
         """No input is read until the requests in hand are answered."""
@@ -109,6 +108,8 @@ class Responder:
         self._server, self.socket = server, socket
         self._turns: deque[Turn] = deque()
         self._running: tuple[Endpoint, Request, asyncio.Task[None]] | None = None
+        self._chunked = True
+        """The `takes_chunks` of the running handler's request. Those behind it may be of another version."""
         self._feed: Feed | None = None
         self._drained: asyncio.Event | None = None
         self._active_at = server.now
@@ -145,6 +146,7 @@ class Responder:
                 exchange.respond(problem(error))
             return
         self._enqueue(turn := Turn(self, keep_alive))
+        turn.takes_chunks = head.takes_chunks
         if len(self._turns) > 1:
             self.hold_input()
         turn.delegate(head.endpoint, head.request, body)
@@ -205,6 +207,7 @@ class Responder:
             if turn.answer is None:
                 if turn.unstarted is not None:
                     (endpoint, request, body), turn.unstarted = turn.unstarted, None
+                    self._chunked = turn.takes_chunks
                     self._running = endpoint, request, self._server.start(self._run(turn, endpoint, request, body))
                 return
             turns.popleft()
@@ -279,7 +282,7 @@ class Responder:
         self._server.streams += 1
         self._feed = feed
         feed.congested = self.congested
-        if self.chunked and not feed.closed:
+        if self._chunked and not feed.closed:
             feed.write_chunk = self.socket.write
         if self.held and not turn.head_only:
             self.hold_input()
@@ -293,7 +296,7 @@ class Responder:
         async with contextlib.AsyncExitStack() as stack:
             if isinstance(chunks, AsyncGenerator):
                 stack.push_async_callback(chunks.aclose)
-            if not (self.chunked or turn.head_only):
+            if not (self._chunked or turn.head_only):
                 download = await stack.enter_async_context(self._server.spool.measured(download))
                 chunks = download.chunks
             chunk = await anext(chunks, None)
@@ -318,17 +321,17 @@ class Responder:
             raise Unavailable("the client has left")
         if request.token is not None:
             self._server.api.check(request.token)  # From here on, the server reviews it.
-        if not self.chunked:
+        if not self._chunked:
             turn.keep_alive = False
             self._take_no_more()
         self.stream_token, self._head_only = request.token, turn.head_only
-        self.socket.write(self._server.wire.stream_head(content_type, headers, self.chunked, turn.keep_alive))
+        self.socket.write(self._server.wire.stream_head(content_type, headers, self._chunked, turn.keep_alive))
 
     def push(self, *pieces: bytes) -> None:
         if self.socket.unsent_bytes > limits.STREAM_BACKLOG_BYTES:
             self.abort("stalled_reader")
         elif (size := sum(map(len, pieces))) and not self._head_only:
-            self.socket.write_pieces((b"%x\r\n" % size, *pieces, b"\r\n") if self.chunked else pieces)
+            self.socket.write_pieces((b"%x\r\n" % size, *pieces, b"\r\n") if self._chunked else pieces)
 
     def end_stream(self) -> None:
         if self._feed is not None:
@@ -336,9 +339,16 @@ class Responder:
             self._server.streams -= 1
         self.stream_token = None
         turn = self._turns[0]
-        if self.chunked and not turn.head_only:
+        if self._chunked and not turn.head_only:
             self.socket.write(b"0\r\n\r\n")
         turn.respond(_STREAMED)
+
+    def stop_stream(self, error: KestrelError) -> None:
+        """A feed can say why. A download is cut, so that it doesn't look whole."""
+        if self._feed is None:
+            self.abort("revoked")
+        else:
+            self._feed.fail(error)
 
     def set_congested(self, congested: bool) -> None:
         self.congested, self._active_at, self._unsent = congested, self._server.now, self.socket.unsent_bytes
@@ -383,7 +393,7 @@ class Responder:
             return
         endpoint, request, task = self._running
         if endpoint.only_reads and request.token is not None and not task.done():
-            if self.chunked:
+            if self._chunked:
                 self.socket.write(_CONTINUE)
             else:  # HTTP/1.0 has no interim answer.
                 self.abort("client_left")
