@@ -52,6 +52,8 @@ class View:
     large: bool = False
     due: float = 0.0
     """Its large windows are not fetched again before this time."""
+    shortfalls: list[int] = field(default_factory=list)
+    """How many large windows each fetch has left unknown, since the last one that left none."""
     answer: Rendered | None = None
     """The windows that it was last polled for, until any of their counts change."""
     noted_at: float = 0.0

@@ -75,8 +75,9 @@ class DirectReads:
     async def choose_top(self, request: ChooseTop) -> Chosen:
         timeline = (await source.partition_for(self._node, request, END_OF_TIME)).timeline
         start = max(first_minute(request.start, timeline.floor, timeline.time), timeline.floor)
-        end = timeline.settings.first_unreached(timeline.time)
-        query = Query(request.advertiser, request.campaign, [start, max(start + 1, end)], True, Top(request.count))
+        if start >= (end := timeline.settings.first_unreached(timeline.time)):
+            return Chosen(())
+        query = Query(request.advertiser, request.campaign, [start, end], True, Top(request.count))
         counts = await self.read(ReadCounts(query, False, partition=request.partition, at_least=request.at_least))
         rest = [self._held.take(counts.rest.ticket) for _ in range(counts.rest.pieces)] if counts.rest else []
         return Chosen(tuple(sorted(msgspec.json.decode(b"".join([counts.windows, *rest]))["campaigns"])))

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 
+from kestrel import limits
 from kestrel.errors import Invalid, KestrelError
 from kestrel.serving.cache import Cache, View
 from kestrel.serving.messages import TOO_LARGE, Loaded, Subject
@@ -14,6 +15,8 @@ _WINDOWS_IN_A_LOOK_UP = 20
 
 Ask = Callable[[Cache, list[tuple[Subject, int, int]]], Awaitable[Loaded]]
 Done = Callable[[Cache, list[tuple[View, KestrelError | None]]], None]
+_Batch = list[tuple[View, set[int]]]
+"""Each set is read as one range."""
 
 
 class Loader:
@@ -49,46 +52,63 @@ class Loader:
             elif self._spread_s and self._waiting:
                 await asyncio.sleep(min(_LONGEST_REST_S, self._spread_s * len(batch) / crowd))
 
-    def _batch(self, cache: Cache) -> dict[View, set[int]]:
-        batch, needless, room = {}, [], self._batch_windows
+    def _batch(self, cache: Cache) -> _Batch:
+        batch, needless, room = _Batch(), [], self._batch_windows
         while self._waiting and room > 0:
             view, minutes = self._waiting.popitem()
             missing = minutes - view.counts.keys()
             if missing and (view.streams or view.polled):
-                batch[view] = missing
-                room -= max(missing) - min(missing) + _WINDOWS_IN_A_LOOK_UP
+                for run in _first_runs(missing):
+                    batch.append((view, {*run}))
+                    room -= run[-1] - run[0] + _WINDOWS_IN_A_LOOK_UP
             else:
                 needless.append(view)
         self._done(cache, [(view, None) for view in needless])
         return batch
 
-    async def _load(self, cache: Cache, batch: dict[View, set[int]]) -> bool:
+    async def _load(self, cache: Cache, batch: _Batch) -> bool:
         if not batch:
             return True
-        ranges = [(view.subject, min(minutes), max(minutes) + 1) for view, minutes in batch.items()]
-        for view, minutes in batch.items():
+        ranges = [(view.subject, min(minutes), max(minutes) + 1) for view, minutes in batch]
+        for view, minutes in batch:
             view.loading.append(minutes)
         try:
             loaded = await self._ask(cache, ranges)
         except KestrelError as error:
             if cache is self._cache():
-                self._done(cache, [(view, error) for view in batch])
+                self._done(cache, [(view, error) for view in dict(batch)])
             return False
         finally:
-            for view, minutes in batch.items():
+            for view, minutes in batch:
                 view.loading = [other for other in view.loading if other is not minutes]
         if cache is not self._cache():
             return True
         # Windows from after a record that the cache has yet to hear of don't belong to its position.
         if loaded.revised > cache.mark.position:
-            self._done(cache, [(view, None) for view in batch])
+            self._done(cache, [(view, None) for view in dict(batch)])
             return False
-        ended: list[tuple[View, KestrelError | None]] = []
-        for (view, unchanged), (_, start, _), outcome in zip(batch.items(), ranges, loaded.ranges, strict=False):
+        ended: dict[View, KestrelError | None] = {}
+        for (view, unchanged), (_, start, _), outcome in zip(batch, ranges, loaded.ranges, strict=False):
             if outcome is not None:
                 cache.install(view, start, outcome, unchanged)
-            ended.append((view, Invalid(TOO_LARGE) if outcome is None else None))
-        for view in reversed([*batch][len(loaded.ranges) :]):
-            self.add(view, batch[view])
-        self._done(cache, ended)
+            ended[view] = Invalid(TOO_LARGE) if outcome is None else ended.get(view)
+        for view, minutes in reversed(batch[len(loaded.ranges) :]):
+            self.add(view, minutes)
+        self._done(cache, [*ended.items()])
         return True
+
+
+def _first_runs(minutes: set[int]) -> list[list[int]]:
+    """Groups minutes that lie close together, so that nothing between distant ones is read.
+
+    They cost no more than one answer may. The readers of the rest ask again once these are loaded.
+    """
+    runs, room = list[list[int]](), limits.WINDOWS_IN_ANSWER + _WINDOWS_IN_A_LOOK_UP - 1
+    for minute in sorted(minutes):
+        cost = min(minute - runs[-1][-1], _WINDOWS_IN_A_LOOK_UP) if runs else _WINDOWS_IN_A_LOOK_UP
+        if (room := room - cost) < 0:
+            break
+        if cost == _WINDOWS_IN_A_LOOK_UP:
+            runs.append([])
+        runs[-1].append(minute)
+    return runs

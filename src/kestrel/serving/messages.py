@@ -11,7 +11,8 @@ from kestrel.timeline.timeline import Timeline
 Range = tuple[int, int]
 
 REPLY_BYTES = 2 * limits.MIB
-"""A reply takes no further subject past this, which bounds its memory and the time that the loop spends on it."""
+"""A reply takes no further subject past this, which bounds its memory and the time that the loop spends on it.
+A subject that needs more than this by itself is large."""
 LARGE_REPLY_BYTES = 8 * limits.MIB
 """The same for large windows."""
 LARGE_BYTES = 256 * limits.KIB
@@ -97,9 +98,9 @@ class Update(Struct, frozen=True, array_like=True):
     windows: list[tuple[int, list[Subject], list[bytes]]]
     """Provisional minutes, each with subjects and their campaigns as JSON."""
     large: list[Subject]
-    """Those with a window that is left out for its size."""
-    sizes: list[tuple[Subject, int]]
-    """How many bytes it holds for each of `Fetch.large`."""
+    """Those that are left out for the size of a window, or of those that they need together."""
+    costs: list[tuple[Subject, int]]
+    """How much room each of `Fetch.large` took, if its turn came."""
     refused: list[Subject]
     """Those that are too large even for a stream."""
     full: bool = False

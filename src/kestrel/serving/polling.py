@@ -64,7 +64,7 @@ class PollChannel(Channel):
             is_whole = view.answer is not None and view.answer.minutes == minutes
             if not is_whole or poll.arrived > view.noted_at + _NOTE_EVERY_S:
                 view.polled[minutes.start] = view.noted_at = poll.arrived
-            if view.large:
+            if view.large or minutes.start < cache.mark.floor:
                 continue
             if not is_whole and minutes.start < exact_until and minutes.start not in view.counts and not view.loading:
                 # Its blocks are read while the leader confirms.

@@ -143,11 +143,11 @@ def update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Update:
         reply.fill(gap)
     for interest in fetch.interests:
         reply.add_changed(interest)
-    full, reply.room = reply.room <= 0, LARGE_REPLY_BYTES
+    reply.room = LARGE_REPLY_BYTES
     for gap in fetch.large:
         reply.fill_large(gap)
     windows = [(minute, [*each], [*each.values()]) for minute, each in reply.by_minute.items() if each]
-    left_out = list(reply.large), reply.sizes, reply.refused, full
+    left_out = list(reply.large), reply.costs, reply.refused, reply.full
     changed = changed if since else None
     return Update(mark, labels, changed, amended or [], doubtful, windows, *left_out, fetch.at_least is not None)
 
@@ -158,10 +158,10 @@ class _Windows:
     def __init__(self, timeline: Timeline, fold: Fold, changed: dict[int, list[str]]) -> None:
         self._exact_until, self._fold = timeline.exact_until, fold
         self._changed = {minute: set(names) for minute, names in changed.items() if minute >= timeline.exact_until}
-        self.room = REPLY_BYTES
+        self.room, self.full = REPLY_BYTES, False
         self.by_minute: defaultdict[int, dict[Subject, bytes]] = defaultdict(dict)
         self.large: dict[Subject, None] = {}
-        self.sizes: list[tuple[Subject, int]] = []
+        self.costs: list[tuple[Subject, int]] = []
         self.refused: list[Subject] = []
 
     def add_changed(self, interest: Interest) -> None:
@@ -169,26 +169,38 @@ class _Windows:
         for minute, advertisers in self._changed.items():
             if interest.start <= minute < interest.end:
                 self._add_many(minute, [each for each in interest.subjects if each in advertisers])
-                self._add_small(minute, [each for each in selections if each.advertiser in advertisers])
+                self._add_each(minute, [each for each in selections if each.advertiser in advertisers])
 
     def fill(self, gap: Gap) -> None:
+        """All of it or none. A part is no use if it changes again before the rest has come."""
+        if not self._has_room():
+            return
+        least_room = self.room - REPLY_BYTES
         for minute in (*self._changed_in(gap), *gap.minutes):
-            if minute >= self._exact_until:
-                self._add_small(minute, (gap.subject,))
+            if self.room < least_room:
+                self.large[gap.subject] = None
+            if minute >= self._exact_until and gap.subject not in self.large:
+                self._add_small(minute, gap.subject)
 
     def fill_large(self, gap: Gap) -> None:
-        """Those that changed come together. The others stay valid in the cache, so they may take several fetches."""
-        subject, changed, size = gap.subject, self._changed_in(gap), 0
+        """All of it, up to `STREAMED_ROWS`. Past that, those that changed and some others, which stay in the cache."""
+        subject, changed = gap.subject, self._changed_in(gap)
         others = [minute for minute in gap.minutes if minute >= self._exact_until and minute not in changed]
         rows = {minute: self._rows(subject, minute) for minute in changed + others}
-        needed = sum(map(rows.__getitem__, changed))
-        if max([needed, *rows.values()]) > STREAMED_ROWS or sum(rows.values()) * SHORTEST_ROW_BYTES > STREAMED_BYTES:
+        needed, total = sum(map(rows.__getitem__, changed)), sum(rows.values())
+        if max([needed, *rows.values()]) > STREAMED_ROWS or total * SHORTEST_ROW_BYTES > STREAMED_BYTES:
             self.refused.append(subject)
-        elif not self.sizes or (needed + sum(map(rows.__getitem__, others[:1]))) * SHORTEST_ROW_BYTES < self.room:
+        elif not self.costs or total * SHORTEST_ROW_BYTES < self.room:
+            room = self.room
             for index, minute in enumerate(rows):
-                if index <= len(changed) or rows[minute] * SHORTEST_ROW_BYTES < self.room:
-                    size += len(self.by_minute[minute].setdefault(subject, self._render(subject, minute)))
-            self.sizes.append((subject, size))
+                if total <= STREAMED_ROWS or index <= len(changed) or rows[minute] * SHORTEST_ROW_BYTES < self.room:
+                    self.by_minute[minute][subject] = self._render(subject, minute)
+            self.costs.append((subject, room - self.room))
+
+    def _has_room(self) -> bool:
+        """Ask only with something to add."""
+        self.full = self.full or self.room <= 0
+        return not self.full
 
     def _rows(self, subject: Subject, minute: int) -> int:
         return self._fold.size(subject, minute, minute + 1) if isinstance(subject, str) else len(subject.top or "1")
@@ -203,20 +215,23 @@ class _Windows:
             some = advertisers[start : start + _AT_ONCE]
             texts = self._fold.render_each(some, minute, _LARGE_ROWS) if self.room > 0 else None
             if texts is None or max(map(len, texts)) > LARGE_BYTES:
-                self._add_small(minute, some)
+                self._add_each(minute, some)
             else:
                 self.room -= sum(map(len, texts))
                 self.by_minute[minute].update(zip(some, texts, strict=True))
 
-    def _add_small(self, minute: int, subjects: Iterable[Subject]) -> None:
-        windows = self.by_minute[minute]
+    def _add_each(self, minute: int, subjects: Iterable[Subject]) -> None:
         for subject in subjects:
-            if self.room <= 0 or subject in windows:
-                continue
-            if self._rows(subject, minute) > _LARGE_ROWS or len(text := self._render(subject, minute)) > LARGE_BYTES:
-                self.large[subject] = None
-            else:
-                windows[subject] = text
+            if subject not in self.by_minute[minute] and subject not in self.large and self._has_room():
+                self._add_small(minute, subject)
+
+    def _add_small(self, minute: int, subject: Subject) -> None:
+        if subject in (windows := self.by_minute[minute]):
+            return
+        if self._rows(subject, minute) > _LARGE_ROWS or len(text := self._render(subject, minute)) > LARGE_BYTES:
+            self.large[subject] = None
+        else:
+            windows[subject] = text
 
     def _render(self, subject: Subject, minute: int) -> bytes:
         """A top takes more room than its size, since it takes longer: it adds up all the advertiser's campaigns."""

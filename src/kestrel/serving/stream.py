@@ -11,7 +11,7 @@ from operator import ne
 
 from kestrel import limits
 from kestrel.errors import Invalid, KestrelError
-from kestrel.http.messages import Feed, Outlet, problem
+from kestrel.http.messages import Feed, Outlet
 from kestrel.serving import source
 from kestrel.serving.cache import Cache, Effects, View, present_end
 from kestrel.serving.messages import LARGE_BYTES, Subject
@@ -158,10 +158,10 @@ class Stream(Feed):
 
     def fail(self, error: KestrelError) -> None:
         if self.ready.done():
-            self.send(b"event: error\ndata: %b\n\n" % problem(error).body)
+            super().fail(error)
         else:
             self.ready.set_result(error)
-        self.close()
+            self.close()
 
     def _send(self, moment: Moment, windows: list[bytes]) -> None:
         self.sent_at = now = time.monotonic()
@@ -173,8 +173,9 @@ class Stream(Feed):
 def difference(before: bytes, after: bytes) -> bytes | None:
     """The campaigns that have changed, with any `other`. None if the window is to be sent whole.
 
-    The fast path lists a window's campaigns in the order in which they appeared, so nothing needs parsing. An
-    advertiser's streams have the same two texts, so it is worked out once. The channel clears the results after use.
+    The fast path lists a window's campaigns in the order in which they appeared, so nothing needs parsing. If one has
+    lost its place, it may have gone, which no difference can say. An advertiser's streams have the same two texts, so
+    it is worked out once. The channel clears the results after use.
     """
     if before.startswith(EMPTY) or after.startswith(EMPTY) or _LOOKS_BETWEEN in after:
         return None
@@ -189,7 +190,11 @@ def difference(before: bytes, after: bytes) -> bytes | None:
             new, reach = piece.split(_BETWEEN), old_at + len(piece) + _CAMPAIGN_BYTES
             old = before[old_at : min(reach, old_end)].split(_BETWEEN) if old_at < old_end else []
             old = old[: min(len(new), len(old) - (reach < old_end))]  # The last may be cut short.
-            changed += *compress(new, map(ne, new, old)), *new[len(old) :]
+            for cell, was in compress(zip(new, old, strict=False), map(ne, new, old)):
+                if not was.startswith(cell[: cell.rindex(b"{") + 1]):
+                    return None
+                changed.append(cell)
+            changed += new[len(old) :]
             old_at += sum(map(len, old)) + len(_BETWEEN) * len(old)
         at += len(piece) + len(_BETWEEN)
     if old_at != old_end + len(_BETWEEN):

@@ -46,6 +46,8 @@ UNSENT_BYTES = 128 * limits.MIB
 """No more large messages are begun for a subject while its readers have this much left to read."""
 _FEW = 128
 """Every fetch updates all streams. New ones cause one early, unless the last had this many more subjects to send."""
+_FUTILE_FETCHES = 8
+"""If so many bring a large subject no nearer to having all its windows, more of them change than a reply may hold."""
 _STALLED_S = 1.0
 _SWITCH_S = 3.0
 """A switch reaches a crowd of streams over about this long, so that live counts keep their pace."""
@@ -168,7 +170,7 @@ class StreamChannel(Channel):
     # Messages
 
     def _serve(self, fetch: Fetch, update: Update, cache: Cache, effects: Effects) -> None:
-        self._follow_sizes(update, cache)
+        self._follow_sizes(fetch, update, cache)
         if update.outline is not None or effects.relabelled or effects.counted_everywhere:
             for stream in list(self._streams):
                 stream.take(effects, cache)
@@ -194,13 +196,19 @@ class StreamChannel(Channel):
             stream.fail(error)
         return not stream.closed
 
-    def _follow_sizes(self, update: Update, cache: Cache) -> None:
+    def _follow_sizes(self, fetch: Fetch, update: Update, cache: Cache) -> None:
         if update.large:
             self._followed = None
-        for subject, size in update.sizes:
-            cache.view(subject).due = time.monotonic() + size / BYTES_PER_S
-        for subject in update.refused:
-            for stream in list(cache.view(subject).streams):
+        refused, asked = [*map(cache.view, update.refused)], {gap.subject: gap.minutes for gap in fetch.large}
+        for subject, cost in update.costs:
+            (view := cache.view(subject)).due = time.monotonic() + cost / BYTES_PER_S
+            left = len(view.unknown(asked[subject]))
+            view.shortfalls = past = [*view.shortfalls, left] if left else []
+            if len(past) > _FUTILE_FETCHES and min(past[-_FUTILE_FETCHES:]) >= min(past[:-_FUTILE_FETCHES]):
+                refused.append(view)
+        for view in refused:
+            view.shortfalls = []
+            for stream in list(view.streams):
                 stream.fail(Invalid(TOO_LARGE))
 
     def _pass_on(self, effects: Effects, cache: Cache) -> None:
