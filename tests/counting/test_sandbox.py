@@ -1,11 +1,24 @@
 """A trial that fails for another reason than its rule."""
 
 import errno
+import itertools
+import resource
+import signal
+import time
+from pathlib import Path
 
+import psutil
 import pyarrow as pa
 import pytest
 
-from kestrel.counting import sandbox
+from kestrel import limits
+from kestrel.counting import sandbox, screening
+from kestrel.counting.custom import rule
+from kestrel.counting.epoch import Epoch, Rules
+from kestrel.errors import Unavailable
+from kestrel.limits import MIB
+from kestrel.settings import END_OF_TIME
+from tests.counting.traffic import columns_of, event
 
 
 def test_a_lack_of_descriptors_is_not_taken_for_a_crash(monkeypatch):
@@ -15,3 +28,81 @@ def test_a_lack_of_descriptors_is_not_taken_for_a_crash(monkeypatch):
     monkeypatch.setattr(sandbox, "_computed", fail)
     with pytest.raises(OSError, match="Too many"):
         sandbox.Sandbox().attempt("any", None, pa.table({"id": ["1"]}), 1.0)
+
+
+@rule("unlucky", fields={"user_agent": str})
+def unlucky(events, script):
+    """Each call on real events takes the next line of the script, and meets that mishap."""
+    if events["user_agent"].null_count == 0 and (lines := Path(script).read_text().split()):
+        Path(script).write_text("\n".join(lines[1:]))
+        MISHAPS[lines[0]]()
+    return [False] * len(events)
+
+
+def _limit_memory():
+    room = psutil.Process().memory_info().vms + 64 * MIB
+    resource.setrlimit(resource.RLIMIT_AS, (room, room))
+    bytearray(128 * MIB)
+
+
+MISHAPS = {
+    "kill": lambda: signal.raise_signal(signal.SIGKILL),
+    "stall": lambda: time.sleep(3600),
+    "memory": _limit_memory,
+}
+
+
+@pytest.fixture
+def try_rule(tmp_path, monkeypatch):
+    monkeypatch.setattr(screening, "_sandbox", box := sandbox.Sandbox())
+    epoch = Epoch(2, Rules(custom={"unlucky": {"script": str(script := tmp_path / "script")}}))
+
+    def run(*mishaps, patience=40):
+        script.write_text("\n".join(mishaps))
+        return screening.screen(epoch, columns_of([event(user_agent="bot")]), 0, END_OF_TIME, patience)
+
+    run.box = box
+    yield run
+    if box._child:
+        box._child[0].kill()
+        box._child[0].wait()
+
+
+@pytest.mark.parametrize("patience", [0, 40])
+def test_a_child_that_was_killed_while_idle_exempts_nothing(try_rule, patience):
+    assert try_rule() == []
+    try_rule.box._child[0].kill()
+    assert try_rule(patience=patience) == []
+    assert try_rule() == []
+
+
+@pytest.mark.parametrize("mishaps", [["kill"], ["kill"] * 3, ["stall"], ["memory"]])
+def test_a_passing_failure_in_a_call_exempts_nothing(try_rule, mishaps):
+    assert try_rule(*mishaps, patience=0) == []
+    assert try_rule() == []
+
+
+def test_a_lasting_shortage_gives_no_verdict(try_rule):
+    with pytest.raises(Unavailable, match="denied memory"):
+        try_rule(*["memory"] * 20)
+    assert try_rule() == []
+
+
+def test_kills_for_lack_of_memory_give_no_verdict(try_rule, monkeypatch):
+    monkeypatch.setattr(sandbox, "_kills_for_memory", itertools.count().__next__)
+    with pytest.raises(Unavailable, match="denied memory"):
+        try_rule(*["kill"] * 20)
+
+
+def test_children_that_are_all_killed_young_give_no_verdict(try_rule, monkeypatch):
+    def die_in_a_moment(*arguments):
+        if not signal.getitimer(signal.ITIMER_REAL)[0]:
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.setitimer(signal.ITIMER_REAL, 0.1)
+        return call(*arguments)
+
+    call = sandbox._call
+    monkeypatch.setattr(sandbox, "_call", die_in_a_moment)
+    monkeypatch.setattr(limits, "RULE_CALL_S", 60.0)
+    with pytest.raises(Unavailable, match="ended its process, whatever the event"):
+        try_rule(*["stall"] * 20)

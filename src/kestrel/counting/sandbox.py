@@ -3,10 +3,12 @@
 import contextlib
 import ctypes
 import enum
+import mmap
 import multiprocessing
 import os
 import resource
 import signal
+import time
 from functools import lru_cache
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -18,22 +20,34 @@ import pyarrow as pa
 
 from kestrel import limits
 from kestrel.counting.custom import BoundRule
-from kestrel.errors import Invalid
+from kestrel.errors import Invalid, Unavailable
 from kestrel.shortage import is_shortage
 
 LOOK_EVERY_S = 0.02
 PR_SET_PDEATHSIG = 1
+CRASH_REPEATS = 3
+"""A crash costs milliseconds, and looks the same as a kill. Any other fault is repeated once."""
+CONTROL_S = 4 * limits.RULE_CALL_S
 
 
 class Fault(enum.StrEnum):
     HUNG = "took too long"
     CRASHED = "ended its process"
     MEMORY = "took too much memory"
+    DENIED = "was denied memory"
+    """Never the rule's fault."""
 
 
 class Trial(NamedTuple):
     fault: Fault | None
     seconds: float = 0.0
+
+
+class _Call(NamedTuple):
+    name: str
+    parameters: bytes
+    table: bytes | None
+    """None only binds the rule, which calls it on an event without optional fields."""
 
 
 class Sandbox:
@@ -42,14 +56,42 @@ class Sandbox:
     def __init__(self) -> None:
         self._child: tuple[psutil.Process, Connection] | None = None
 
-    def attempt(self, name: str, parameters: Any, table: pa.Table, seconds: float) -> Trial:
+    def attempt(self, name: str, parameters: Any, table: pa.Table | None, seconds: float) -> Trial:
+        """A fault stands only if it repeats in a new child, which the rule's call on a bare event has left sound.
+
+        Without a table, that call is itself the one on trial. Raises `Unavailable` if the machine is to blame.
+        """
+        call = _Call(name, msgspec.json.encode(parameters), None if table is None else _serialize(table))
+        kills, began = _kills_for_memory(), time.monotonic()
+        trial, repeats = self._run(call, seconds), 0
+        while trial.fault and repeats < (CRASH_REPEATS if trial.fault is Fault.CRASHED else 1):
+            if table is not None:
+                # Whatever kills children so often that no call can end also kills this one while it idles.
+                idle_s = LOOK_EVERY_S + 2 * (time.monotonic() - began) if trial.fault is Fault.CRASHED else 0.0
+                self._require_sound_child(call, min(idle_s, CONTROL_S))
+            began = time.monotonic()
+            trial, repeats = self._run(call, seconds), repeats + 1
+        if trial.fault is Fault.DENIED or (trial.fault is Fault.CRASHED and _kills_for_memory() != kills):
+            raise _no_verdict(name, Fault.DENIED)
+        return trial
+
+    def _require_sound_child(self, call: _Call, idle_s: float) -> None:
+        control = call._replace(table=None)
+        fault = self._run(control, CONTROL_S).fault
+        if not fault and idle_s:
+            time.sleep(idle_s)
+            fault = self._run(control, CONTROL_S).fault
+        if fault:
+            raise _no_verdict(call.name, fault)
+
+    def _run(self, call: _Call, seconds: float) -> Trial:
         """Only time in which the rule computes or sleeps counts, so a busy machine is not taken for a hang."""
         process, pipe = self._child = self._child or _fork()
         trial = Trial(Fault.CRASHED)
         try:
             # Any other error, such as a lack of descriptors, is not the rule's fault, and must exempt no event.
             with contextlib.suppress(EOFError, ConnectionError, psutil.NoSuchProcess):
-                trial = _supervise(process, pipe, (name, msgspec.json.encode(parameters), _serialize(table)), seconds)
+                trial = _supervise(process, pipe, call, seconds)
         finally:
             if trial.fault:
                 self._child = None
@@ -58,6 +100,15 @@ class Sandbox:
                     process.kill()
                     process.wait()
         return trial
+
+
+def _no_verdict(name: str, fault: Fault) -> Unavailable:
+    return Unavailable(f"custom rule {name!r} can't be tried here at present: it {fault}, whatever the event")
+
+
+def _kills_for_memory() -> list[str]:
+    """The kernel's count, which includes the kills that a control group's limit causes."""
+    return [line for line in Path("/proc/vmstat").read_text().splitlines() if line.startswith("oom_kill ")]
 
 
 def _fork() -> tuple[psutil.Process, Connection]:
@@ -90,23 +141,33 @@ def _bind(name: str, parameters: bytes) -> BoundRule:
     return BoundRule(name, msgspec.json.decode(parameters))
 
 
-def _call(name: str, parameters: bytes, table: bytes) -> Fault | None:
+def _call(name: str, parameters: bytes, table: bytes | None) -> Fault | None:
     peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
     try:
-        _bind(name, parameters).judge_table(pa.ipc.open_stream(table).read_all())
-    except MemoryError:
-        return Fault.MEMORY
-    except Invalid as error:
-        return Fault.MEMORY if isinstance(error.__cause__, MemoryError) else None
+        rule = _bind(name, parameters)
+        if table is not None:
+            rule.judge_table(pa.ipc.open_stream(table).read_all())
     except Exception as error:
-        if not is_shortage(error):
+        cause = (error.__cause__ or error) if isinstance(error, Invalid) else error
+        if isinstance(cause, MemoryError):
+            return Fault.MEMORY if _has_room() else Fault.DENIED
+        # A lack of threads or descriptors is not the rule's fault, and must exempt no event.
+        if not (isinstance(error, Invalid) or is_shortage(error)):
             raise
-        return None  # A lack of threads or descriptors is not the rule's fault, and must exempt no event.
     grown = (resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - peak_kib) * limits.KIB
     return Fault.MEMORY if grown > limits.RULE_MEMORY_BYTES else None
 
 
-def _supervise(process: psutil.Process, pipe: Connection, call: tuple[str, bytes, bytes], seconds: float) -> Trial:
+def _has_room() -> bool:
+    """Whether a rule could have all that it may take. If so, one that was refused has asked for more."""
+    try:
+        mmap.mmap(-1, limits.RULE_MEMORY_BYTES, mmap.MAP_PRIVATE).close()
+    except OSError:
+        return False
+    return True
+
+
+def _supervise(process: psutil.Process, pipe: Connection, call: _Call, seconds: float) -> Trial:
     began, most_memory = _computed(process), process.memory_info().rss + limits.RULE_MEMORY_BYTES
     pipe.send(call)
     slept = 0.0

@@ -14,7 +14,7 @@ import pyarrow as pa
 
 from kestrel import limits
 from kestrel.counting.columns import Columns
-from kestrel.counting.custom import bare_event, read_fields
+from kestrel.counting.custom import read_fields
 from kestrel.counting.definition import by_epoch
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.sandbox import Fault, Sandbox
@@ -43,7 +43,7 @@ class Finding(NamedTuple):
 def check_rules(epoch: Epoch) -> None:
     """Raises `Invalid` for a rule that can't even be tried safely on an event without optional fields."""
     for name, parameters in epoch.rules.custom.items():
-        if fault := _sandbox.attempt(name, parameters, read_fields(name, bare_event()), _allowance(1)).fault:
+        if fault := _sandbox.attempt(name, parameters, None, _allowance(1)).fault:
             raise Invalid(f"custom rule {name!r} {fault} on an event without optional fields; check its parameters")
 
 
