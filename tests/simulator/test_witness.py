@@ -239,3 +239,25 @@ def test_a_rebuilt_route_that_missed_a_promotion_waits_for_all_three_disks():
         assert (await scene.window())[2] == 2
 
     simulate(SEED, story)
+
+
+@pytest.mark.parametrize("later_terms", [0, 1, 2])
+def test_outdated_disks_are_named_as_such_whichever_term_they_are_from(later_terms):
+    async def story(world):
+        scene = await settled(world)
+        number, old = scene.number, images_of(world, scene.number)
+        await scene.send("b")
+        for _ in range(later_terms):
+            term, (first, *others) = world.routes[number].term, world.plans[number].nodes
+            world.plans[number] = replace(world.plans[number], nodes=(*others, first))
+            world.announce()
+            await soon(lambda term=term: world.routes[number].term > term and all(map(world.recovered, world.names)))
+        await asyncio.sleep(1)
+        restart_on(world, number, old)
+        await asyncio.sleep(4)
+        for _ in range(100):
+            await asyncio.sleep(0.1)
+            said = [world.processes[name].partitions[number].replica.waiting() for name in world.routes[number].nodes]
+            assert any("the disks are outdated" in each for each in filter(None, said)), said
+
+    simulate(SEED, story)

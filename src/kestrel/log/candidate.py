@@ -140,7 +140,13 @@ class Candidate:
         return covers(route, self._replies) and self._longest()[1].last >= self._witness.least_end(route)
 
     def _is_outdated(self) -> bool:
-        return self.phase is Phase.FENCE and covers(self.replica.route, self._replies) and not self._is_whole()
+        route, replies = self.replica.route, self._replies
+        if self.phase is not Phase.FENCE or self._is_whole():
+            return False
+        # A disk from before its replica's last promotion vouches for nothing, so such replies never cover the term.
+        ever_held = max(max(reply.last, reply.held) for reply in replies.values())
+        all_short = replies.keys() >= set(route.nodes) and ever_held < self._witness.least_end(route)
+        return all_short or covers(route, replies)
 
     def _may_seal(self, now: Now) -> bool:
         if self._is_whole():
