@@ -11,9 +11,14 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from kestrel.cluster.identity import read_cluster
+from kestrel.cluster.records import MEMBERS, Member
 from kestrel.control.messages import AskCheckIn, CheckIn
 from kestrel.errors import Unreachable
 from kestrel.http.tokens import Kind, Tokens
+from kestrel.meta import codec
+from kestrel.meta.sqlite import SqliteStore
+from kestrel.net.admission import Origin, Unchecked
 from kestrel.net.rpc import Network
 from tests.cluster import event, wait_until
 
@@ -100,7 +105,11 @@ async def is_heard_with(secret, cluster):
     async def resolve(name):
         return f"127.0.0.1:{cluster.port + 1}"
 
-    network = Network("outsider", secret, resolve)
+    store, as_n1 = SqliteStore(cluster.dir / "meta.sqlite"), Unchecked()
+    n1 = codec.decode((await store.get(MEMBERS + "n1")).value, Member, "n1")
+    as_n1.origin = Origin((await read_cluster(store)).id, n1.name, n1.address, n1.run)
+    await store.close()
+    network = Network("outsider", secret, resolve, None, as_n1)
     try:
         return bool(await network.call("n0", AskCheckIn(), CheckIn, 30))
     except Unreachable:

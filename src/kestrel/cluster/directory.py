@@ -30,6 +30,9 @@ class Directory:
         seen = self._seen.get(name)
         return self._current(name) or (seen[0] if seen else None)
 
+    def is_watched(self, name: str) -> bool:
+        return self._current(name) is not None
+
     def remember(self, member: Member) -> None:
         self._seen[member.name] = member, time.monotonic()
         self._seen.move_to_end(member.name)

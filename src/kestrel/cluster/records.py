@@ -57,6 +57,8 @@ class Member(Struct, frozen=True, omit_defaults=True, gc=False):
     roles: tuple[Role, ...]
     zone: str = ""
     draining: bool = False
+    run: str = ""
+    """Random, and new at each start. See `membership.py`."""
 
 
 class CoordinatorTerm(Struct, frozen=True):

@@ -8,16 +8,15 @@ from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 
 import xxhash
-from msgspec.structs import replace
 
 from kestrel.cluster import identity, recovery, revocations
 from kestrel.cluster.checked_store import PROBE, CheckedStore
 from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.directory import Directory
+from kestrel.cluster.membership import Membership, register
 from kestrel.cluster.records import (
     CLUSTER,
     COORDINATOR,
-    MEMBERS,
     PEERS,
     PLANS,
     REVOKED,
@@ -43,6 +42,7 @@ class ClusterView:
     cluster: Cluster
     settings: Settings
     me: Member
+    membership: Membership
 
     def __init__(self, meta: MetaStore) -> None:
         self._store = meta
@@ -214,14 +214,8 @@ class ClusterView:
         self.settings = self.cluster.settings
         await asyncio.to_thread(identity.claim_folder, config, self.cluster)
         await self.meta.attach(config.dir, seen)
-        me = Member(config.name, config.address, config.url, config.machine, tuple(sorted(config.roles)), config.zone)
-        key = MEMBERS + me.name
-        while True:
-            item = await self.meta.get(key)
-            stored = codec.decode(item.value, Member, key) if item else None
-            self.me = replace(me, draining=bool(stored and stored.draining))
-            if self.me == stored or await self.meta.cas(key, codec.encode(self.me), item.revision if item else ABSENT):
-                return
+        self.me = await register(self.meta, config)
+        self.membership = Membership(self.cluster.id, self.me, self.directory, self.meta)
 
     def _likely_route(self, partition: int) -> tuple[Route | None, int]:
         item = self._items.get(f"{ROUTES}{partition}")

@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from kestrel.cluster.config import TlsFiles
 from kestrel.log.route import Route
+from kestrel.net.admission import Origin
 from kestrel.overload import Level
 from kestrel.settings import Settings
 
@@ -31,6 +32,7 @@ class Setup(Struct, frozen=True):
     tls: TlsFiles | None
     host: str
     niceness: int = 0
+    origin: Origin = Origin()
 
 
 class Briefing(Struct, frozen=True):

@@ -97,7 +97,8 @@ class Readers:
         names = (f"{config.name}/{kind}{number or ''}" for number in itertools.count())
         name = next(name for name in names if name not in taken)
         query_names = {operation: set(each) for operation, each in self._server.api.query_names.items()}
-        setup = Setup(name, logging.getLogger().level, query_names, config.tls, config.advertise, niceness)
+        origin = self._node.view.membership.origin
+        setup = Setup(name, logging.getLogger().level, query_names, config.tls, config.advertise, niceness, origin)
         briefing = self._briefing if kind == "serving" else self._blank_briefing
         process = Supervisor(f"kestrel.gateway.{kind}_process", setup, briefing, self._server.adopt)
         self._tasks[process] = self._node.spawn(process.run())

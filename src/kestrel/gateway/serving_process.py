@@ -9,7 +9,8 @@ from typing import Any, TypeVar
 
 from kestrel import limits
 from kestrel.cluster.leaders import Leaders
-from kestrel.errors import Unavailable, Unreachable
+from kestrel.cluster.membership import AskObjection
+from kestrel.errors import Overloaded, Unavailable, Unreachable
 from kestrel.gateway import child
 from kestrel.gateway.briefing import TRUSTED_S, Briefing, Report, Setup
 from kestrel.gateway.grants import GRANTS
@@ -22,7 +23,9 @@ from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Tokens
 from kestrel.keyring import Keyring
 from kestrel.log.route import Route
+from kestrel.net.admission import Origin
 from kestrel.net.certificates import Certificates
+from kestrel.net.connection import HANDSHAKE_S
 from kestrel.net.rpc import Network
 from kestrel.serving.known import POLLS, STREAMS, KnownPolls
 from kestrel.serving.reads import Reads
@@ -64,9 +67,9 @@ class BriefedView:
 class ServingProcess:
     def __init__(self, setup: Setup, first: Briefing, end: socket.socket, tasks: asyncio.TaskGroup) -> None:
         self._tasks = tasks
-        self.view = BriefedView(first)
+        self.origin, self.view = setup.origin, BriefedView(first)
         certificates = setup.tls and Certificates(setup.tls, setup.host)
-        self.network = Network(setup.name, self.view.keyring, self.view.resolve, certificates)
+        self.network = Network(setup.name, self.view.keyring, self.view.resolve, certificates, self)
         self.leaders = Leaders(self.view, self.network)
         api = Api()
         api.tokens, api.revoked, api.query_names = (
@@ -91,6 +94,17 @@ class ServingProcess:
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         return self._tasks.create_task(work)
+
+    async def objection(self, peer: Origin) -> str:
+        """As the network's `Admission`. Only the node can ask the metadata store."""
+        if peer == self.origin:
+            return ""
+        if peer.node == self.origin.node:
+            return f"another process has taken the address of node {peer.node}"
+        try:
+            return await self.network.call(self.origin.node, AskObjection(peer), str, HANDSHAKE_S)
+        except (Unavailable, Overloaded) as error:
+            return f"node {peer.node} can't be checked: {error}"
 
     def follow(self, briefing: Briefing) -> Report:
         self.view.follow(briefing)

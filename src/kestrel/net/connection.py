@@ -1,4 +1,4 @@
-"""One TCP connection: framing, the proof of the cluster secret, and the calls that wait on it.
+"""One TCP connection: framing, the proof of the cluster secret and of membership, and the calls that wait on it.
 
 The dialling side sends requests and messages. The accepting side only replies to them. Either proves its secrets again
 when they change, and the connection lasts for as long as the two share one.
@@ -21,6 +21,7 @@ from msgspec import Struct
 from kestrel.errors import Unconfirmed, Unreachable
 from kestrel.keyring import Keyring
 from kestrel.net import codec, frames
+from kestrel.net.admission import Admission, Origin
 from kestrel.net.frames import Frame, Kind, Malformed
 
 log = logging.getLogger(__name__)
@@ -55,6 +56,7 @@ class Counters:
 class Identity:
     name: str
     keyring: Keyring
+    admission: Admission
 
     def prove(self, *transcript: object) -> list[bytes]:
         """Under each of its secrets."""
@@ -67,6 +69,12 @@ class Hello(Struct, frozen=True):
     bulk: bool
     nonce: bytes
     proofs: list[bytes]
+    origin: Origin
+
+
+class Welcome(Struct, frozen=True):
+    proofs: list[bytes]
+    origin: Origin
 
 
 class Connection(asyncio.Protocol):
@@ -79,6 +87,8 @@ class Connection(asyncio.Protocol):
         self.bulk = False
         self.proven = False
         self.other_release = False
+        self.refusal = ""
+        """Why one side took the other for a stranger, although they share a secret."""
         self._identity = identity
         self._counters = counters
         self._nonce = secrets.token_bytes(16)
@@ -86,6 +96,7 @@ class Connection(asyncio.Protocol):
         self._own_proofs: list[bytes] = []
         self._peer_proofs: list[bytes] = []
         self._reader = frames.FrameReader()
+        self._admitting: asyncio.Task[None] | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -96,15 +107,19 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._counters.connections -= 1
         self._deadline.cancel()
+        if self._admitting:
+            self._admitting.cancel()
 
     def data_received(self, data: bytes) -> None:
         self._counters.bytes_received += len(data)
         try:
             for frame in self._reader.feed(data):
-                if not self.proven:
-                    self._greet(frame)
-                elif frame.kind == Kind.PROOFS:
+                if frame.kind == Kind.REFUSAL and self._transcript:
+                    self._part(codec.decode(frame.body, str))
+                elif frame.kind == Kind.PROOFS and self._peer_proofs:
                     self._take_proofs(codec.decode(frame.body, list[bytes]), "it no longer has a cluster secret")
+                elif not self.proven:
+                    self._greet(frame)
                 else:
                     self._counters.messages_received += 1
                     self._receive(frame)
@@ -154,6 +169,23 @@ class Connection(asyncio.Protocol):
     def _shares_secret(self) -> bool:
         expected = self._identity.prove(self._other_side, *self._transcript)
         return any(hmac.compare_digest(proof, each) for proof in self._peer_proofs for each in expected)
+
+    def _admit(self, peer: Origin) -> None:
+        """Once it has proven the secret."""
+
+        async def decide() -> None:
+            if objection := await self._identity.admission.objection(peer):
+                self.write(Kind.REFUSAL, 0, 0, codec.encode(objection))
+                self._part(objection)
+            elif not self.closed:
+                self._trust()
+
+        self._admitting = asyncio.create_task(decide())
+
+    def _part(self, reason: str) -> None:
+        self.refusal = reason
+        _log_refusal(self.peer, reason, minute=int(time.monotonic()) // 60)
+        self.transport.close()
 
     def _greet(self, frame: Frame) -> None:
         raise NotImplementedError
@@ -214,15 +246,19 @@ class Accepted(Connection):
         self.transport.resume_reading()
 
     def _greet(self, frame: Frame) -> None:
-        if frame.kind != Kind.HELLO:
+        if frame.kind != Kind.HELLO or self._transcript:
             raise Malformed("it did not start with a greeting")
         hello: Hello = codec.decode(frame.body, Hello)
         self._transcript = (hello.name, self._identity.name, hello.bulk, self._nonce, hello.nonce)
         self._take_proofs(hello.proofs, "it has another cluster secret, or meant to reach another node")
         self.peer, self.bulk = hello.name, hello.bulk
-        self._trust()
-        self.write(Kind.WELCOME, 0, 0, codec.encode(self._prove()))
+        self._admit(hello.origin)
+
+    def _trust(self) -> None:
+        super()._trust()
+        self.write(Kind.WELCOME, 0, 0, codec.encode(Welcome(self._prove(), self._identity.admission.origin)))
         self._changed(self, True)
+        self.follow_keyring()
 
     def _receive(self, frame: Frame) -> None:
         self._deliver(self, frame)
@@ -281,14 +317,18 @@ class Dialled(Connection):
     def _greet(self, frame: Frame) -> None:
         if frame.kind == Kind.CHALLENGE and not self._transcript:
             self._transcript = (self._identity.name, self.peer, self.bulk, bytes(frame.body), self._nonce)
-            hello = Hello(self._identity.name, self.bulk, self._nonce, self._prove())
+            hello = Hello(self._identity.name, self.bulk, self._nonce, self._prove(), self._identity.admission.origin)
             self.write(Kind.HELLO, 0, 0, codec.encode(hello))
-        elif frame.kind == Kind.WELCOME and self._transcript:
-            self._take_proofs(codec.decode(frame.body, list[bytes]), "it did not prove the cluster secret")
-            self._trust()
-            self.greeted.set()
+        elif frame.kind == Kind.WELCOME and self._transcript and not self._admitting:
+            welcome: Welcome = codec.decode(frame.body, Welcome)
+            self._take_proofs(welcome.proofs, "it did not prove the cluster secret")
+            self._admit(welcome.origin)
         else:
             raise Malformed("it did not prove the cluster secret")
+
+    def _trust(self) -> None:
+        super()._trust()
+        self.greeted.set()
 
     def _receive(self, frame: Frame) -> None:
         if frame.kind == Kind.MESSAGE:

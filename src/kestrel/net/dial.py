@@ -28,7 +28,8 @@ async def dial(address: str, connection: Dialled, tls: ssl.SSLContext | None) ->
         if not connection.usable:
             connection.abort()
     if not connection.usable:
-        raise Unreachable("no handshake; it is stalled, or differs in its name, cluster secret or TLS setting")
+        unexplained = "no handshake; it is stalled, or differs in its name, cluster secret or TLS setting"
+        raise Unreachable(connection.refusal or unexplained)
 
 
 async def _connect(host: str, port: int) -> socket.socket:

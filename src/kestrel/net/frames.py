@@ -9,7 +9,7 @@ from xxhash import xxh3_64_intdigest
 
 VERSION = 4
 MESSAGE_BYTES = 256 * 1024 * 1024
-HANDSHAKE_BYTES = 1024
+HANDSHAKE_BYTES = 2048
 
 _FIELDS = struct.Struct("<BBxxIII")  # version, kind, body length, topic, call
 _HEADER = struct.Struct("<BBxxIIIQ")  # the same, and a checksum of them and the body
@@ -25,6 +25,7 @@ class Kind(IntEnum):
     ERROR = 7
     CANCEL = 8
     PROOFS = 9
+    REFUSAL = 10
 
 
 class Malformed(Exception):

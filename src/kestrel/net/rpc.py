@@ -9,6 +9,7 @@ from typing import Any, TypeVar, overload
 from kestrel.errors import Invalid, KestrelError, Overloaded, Unconfirmed, Unreachable
 from kestrel.keyring import Keyring
 from kestrel.net import codec
+from kestrel.net.admission import Admission, Unchecked
 from kestrel.net.connection import Accepted, Connection, Counters, Dialled, Identity
 from kestrel.net.dial import dial
 from kestrel.net.frames import MESSAGE_BYTES, Frame, Kind, Malformed
@@ -41,13 +42,19 @@ class _Loopback:
 
 class Network:
     def __init__(
-        self, name: str, secrets: Keyring | str, resolve: Callable[[str], Awaitable[str]], tls: Tls | None = None
+        self,
+        name: str,
+        secrets: Keyring | str,
+        resolve: Callable[[str], Awaitable[str]],
+        tls: Tls | None = None,
+        admission: Admission | None = None,
     ) -> None:
         self.name = name
         self.port = 0
         self.counters = Counters()
         self._other_releases: set[str] = set()
-        self._identity = Identity(name, Keyring.of(secrets))
+        self._refusals: dict[str, str] = {}
+        self._identity = Identity(name, Keyring.of(secrets), admission or Unchecked())
         self._identity.keyring.on_change(self._follow_keyring)
         self._resolve = resolve
         self._tls = tls
@@ -139,12 +146,21 @@ class Network:
             await dial(await self._resolve(node), connection, self._tls.client_context() if self._tls else None)
         finally:
             (self._other_releases.add if connection.other_release else self._other_releases.discard)(node)
+            self._refusals.pop(node, None)
+            if connection.refusal:
+                self._refusals[node] = connection.refusal
         return connection
 
     @property
     def other_releases(self) -> tuple[str, ...]:
         """The peers that are still being called, and last answered in another release's protocol."""
         return tuple(sorted(self._other_releases & {node for node, _ in self._links}))
+
+    @property
+    def refusals(self) -> tuple[str, ...]:
+        """For each peer that is still being called, why the last connection was refused as a stranger's."""
+        called = {node for node, _ in self._links} if self._refusals else ()
+        return tuple(reason for node, reason in sorted(self._refusals.items()) if node in called)
 
     def _follow_keyring(self) -> None:
         for link in self._links.values():

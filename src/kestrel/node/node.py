@@ -25,6 +25,7 @@ from kestrel.callbacks import fail_on_callback_errors
 from kestrel.changes import endpoint as changes
 from kestrel.cluster.config import NodeConfig, Role
 from kestrel.cluster.leaders import Leaders
+from kestrel.cluster.membership import AskObjection
 from kestrel.cluster.recovery import require_known_terms
 from kestrel.cluster.reports import NodeReport
 from kestrel.cluster.restore import RestoreLock
@@ -74,6 +75,7 @@ LONGEST_STOP_S, LONGEST_STOP_ON_ERROR_S = 30, 3
 """Stopping can hang when memory has run out. SIGALRM then ends the process, so that its supervisor restarts it."""
 RECOVERY_S = 30.0
 """A node counts as ailing for this long after trouble, so that leadership doesn't swing back and forth."""
+_MOST_REFUSALS = 3
 
 
 class Node:
@@ -95,7 +97,8 @@ class Node:
         self.restore_lock = RestoreLock(view)
         self._secrets = SecretKeeper(config, view)
         self.keyring, self.certificates = self._secrets.keyring, certificates
-        self.network = Network(config.name, self.keyring, view.resolve, certificates)
+        self.network = Network(config.name, self.keyring, view.resolve, certificates, view.membership)
+        self.network.handle(AskObjection, lambda ask: view.membership.objection(ask.peer))
         self.overload = Overload()
         self.replication = Replication(self)
         self.partitions = self.replication.partitions
@@ -168,7 +171,11 @@ class Node:
         )
         alarms = tuple(filter(None, (self.full, self._spot_checks.alarm, self.closed)))
         alarms += tuple(filter(None, (self._secrets.alarm, self.certificates.alarm if self.certificates else "")))
-        alarms += (*self._troubles.describe(), *self.control.troubles.describe())
+        alarms += (
+            *self._troubles.describe(),
+            *self.control.troubles.describe(),
+            *self.network.refusals[:_MOST_REFUSALS],
+        )
         return NodeReport(
             ready=self.ready,
             missing_files=self.files.holdings.missing,

@@ -43,7 +43,7 @@ async def open_log(config: NodeConfig, view: ClusterView, certificates: Certific
 
 async def _other_replicas_answer(config: NodeConfig, view: ClusterView, certificates: Certificates | None) -> bool:
     """A node answers only after it has read its own log."""
-    network = Network(config.name, Keyring(*config.secrets), view.resolve, certificates)
+    network = Network(config.name, Keyring(*config.secrets), view.resolve, certificates, view.membership)
     try:
         for known in list(view.routes.values()):
             if config.name in known.nodes and config.name in (route := await view.read_route(known.partition)).nodes:
