@@ -23,6 +23,17 @@ class Conflict(KestrelError):
     title = "Conflict"
 
 
+class Outdated(Conflict):
+    """What a write would change is not at the version that it names. Nothing was written."""
+
+    status = 412
+    title = "Precondition failed"
+
+    def __init__(self, message: str, version: int | None = None) -> None:
+        super().__init__(message)
+        self.version = version
+
+
 class Expired(KestrelError):
     status = 410
     title = "Older than retention"

@@ -17,6 +17,7 @@ from kestrel.http.arrivals import Share, arrivals_on_running_loop
 from kestrel.http.connection import Connection, Mover
 from kestrel.http.listener import Listener, usable_descriptors
 from kestrel.http.messages import Response, problem
+from kestrel.http.preconditions import Stalls
 from kestrel.http.relay import Relay
 from kestrel.http.sockets import SocketBatch, waited_s
 from kestrel.http.spool import Spool
@@ -49,6 +50,7 @@ class Server:
         """The connections that repeat no request. They are read at once."""
         self._reading = Share()
         self.arrivals = arrivals_on_running_loop()
+        self.stalls = Stalls()
         self.wire = Wire()
         self.spool = Spool()
         self.connections: set[Connection] = set()
@@ -83,6 +85,7 @@ class Server:
         (loop := asyncio.get_running_loop()).add_reader(self.others.fileno(), self._read_others)
         try:
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self.stalls.run())
                 if self.relay is not None:
                     tasks.create_task(self.relay.run())
                 while True:

@@ -1,0 +1,83 @@
+"""Keeps an operator's write from landing after its client has given it up, and undoing a later one.
+
+A handler reads the version of what it changes, passes that to `Precondition.require`, and writes by compare-and-swap.
+It writes even if nothing changes, since only a new version voids the requests that are still on their way.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+
+from kestrel import limits
+from kestrel.errors import Invalid, Outdated, Unavailable
+from kestrel.hints import ASK_VERSION, VERSION_HEADER
+
+STALLED_S = 2.0
+"""A write is refused if the process has stood still for this long since it arrived."""
+ABANDONED_S = 0.5
+"""Or if it is this old, and its client has closed the connection. A half-close looks the same, and is served sooner."""
+DATED_BYTES = 16 * limits.KIB
+"""The end of a longer body may wait at the client until the process reads again, so the kernel can't date it."""
+_TICK_S = 0.2
+_BACKLOG_S = 1.0
+"""What is read this soon after a stall may have been sent at its start."""
+
+
+class Stalls:
+    """Measures how long the event loop has stood still."""
+
+    def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
+        self.clock = clock
+        self._total_s = 0.0
+        self._last = -math.inf, -math.inf
+        self._ticked_at = math.inf
+
+    async def run(self) -> None:
+        while True:
+            self.total_s()
+            await asyncio.sleep(_TICK_S)
+
+    def total_s(self) -> float:
+        """It ticks too, because after a stall the loop reads its sockets before it runs its timers."""
+        before, self._ticked_at = self._ticked_at, self.clock()
+        if self._ticked_at - before > 2 * _TICK_S:
+            self._total_s += self._ticked_at - before
+            self._last = before, self._ticked_at
+        return self._total_s
+
+    def date(self, waited_s: float, is_exact: bool) -> tuple[float, float]:
+        """When a request that begins now arrived, and `total_s` at that time."""
+        total_s, (start, end), arrived = self.total_s(), self._last, self.clock() - waited_s
+        if not is_exact and arrived < end + _BACKLOG_S:
+            arrived = min(arrived, start)
+        return arrived, total_s - max(0.0, end - max(start, arrived))
+
+
+class Precondition:
+    """The version that a write names. One that names none is bound to the version that is read while it is fresh."""
+
+    def __init__(
+        self, header: str | None, stalls: Stalls, waited_s: float, is_exact: bool, has_left: Callable[[], bool]
+    ) -> None:
+        self._named = header and header.strip()
+        if self._named not in (None, ASK_VERSION) and not (self._named and self._named.isdecimal()):
+            raise Invalid(f"{VERSION_HEADER} must be the `version` of an earlier answer, or {ASK_VERSION} to learn it")
+        self._stalls, self._has_left = stalls, has_left
+        self._arrived, self._stalled_s = stalls.date(waited_s, is_exact)
+
+    def require_fresh(self) -> None:
+        age_s = self._stalls.clock() - self._arrived
+        if self._stalls.total_s() - self._stalled_s >= STALLED_S or (age_s >= ABANDONED_S and self._has_left()):
+            raise Unavailable(
+                f"this request may have waited {age_s:.1f} s in a stalled node, and could undo a later one; "
+                "nothing was changed, so send it again if it is still meant"
+            )
+
+    def require(self, version: int, subject: str) -> None:
+        if self._named is None:
+            self.require_fresh()
+        elif self._named != str(version):
+            raise Outdated(
+                f"the version of {subject} is {version}, not {self._named[:20]}; nothing was changed", version
+            )
