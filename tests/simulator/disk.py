@@ -75,7 +75,7 @@ class Disk:
 
     def __init__(self, calls):
         self.images, self.calls = {}, calls
-        self.slow = False
+        self.slow = self.hung = False
 
     def image(self, partition):
         return self.images.setdefault(partition, Image())
@@ -202,7 +202,7 @@ class Wal:
                 self.world.oracle.synced(self.process.name, log.partition, arguments[0])
 
     def _synced(self, goal):
-        if self.process.alive and self.disk.calls.error("write"):
+        if self.process.alive and (self.disk.hung or self.disk.calls.error("write")):
             asyncio.get_running_loop().call_later(0.1, self._synced, goal)
         elif self.process.alive:
             self.persist(max(0, goal - self._persisted))

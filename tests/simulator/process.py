@@ -30,7 +30,7 @@ from tests.simulator.loop import OWNER
 
 class Process:
     full = closed = ""
-    fitness = property(lambda self: Fitness.AILING if self.wal.disk.slow else Fitness.FIT)
+    fitness = property(lambda self: Fitness.AILING if self.wal.disk.slow or self.wal.disk.hung else Fitness.FIT)
     api = None
     leading, lead, warm_up, recount = Node.leading, Node.lead, Node.warm_up, Node.recount
 

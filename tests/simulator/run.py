@@ -11,7 +11,7 @@ from unittest.mock import patch
 from kestrel.counting.decode import partition_of
 from kestrel.partition.partition import Partition
 from kestrel.settings import Settings
-from tests.simulator import custom_rule, deferring, failing_calls, lost_files, settings
+from tests.simulator import custom_rule, deferring, failing_calls, lasting_faults, lost_files, settings
 from tests.simulator import serving as dashboards
 from tests.simulator.billing import Biller
 from tests.simulator.clients import ADVERTISERS, Reader, Sender, operate
@@ -29,6 +29,7 @@ RETENTION_MS = (Settings().retention_ms, 150_000)
 
 def simulate(seed, story=None, serving=False):
     """Returns the finished world. Raises an error that names the seed if a promise is broken."""
+    story = story or (lasting_faults.story if lasting_faults.is_injected(seed) and not serving else _story)
     with (
         tempfile.TemporaryDirectory() as folder,
         _surroundings(),
@@ -37,7 +38,7 @@ def simulate(seed, story=None, serving=False):
         asyncio.Runner(loop_factory=VirtualLoop) as runner,
     ):
         try:
-            return runner.run(_supervise(seed, Path(folder), story or _story, serving))
+            return runner.run(_supervise(seed, Path(folder), story, serving))
         except Exception as error:
             error.add_note(f"repeat it with: python -m tests.simulator --seed {seed}{' --serving' * serving}")
             raise

@@ -74,6 +74,8 @@ class Candidate:
         self.log = replica.log
         self.peers = {node: Peer(node) for node in replica.others()}
         self._replies: dict[str, Fenced] = {}
+        self._late: dict[str, Fenced] = {}
+        """Replies that came while it was pulling."""
         self._witness = Witness()
         self._latest_clock = now.wall_ms
         self._enter(phase, now)
@@ -84,6 +86,8 @@ class Candidate:
                 f"the disks are outdated: their log ends at position {self._longest()[1].last}, "
                 f"and the metadata store has witnessed {self._witness.least_end(self.replica.route)}"
             )
+        if self.phase is Phase.SPREAD and self.log.synced != self.log.last:
+            return "its disk has yet to sync the log"
         return self.phase.value
 
     def obstacle(self, now: Now) -> Obstacle | None:
@@ -109,6 +113,8 @@ class Candidate:
         elif isinstance(message, Fenced):
             if self.phase is Phase.FENCE:
                 self._replies[sender] = message
+            elif self.phase is Phase.PULL:
+                self._late[sender] = message
         elif self.phase is Phase.SPREAD:
             if message.synced > self.peers[sender].synced:
                 self._progress = now.monotonic
@@ -124,6 +130,8 @@ class Candidate:
     def poll(self, now: Now) -> None:
         if self.phase is Phase.FENCE and self._may_seal(now):
             self._enter(Phase.PULL, now)
+        if self.phase is Phase.PULL and now.monotonic - self._progress > timing.STALL:
+            self._go_without_source(now)
         if self.phase is Phase.PULL and self.log.last >= self._longest()[1].last:
             self._enter(Phase.SPREAD, now)
         if self.phase is Phase.SPREAD:
@@ -135,9 +143,20 @@ class Candidate:
         self.phase = phase
         self._progress = self._due = now.monotonic
 
+    def _go_without_source(self, now: Now) -> None:
+        """The longest log doesn't arrive. If the other replies suffice, what only it holds was never committed."""
+        source = self._longest()[0]
+        others = {node: reply for node, reply in (self._late | self._replies).items() if node != source}
+        if others and self._suffice(others):
+            self._replies, self._late = others, {}
+            self._enter(Phase.PULL, now)
+
     def _is_whole(self) -> bool:
-        route = self.replica.route
-        return covers(route, self._replies) and self._longest()[1].last >= self._witness.least_end(route)
+        return self._suffice(self._replies)
+
+    def _suffice(self, replies: dict[str, Fenced]) -> bool:
+        route, end = self.replica.route, max(reply.last for reply in replies.values())
+        return covers(route, replies) and end >= self._witness.least_end(route)
 
     def _is_outdated(self) -> bool:
         route, replies = self.replica.route, self._replies
@@ -170,6 +189,9 @@ class Candidate:
             replica.meta_requests.append(SwapRoute(replica.route, self._next))
         elif self.phase is Phase.PULL:
             replica.send(self._longest()[0], Pull(replica.route, self.log.last))
+            for node in self.peers:
+                if node not in self._replies | self._late:
+                    replica.send(node, Fence(replica.route))
         else:
             self._due = now.monotonic + timing.RESEND
             for node in self.peers:

@@ -30,7 +30,9 @@ class Leader:
         self.confirmed = NEVER
         """A quorum still followed this leader when it was sent the heartbeat of this round."""
         self.fenced_since: float | None = None
-        self._began = self._appended = self._reviewed = now.monotonic
+        self._began = self._appended = self._reviewed = self._committed = now.monotonic
+        self._in_the_way = False
+        """It commits nothing, while one follower syncs and the other is out of its reach. Those two may do better."""
         self._round = self._asked = self._handing_over = NEVER
         self._urgent = True
         self._hurried: Peer | None = None
@@ -155,7 +157,7 @@ class Leader:
                         entries,
                         snapshot,
                         urgent=urgent,
-                        stalled=self.stalled,
+                        stalled=self.stalled or self._in_the_way,
                         standbys=self.standbys,
                         clear_damage=peer.clear_damage(self.log),
                     ),
@@ -169,7 +171,12 @@ class Leader:
         self.stalled = now.monotonic - max(heard, self._began) > timing.STALL
         up = {node: peer for node, peer in self.peers.items() if now.monotonic - peer.heard <= timing.STALL}
         current = [peer for peer in up.values() if peer.synced >= self._recent_commit and not peer.marked]
+        if replica.commit > self._recent_commit:
+            self._committed = now.monotonic
         self._recent_commit = replica.commit
+        followers = [peer for node, peer in up.items() if node in replica.route.nodes]
+        one_syncs = len(followers) == 1 and followers[0].synced > replica.commit
+        self._in_the_way = one_syncs and now.monotonic - self._committed > timing.CAMPAIGN
         voters = {(voter.node, voter.incarnation) for voter in replica.route.voters}
         voting = {node: peer for node, peer in up.items() if (node, peer.incarnation) in voters}
         self._choose_standbys(voting)

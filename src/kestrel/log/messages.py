@@ -38,10 +38,15 @@ class Append(_Message, frozen=True):
     urgent: bool = False
     """Acknowledge without waiting for the sync."""
     stalled: bool = False
-    """The leader hears no quorum, so this is no reason to keep it."""
+    """The leader hears no quorum, or none that can commit, so this is no reason to keep it."""
     standbys: tuple[str, ...] = ()
     clear_damage: tuple[str, int] | None = None
     """This run of the receiver may clear its disk's mark of damage, once it holds the log up to this position."""
+
+    @property
+    def reach(self) -> int:
+        """The last position that it carries, or 0."""
+        return self.entries[-1].last if self.entries else self.snapshot.base if self.snapshot else 0
 
 
 class Ack(_Message, frozen=True):

@@ -174,7 +174,7 @@ class Replica:
             case PreVote() if self._finds_leader_silent(now) and not self._is_taking_over():
                 self.send(sender, Agree(self.route))
             case Fence():
-                self._yield_to_takeover(now)
+                self._yield_to_takeover(now, progress=not self.fenced)
                 self.send(sender, self.fence())
                 self.fill_hole_from(sender)
             case Pull():
@@ -248,8 +248,8 @@ class Replica:
     def _append(self, sender: str, message: Append, now: Now) -> None:
         log = self.log
         if message.sealing:
+            self._yield_to_takeover(now, progress=message.reach > log.last or not self.fenced)
             self.fence()
-            self._yield_to_takeover(now)
         elif not message.stalled:
             self._heard, self._standbys, self._leader_commit = now.monotonic, message.standbys, message.commit
             if self.candidate and self.candidate.phase is Phase.PRE_VOTE:
@@ -299,8 +299,13 @@ class Replica:
         """With a fast path, and not held up yet. A cold replica that overtook it would only have to hand over."""
         return self.warm and self.candidate is not None and self.candidate.phase is Phase.READ and not self.obstacle
 
-    def _yield_to_takeover(self, now: Now) -> None:
-        """Give another replica's takeover time to finish."""
+    def _yield_to_takeover(self, now: Now, progress: bool) -> None:
+        """Give another replica's takeover time to finish. One that only repeats itself may never, so it earns none.
+
+        Rivals can't harm each other: until the swap picks one, they only extend logs with the old term's entries.
+        """
+        if not progress:
+            return
         self._heard, self._leader_commit = now.monotonic, None
         if self.candidate and self.candidate.phase is Phase.PRE_VOTE:
             self.candidate = None
