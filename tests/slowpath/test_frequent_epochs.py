@@ -6,7 +6,7 @@ from functools import partial
 import pyarrow as pa
 import pytest
 
-from kestrel.archive.lists import file_of, read_list, write_list
+from kestrel.archive.lists import read_list, write_list
 from kestrel.counting import lists, reference
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import Router
@@ -16,6 +16,7 @@ from kestrel.fastpath.state import State
 from kestrel.settings import DAY_MINUTES, MINUTE_MS, Settings
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import visible
+from kestrel.timeline.lists import file_of
 from kestrel.timeline.records import Expire, Lists
 from tests.counting.test_as_logged import logged_addresses
 from tests.slowpath.world import MIDNIGHT, World, event

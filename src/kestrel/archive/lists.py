@@ -15,18 +15,13 @@ from kestrel.counting.epoch import StoredList
 from kestrel.counting.lists import BUCKETS, KEY_BITS, SUBSTRINGS, Inside, buckets_of, keys_inside, substring_keys
 from kestrel.counting.text import Text, hash_keys
 from kestrel.storage.store import FileStore
-from kestrel.timeline.files import FileRef
+from kestrel.timeline.lists import file_of
 
 if TYPE_CHECKING:
     import pyarrow.parquet as pq
 
 UNDIVIDED_VALUES = 10_000
 """A shorter list lies wholly in bucket 0."""
-
-
-def file_of(stored: StoredList) -> FileRef:
-    """Only the partition's timeline knows its holders."""
-    return FileRef(stored.name, "list", stored.size, stored.checksum, stored.values, 0, 0)
 
 
 def digest_of(values: pa.Array) -> bytes:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -17,17 +18,18 @@ from kestrel.counting.lists import without_lists
 from kestrel.epochs import lists, orders
 from kestrel.epochs.describing import all_orders, describe
 from kestrel.epochs.editing import Edited
+from kestrel.epochs.holding import require_lists
 from kestrel.epochs.host import Host
 from kestrel.epochs.ordering import NewEpoch, draft, in_force_among, rules_since
 from kestrel.epochs.orders import Order
-from kestrel.epochs.progress import AskBeginnings, AskTime
+from kestrel.epochs.progress import AskBeginnings, AskListlessSince, AskTime
 from kestrel.epochs.undo import Beginnings
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.meta.store import ABSENT
 from kestrel.partition.screen import check_epoch
 from kestrel.settings import MINUTE_MS
-from kestrel.slowpath.loss_api import require_archives
+from kestrel.slowpath.loss_api import ASK_S, require_archives
 
 ATTEMPTS = 50
 
@@ -44,6 +46,7 @@ async def create(node: Host, request: Request) -> Response:
         order = await _draft(node, edited, earlier)
         if fresh:
             await lists.distribute(node, edited.written)
+        await require_lists(node, order, earlier, edited.written)
         order = replace(order, by=by, activated_by=by if order.activated else None)
         if await orders.store(node.view, order, ABSENT, turn):
             left = {"not_removed": edited.not_removed} if edited.not_removed.total else {}
@@ -119,6 +122,9 @@ async def _require_in_reach(node: Host, start: int) -> None:
         return ""
 
     if objection(times.now_ms()) and (cause := objection(await node.leaders.call(0, AskTime(0), int))):
+        with contextlib.suppress(Unavailable):
+            if min(await node.leaders.each(AskListlessSince, int, ASK_S)) <= start < times.now_ms() // MINUTE_MS:
+                return
         raise Invalid(cause)
 
 

@@ -58,16 +58,18 @@ async def describe(node: Host, some: Sequence[Order], authors: bool = False) -> 
 async def describe_each(node: Host, some: Sequence[Order], authors: bool) -> AsyncIterator[dict[str, Any]]:
     silent: dict[int, Progress] = {}
 
-    async def ask(partition: int, asked: list[tuple[int, bool]]) -> list[Progress]:
+    async def ask(partition: int, asked: list[tuple[int, bool, bool]]) -> list[Progress]:
         try:
             if partition not in silent:
                 return await node.leaders.call(partition, AskProgress(partition, asked), list[Progress], ASK_TIMEOUT_S)
         except Unavailable as error:
-            silent[partition] = Progress(waiting=str(error))
+            silent[partition] = Progress(waiting=str(error), answered=False)
         return [silent[partition]] * len(asked)
 
     async for many in in_slices(some, ASKED_AT_ONCE):
-        asked = [(order.epoch.number, order.replay_from is not None) for order in many if not order.cancelled]
+        asked = [
+            (each.epoch.number, each.replay_from is not None, each.activated) for each in many if not each.cancelled
+        ]
         partitions = range(node.view.settings.partitions) if asked else ()
         parts = zip(*await asyncio.gather(*(ask(partition, asked) for partition in partitions)), strict=True)
         async for few in in_slices(many, orders.AT_ONCE):
@@ -88,6 +90,8 @@ async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) 
             order = await _record_finish(view, order, done)
         except KestrelError as error:
             waiting = str(error)
+    elif order.finished_events is not None and any(part.answered and not part.finished for part in parts):
+        order = replace(order, finished_events=None)  # A partition has gone back, as after `trust-disks`.
     if order.finished_events is not None:
         done = total = order.finished_events
     start, until = _reach(order, parts)
@@ -122,7 +126,7 @@ def _list_sizes(epoch: Epoch) -> dict[str, int]:
 
 def _state(order: Order, parts: Sequence[Progress], failing: bool) -> str:
     if order.ended:
-        return "cancelled" if order.cancelled else "active"
+        return "cancelled" if order.cancelled or order.abandoned else "active"
     if order.paused or failing:
         return "paused" if order.paused else "failed"
     staged = order.replay_from is None or all(part.staged for part in parts)

@@ -23,6 +23,7 @@ from kestrel.epochs.spellings import canonical, covered
 from kestrel.errors import Invalid
 from kestrel.http.messages import decode_json
 from kestrel.storage.store import FileStore
+from kestrel.timeline.lists import file_of
 
 INLINE_BYTES = 2 * limits.KIB
 """A longer list is a file. Every node holds every order, and every checkpoint the epochs in retention."""
@@ -151,10 +152,14 @@ class _Editor:
             raise Invalid(f"{self.rule} would have {len(values):,} values; the limit is {limits.RULE_VALUES:,}")
         return values
 
+    def _has(self, old: BlockList) -> bool:
+        """A list that is given whole is written again if its file may be lost."""
+        return old.stored is not None and self._store.has(file_of(old.stored))
+
     def _keep(self, old: BlockList, values: pa.Array) -> BlockList:
         if values.nbytes <= INLINE_BYTES:
             new = BlockList(tuple(values.to_pylist()))
-        elif (digest := digest_of(values)) == (old.stored and old.stored.digest):
+        elif (digest := digest_of(values)) == (old.stored and old.stored.digest) and self._has(old):
             new = old
         else:
             if digest not in self.written:

@@ -14,7 +14,7 @@ from kestrel import limits, times
 from kestrel.archive.scan import END_OF_LOG
 from kestrel.cluster.issued import author_of, sees_authors
 from kestrel.counting.epoch import Exemption
-from kestrel.epochs import lists, notices, orders, previews, progress
+from kestrel.epochs import holding, lists, notices, orders, previews, progress
 from kestrel.epochs.creating import create
 from kestrel.epochs.describing import all_orders, describe, describe_each, find_order
 from kestrel.epochs.host import Host
@@ -34,7 +34,7 @@ PIECE_BYTES = 128 * limits.KIB
 
 
 def install(node: Host) -> None:
-    for module in progress, lists, notices, previews:
+    for module in progress, lists, holding, notices, previews:
         module.install(node)
     if node.api is None:
         return
@@ -100,7 +100,9 @@ async def _exemptions(node: Host, request: Request) -> Download:
 async def _change(node: Host, change: Callable[[Order], Order], request: Request) -> Response:
     while True:
         order, revision = await find_order(node.view, request.params["epoch"])
-        changed, key = change(order), orders.key_of(order.epoch.number)
+        lost = await _lost_list(node, order) if change is _cancel else ""
+        changed = replace(order, abandoned=True, problem=lost, format=4) if lost else change(order)
+        key = orders.key_of(order.epoch.number)
         if changed == order or await node.view.write(key, msgspec.json.encode(changed), revision):
             return json_response(await _described(node, request, changed))
 
@@ -112,12 +114,27 @@ async def _activate(node: Host, request: Request) -> Response:
         _, turn = await node.view.read(orders.TURN)
         order, revision = await find_order(node.view, request.params["epoch"])
         if not order.activated:
-            order = replace(activate(order, await all_orders(node.view), history_only), activated_by=by)
+            everything = await all_orders(node.view)
+            order = replace(activate(order, everything, history_only), activated_by=by)
+            await holding.require_lists(node, order, everything)
             if order.replay_from is not None:
                 await require_archives(node.leaders, order.replay_from)
             if not await orders.store(node.view, order, revision, turn):
                 continue
         return json_response(await _described(node, request, order))
+
+
+async def _lost_list(node: Host, order: Order) -> str:
+    """Why an activated replay can never finish, if that is for lack of a list."""
+    if not order.activated or order.abandoned or order.replay_from is None:
+        return ""
+    if (await describe(node, [order]))[0]["state"] == "active":
+        return ""
+    try:
+        await holding.require_lists(node, order, await all_orders(node.view))
+    except Conflict:
+        return "its replay was cancelled, since one of its block lists had expired or was lost"
+    return ""
 
 
 def _pause(order: Order) -> Order:
@@ -131,6 +148,8 @@ def _resume(order: Order) -> Order:
 
 
 def _cancel(order: Order) -> Order:
+    if order.abandoned:
+        return order
     if order.activated:
         raise Conflict(f"epoch {order.epoch.number} is activated and only rolls forward; undo it with a further epoch")
     return orders.cancelled(order)

@@ -13,6 +13,7 @@ from kestrel.changes.emptied import list_emptied
 from kestrel.counting.definition import COUNT_NAMES
 from kestrel.counting.epoch import Epoch
 from kestrel.epochs import orders, staging
+from kestrel.epochs.holding import hold
 from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
 from kestrel.epochs.restating import restate
@@ -21,6 +22,7 @@ from kestrel.partition.partition import RECOUNTING, Partition
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.replay import screen_range
 from kestrel.timeline.epochs import Replay
+from kestrel.timeline.lists import lists_of
 from kestrel.timeline.records import BeginEpoch, Cancel, Enforce, Prepare, Screened, Switch
 
 ENFORCING = "putting rules in force"
@@ -33,12 +35,13 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
     if pending is None or partition.trouble.keys() & {RECOUNTING, ENFORCING}:
         order = orders.in_force_after(node.view, (pending.epoch if pending else timeline.in_force).number)
         if order is not None:
-            return await partition.propose(Prepare((await _opening(node, partition, order)).epoch))
+            return await partition.propose(Prepare((await _opening(node, partition, order)).epoch, needs_lists=True))
     if pending is None:
         return False
     number = pending.epoch.number
     if not state.able_to_recount:
         raise staging.lacking(node, pending.epoch)
+    await _hold_lists(node, partition, pending.epoch)
     if not pending.screened:
         return await _screen(node, partition, pending.epoch)
     if not (state.fold and state.recount and state.recount.ready):
@@ -47,7 +50,7 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
     if (order := orders.known(node.view, number)) and order.notice:
         tables = state.fold.table(timeline.closed_until), state.recount.counter.table(timeline.closed_until)
         changed = await asyncio.to_thread(_differing, *tables)
-    return await partition.propose(Enforce(number, changed))
+    return await partition.propose(Enforce(number, changed, needs_lists=True))
 
 
 async def _opening(node: Host, partition: Partition, order: Order) -> BeginEpoch:
@@ -55,7 +58,13 @@ async def _opening(node: Host, partition: Partition, order: Order) -> BeginEpoch
     async for some in in_slices(order.past[partition.number].sources if order.past else (), orders.AT_ONCE):
         for source in some:
             orders.known(node.view, source[1])
-    return orders.opening(node.view, order, partition.number)
+    opening = orders.opening(node.view, order, partition.number)
+    await _hold_lists(node, partition, opening.epoch)
+    return opening
+
+
+async def _hold_lists(node: Host, partition: Partition, epoch: Epoch) -> None:
+    await hold(node, partition, epoch.number, lists_of([epoch]).values())
 
 
 async def _screen(node: Host, partition: Partition, epoch: Epoch) -> bool:
@@ -89,7 +98,7 @@ class ReplayFollower:
         if replay := partition.timeline.replay:
             return await _advance(node, partition, replay)
         for order in orders.after(node.view, max(self._passed, partition.timeline.last_replay)):
-            if order.replay_from is not None:
+            if order.replay_from is not None and not order.abandoned:
                 return await partition.propose(await _opening(node, partition, order))
             self._passed = order.epoch.number
             if self._passed % orders.AT_ONCE == 0:
@@ -102,10 +111,12 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
     order = orders.known(node.view, number)
     if order is None:
         return False
-    if order.cancelled or order.replay_from is None:  # Release 0.1.0 began a replay for every epoch.
-        return await partition.propose(Cancel(number))
+    # Release 0.1.0 began a replay for every epoch.
+    if order.cancelled or order.abandoned or order.replay_from is None:
+        return await partition.propose(Cancel(number, order.abandoned))
     if order.paused or not replay.gaps():
         return False
+    await _hold_lists(node, partition, replay.epoch)
     if not replay.rounds:
         await staging.first_round(node, partition, replay)
         return True
@@ -123,4 +134,4 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
     listed = await list_emptied(node, partition, replay, "audit")
     async with staging.caught_up(node, partition, replay):
         await list_emptied(node, partition, replay, "step", since=listed)
-        return await partition.propose(Switch(number, changed, restated))
+        return await partition.propose(Switch(number, changed, restated, needs_lists=True))

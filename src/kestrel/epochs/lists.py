@@ -13,7 +13,6 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.archive.lists import file_of
 from kestrel.counting.epoch import Epoch, StoredList
 from kestrel.epochs.editing import INLINE_BYTES, Edited, edit, render_rules
 from kestrel.epochs.host import Host
@@ -23,6 +22,7 @@ from kestrel.files.slices import in_slices
 from kestrel.storage import disk
 from kestrel.storage.store import FileStore, with_files
 from kestrel.timeline.files import FileRef
+from kestrel.timeline.lists import file_of
 from kestrel.timeline.records import Lists
 
 T = TypeVar("T")

@@ -190,8 +190,13 @@ def _undoing(order: Order, number: int, earlier: Sequence[Order], history: Seque
     return replace(order, epoch=epoch, replay_from=min(p.start for p in past), undo=number, past=tuple(past))
 
 
+def rule_sets(order: Order, earlier: Sequence[Order]) -> dict[Source, Epoch]:
+    """Those that an undo or an edit gives to past minutes."""
+    return _resolved(order.past, [*earlier, order])
+
+
 def _check_size(order: Order, earlier: Sequence[Order]) -> None:
-    resolved = _resolved(order.past, [*earlier, order])
+    resolved = rule_sets(order, earlier)
     sizes = {source: len(msgspec.msgpack.encode(epoch.rules)) for source, epoch in resolved.items()}
     logged = max((sum(sizes[piece[1:]] for piece in each.sources) for each in order.past), default=0)
     stored = len(msgspec.json.encode(order))

@@ -55,8 +55,8 @@ class Order(Struct, frozen=True, gc=False):
     cancelled: bool = False
     finished_events: int | None = None
     """Set once every partition is known to have switched."""
-    format: Literal[1, 2, 3] = 1
-    """2 adds `past`, and 3 adds `edit` and `based_on`. An older reader must not pass over any of them."""
+    format: Literal[1, 2, 3, 4] = 1
+    """2 adds `past`, 3 `edit` and `based_on`, and 4 `abandoned`. An older reader must not pass over any of them."""
     notice: str = ""
     undo: int | None = None
     past: tuple[Past, ...] = ()
@@ -72,10 +72,12 @@ class Order(Struct, frozen=True, gc=False):
     """The epoch in force when it was ordered. Releases before 0.3.0 recorded neither this nor the authors."""
     by: Author | None = None
     activated_by: Author | None = None
+    abandoned: bool = False
+    """It was activated, but lost a list, and an operator has cancelled what was left of its replay."""
 
     @property
     def ended(self) -> bool:
-        return self.cancelled or self.finished_events is not None
+        return self.cancelled or self.abandoned or self.finished_events is not None
 
     @property
     def names_files(self) -> bool:
@@ -176,10 +178,10 @@ def opening(view: ClusterView, order: Order, partition: int) -> BeginEpoch:
 
     epoch = order.epoch.in_partition(partition)
     if not order.past:
-        return BeginEpoch(epoch, order.replay_from)
+        return BeginEpoch(epoch, order.replay_from, needs_lists=True)
     earlier = []
     for each in order.past[partition].sources[:-1]:
         source = resolve(each[1:], order_of)
         piece = Epoch(epoch.number, source.rules, source.definition, lists=source.lists)
         earlier.append((each[0], piece.in_partition(partition)))
-    return BeginEpoch(replace(epoch, earlier=tuple(earlier)), order.past[partition].start)
+    return BeginEpoch(replace(epoch, earlier=tuple(earlier)), order.past[partition].start, needs_lists=True)

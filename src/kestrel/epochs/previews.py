@@ -127,7 +127,7 @@ async def _try_rules(
         timeline = partition.timeline
         start = max(timeline.floor, timeline.time // MINUTE_MS - CURRENT_MINUTES)
         files = timeline.foldable(timeline.settings.dedup_start(start), END_OF_TIME)
-        schedule = between(timeline.schedule, start if replay_from is None else min(start, replay_from))
+        schedule = between(timeline.fold_schedule(), start if replay_from is None else min(start, replay_from))
         trial = Trial(timeline.settings, files, schedule, epoch, replay_from, start)
         return await read_files(node, partition, "audit", files, try_rules, trial)
 

@@ -18,7 +18,7 @@ from kestrel.epochs.undo import Beginnings
 from kestrel.files.slices import in_slices, summaries
 from kestrel.partition.partition import RECOUNTING, Partition
 from kestrel.serving.source import confirmed
-from kestrel.settings import MINUTE_MS
+from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.timeline.epochs import Replay
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
@@ -28,8 +28,8 @@ from kestrel.troubles import DutyState
 
 class AskProgress(Struct):
     partition: int
-    epochs: list[tuple[int, bool]]
-    """Each one's number, and whether it replays."""
+    epochs: list[tuple[int, bool, bool]]
+    """Each one's number, whether it replays, and whether it is activated."""
 
 
 class Progress(Struct, array_like=True, gc=False):
@@ -41,6 +41,7 @@ class Progress(Struct, array_like=True, gc=False):
     """The log time at which the last window of the old epoch closes."""
     waiting: str = ""
     failure: str = ""
+    answered: bool = True
     start: int | None = None
     """The first minute that it has governed."""
     until: int | None = None
@@ -48,6 +49,10 @@ class Progress(Struct, array_like=True, gc=False):
 
 
 class AskTime(Struct):
+    partition: int
+
+
+class AskListlessSince(Struct):
     partition: int
 
 
@@ -69,6 +74,7 @@ def install(node: Host) -> None:
     node.network.handle(AskTime, partial(_time, node))
     node.network.handle(AskExemptions, partial(_exemptions, node))
     node.network.handle(AskProgress, partial(_progress, node))
+    node.network.handle(AskListlessSince, partial(_listless_since, node))
     node.network.handle(AskFiles, partial(_files, node))
 
 
@@ -79,18 +85,22 @@ async def _progress(node: Host, request: AskProgress) -> list[Progress]:
     began, found = partition.timeline.beginnings(), []
     numbers = sorted(began)
     earliest = [*accumulate((began[number] for number in reversed(numbers)), min)][::-1]
-    for number, replays in request.epochs:
-        found.append(progress := _progress_of(partition, number, replays))
+    for number, replays, activated in request.epochs:
+        found.append(progress := _progress_of(partition, number, replays, activated))
         progress.start = began.get(number)
         progress.until = earliest[newer] if (newer := bisect_right(numbers, number)) < len(numbers) else None
     return found
 
 
-def _progress_of(partition: Partition, number: int, replays: bool) -> Progress:
+def _progress_of(partition: Partition, number: int, replays: bool, activated: bool) -> Progress:
     timeline, replay = partition.timeline, partition.timeline.replay
     progress = Progress(staged=not replays or number <= timeline.last_replay)
     progress.finished = timeline.has_finished(number, replays)
     duties = [ENFORCING, RECOUNTING] if timeline.pending and timeline.pending.epoch.number == number else []
+    if activated and not duties and number > timeline.in_force.number:
+        duties = [ENFORCING]
+    if replays and number > timeline.last_replay:
+        duties.insert(0, DUTY)
     if replays and replay and replay.epoch.number == number:
         duties.insert(0, DUTY)
         progress.staged = bool(replay.rounds) or not replay.gaps()
@@ -150,6 +160,12 @@ def _describe_file(file: FileRef) -> dict[str, object]:
 
 async def _time(node: Host, request: AskTime) -> int:
     return (await confirmed(node, request.partition)).timeline.time
+
+
+async def _listless_since(node: Host, request: AskListlessSince) -> int:
+    """The first minute that is owed counts for lack of a list. Retention waits there, and only a replay may free it."""
+    absent = node.leading(request.partition).timeline.absent.values()
+    return min((each.start for each in absent if each.file.kind == "list" and each.owes_counts), default=END_OF_TIME)
 
 
 async def _beginnings(node: Host, request: AskBeginnings) -> Beginnings:

@@ -23,7 +23,7 @@ from kestrel.fastpath.state import Recount
 from kestrel.log.entry import Entry
 from kestrel.partition.partition import RECOUNTING, Partition
 from kestrel.slowpath.subtotals import archived_keys, subtotal_archive, subtotal_tail
-from kestrel.storage.store import with_files
+from kestrel.storage.store import Unfetchable, with_files
 from kestrel.timeline.timeline import Timeline
 from kestrel.troubles import RETRY_S
 
@@ -37,7 +37,12 @@ async def recount(node: Host, partition: Partition, number: int) -> None:
     """Ends once the counts under that epoch are ready. The partition cancels it if they are no longer wanted."""
     while True:
         with partition.trouble.attempt(RECOUNTING):
-            await _recount(node, partition, number)
+            try:
+                await _recount(node, partition, number)
+            except Unfetchable:
+                if not partition.fold:  # It can't serve until this ends. A rebuild can go on without the file.
+                    partition.state.fold = None
+                raise
             partition.node.replication.wake(partition)
             return
         partition.state.recount = None

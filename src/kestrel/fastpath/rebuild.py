@@ -25,7 +25,8 @@ class Rebuild:
         timeline = state.timeline
         self._state = state
         self._position, self._exact_until = timeline.archived, timeline.exact_until
-        self._schedule = between(timeline.schedule, timeline.exact_until)
+        self._schedule = between(timeline.fold_schedule(), timeline.exact_until)
+        self._refolded = timeline.refolded
         self.runs = list(timeline.runs)
         self.at_leisure = self.abandoned = False
         """The second ends `from_archive` soon, with a fold that is of no use. Its thread can't be cancelled."""
@@ -75,4 +76,5 @@ class Rebuild:
                 await rest(events)
         fold.ids.settings = state.timeline.settings
         fold.forget(state.timeline.exact_until)
-        state.fold = fold
+        if state.timeline.refolded == self._refolded:
+            state.fold = fold

@@ -20,7 +20,19 @@ from kestrel.counting.schedule import between
 from kestrel.fastpath.feed import ChangeFeed
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.settings import MINUTE_MS, Settings
-from kestrel.timeline.records import Book, Cutover, Enforce, Exempt, Placed, Record, Restore, Rewrite, Sealed, Staged
+from kestrel.timeline.records import (
+    Book,
+    Cutover,
+    Enforce,
+    Exempt,
+    Exported,
+    Placed,
+    Record,
+    Restore,
+    Rewrite,
+    Sealed,
+    Staged,
+)
 from kestrel.timeline.timeline import Timeline
 
 STEP_BYTES = 96 << 20
@@ -117,6 +129,7 @@ class State:
         """The same for the unfinished replay, on which live counting does not depend."""
         self.able_to_recount = True
         """The same for the pending epoch."""
+        self.dropped_lists: list[str] = []
         self._review_epochs()
         self._marks = [Mark(self.timeline.archived, self.timeline.archived_time, 0, 0)]
         self._late: list[tuple[int, int]] = []
@@ -246,7 +259,7 @@ class State:
                 self._fold.forget(record.exact_until)
             if not agreed:
                 self.feed.disputed = timeline.position
-        elif record and not isinstance(record, Book | Exempt | Placed | Rewrite | Sealed | Staged):
+        elif record and not isinstance(record, Book | Exempt | Exported | Placed | Rewrite | Sealed | Staged):
             if isinstance(record, Restore):
                 self.fold, self._late = None, []
                 self._marks = [Mark(timeline.archived, timeline.archived_time, 0, 0)]
@@ -254,7 +267,7 @@ class State:
                 self._outdated_from = self.recount_start()
                 self._take_recount()
             self._review_epochs()
-            if not self.able:
+            if not self.able or timeline.refolded == timeline.position:
                 self.fold = None
             if self.recount and self.recount.epoch != self.recount_due():
                 self.recount = None
@@ -295,7 +308,7 @@ class State:
         timeline = self.timeline
         if timeline.pending and self._outdated_from is None:
             return [(0, _NO_RULES), (timeline.closed_until, timeline.pending.epoch)]
-        return timeline.schedule
+        return timeline.fold_schedule()
 
     def verdicts(self) -> dict[int, NDArray[np.uint8]]:
         """The flags of each unarchived entry of events, by its position."""
@@ -329,7 +342,7 @@ class State:
             columns, lookup = prepared.columns, prepared.lookup
         else:
             columns, lookup = _columns(entries), None
-        closed_until, schedule = timeline.closed_at(entries[0]), timeline.schedule
+        closed_until, schedule = timeline.closed_at(entries[0]), timeline.fold_schedule(timeline.exact_until)
         fold.ids.settings = timeline.settings
         if (outdated := self._outdated_from) is not None:
             # The new rules may not be compiled yet, and these counts will be replaced anyway.
@@ -393,6 +406,7 @@ class State:
 
     def _review_epochs(self) -> None:
         timeline = self.timeline
+        self.dropped_lists = list(timeline.dropped_lists())
         self.able = supports_all(epoch for _, epoch in timeline.schedule)
         self.able_to_recount = timeline.pending is None or supports_all([timeline.pending.epoch])
         # Once its custom rules count as screened, a leader that can't go on screening them must write nothing.

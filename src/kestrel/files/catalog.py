@@ -75,6 +75,8 @@ class Catalog:
                 self._update(files, (*record.removed, *(ref.name for ref in record.files)))
             case records.Staged() | records.Lists() | records.Receive() | records.Book():
                 self._update(files, (ref.name for ref in record.files))
+            case records.Missing():
+                self._update(files, (ref.name for ref in record.lists))
             case records.Rewrite():
                 self._update(files, (*record.removed, *(ref.name for ref in record.added)))
             case records.Placed():

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from kestrel import limits
 from kestrel.cluster.reports import Offload, Shortfall
 from kestrel.errors import KestrelError, NotLeader, Overloaded, Unavailable
+from kestrel.files.borrowing import Borrowing
 from kestrel.files.enrolment import Enrol
 from kestrel.files.garbage import AskNeed, Collector, Verdicts
 from kestrel.files.holdings import Holdings
@@ -59,6 +60,7 @@ class Files:
         self.holdings = Holdings(node, self._copies, self.transfers)
         self.collector = Collector(node, self._copies, self.transfers)
         self.uploads = Uploads(node.network, self._copies, self.transfers, self.holdings)
+        self._borrowing = Borrowing(node, self._copies, self.transfers)
         self._storing: set[asyncio.Task[set[str]]] = set()
         self._unanswered: Counter[str] = Counter()
         self._late: set[str] = set()
@@ -89,7 +91,7 @@ class Files:
         absent = await self._copies.run(lambda: [ref for ref in wanted if not self.store.has(ref)])
         # The file replicator may have moved a file since the caller's copy of the timeline.
         located = [self.holdings.ref(ref.name) or await self._located(ref) for ref in absent]
-        downloads = (self.transfers.download(ref, Urgency.NOW) for ref in located)
+        downloads = map(self._download, located)
         outcomes = await asyncio.gather(*downloads, return_exceptions=True)
         failures = {ref.name: outcome for ref, outcome in zip(absent, outcomes, strict=True) if outcome is not None}
         for failure in failures.values():
@@ -112,16 +114,23 @@ class Files:
         ref = self.holdings.ref(error.name) or (partition.timeline.files.get(error.name) if partition else None)
         with contextlib.suppress(Unfetchable):
             if ref:
-                return await self.transfers.download(ref, Urgency.NOW)
+                return await self._download(ref)
         raise error
+
+    async def _download(self, ref: FileRef) -> None:
+        try:
+            await self.transfers.download(ref, Urgency.NOW)
+        except Unfetchable:
+            if not (ref.kind == "list" and await self._borrowing.borrow(ref)):
+                raise
 
     async def _located(self, ref: FileRef) -> FileRef:
         """An epoch names its lists without their holders."""
         if ref.kind != "list" or ref.holders:
             return ref
         number = partition_of_file(ref.name)
-        if (partition := self._node.partitions.get(number)) and ref.name in partition.timeline.files:
-            return partition.timeline.files[ref.name]
+        if partition := self._node.partitions.get(number):
+            return partition.timeline.files.get(ref.name, ref)
         verdicts = await self._node.leaders.call(number, AskNeed(number, "", [ref.name]), Verdicts)
         return next(iter(verdicts.surplus), ref)
 

@@ -17,9 +17,9 @@ from kestrel.counting.ids import DamagedRun
 from kestrel.errors import Damaged, KestrelError, Unreadable
 from kestrel.fastpath.rebuild import Rebuild
 from kestrel.fastpath.runs import fetch_runs, keep_up
-from kestrel.slowpath.lost_files import PATIENCE_TRIES, unfetchable
+from kestrel.slowpath.lost_files import PATIENCE_TRIES, missing, unfetchable
 from kestrel.storage.store import Unfetchable, with_files
-from kestrel.timeline.records import Missing, encode_record
+from kestrel.timeline.records import encode_record
 from kestrel.times import until_tick
 
 if TYPE_CHECKING:
@@ -146,5 +146,6 @@ async def _go_on_without(node: Node, partition: Partition, names: tuple[str, ...
     with contextlib.suppress(KestrelError):
         lacking = await unfetchable(node.files.fetch, partition.timeline, names, PATIENCE_TRIES)
         if lacking and (leader := partition.replica.leader) and leader.accepting(now := node.now()):
-            leader.append(now, leader.stamp(now), encode_record(Missing(lacking, folding=True)))
+            record = missing(partition.timeline, lacking, partition.replica.route.nodes, folding=True)
+            leader.append(now, leader.stamp(now), encode_record(record))
             node.replication.wake(partition)

@@ -15,7 +15,7 @@ from kestrel.partition.partition import Partition
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
 from kestrel.slowpath.compaction import compact, plan_compaction, worth_a_look
 from kestrel.slowpath.host import Host
-from kestrel.slowpath.lost_files import Backfiller, step_without
+from kestrel.slowpath.lost_files import Backfiller, missing, step_without
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import NeedsOlderFiles, Step, run_step, seal_ids
 from kestrel.storage.missing import Fetching
@@ -45,7 +45,7 @@ async def step(node: Host, partition: Partition, patience: Patience) -> bool:
             closed_until=timeline.exact_until,
             close_until=bounds.close_until,
             switched=timeline.switched,
-            schedule=list(timeline.schedule),
+            schedule=list(timeline.fold_schedule()),
             files=(),
             entries=partition.log.locate(bounds.after, bounds.through),
         ).with_files(timeline)
@@ -58,7 +58,7 @@ async def step(node: Host, partition: Partition, patience: Patience) -> bool:
             return await partition.propose(Missing(error.names))
         except Unfetchable as error:
             partition.trouble.note("slow path", error)
-            return await step_without(node.files.fetch, partition, error.names)
+            return await step_without(node.files.fetch, partition, error.names, partition.replica.route.nodes)
         files = await _spread(node, partition, cutover.files, Urgency.NOW)
         if published := await partition.propose(replace(cutover, files=files)):
             await _seal(node, partition, job)
@@ -69,7 +69,8 @@ async def _seal(node: Host, partition: Partition, job: Step) -> None:
     """If the step ended a generation of ids, publishes them as a run. One that fails is covered by the next."""
     timeline = partition.timeline
     (after, since), until = timeline.unsealed(), timeline.settings.generation(timeline.exact_until)
-    incomplete = any(each.hides(timeline.exact_until, END_OF_TIME) for each in timeline.absent.values())
+    absent = *job.absent, *timeline.absent.values()
+    incomplete = any(each.hides(timeline.exact_until, END_OF_TIME) for each in absent)
     if until > timeline.settings.generation(job.closed_until) and not incomplete and not partition.node.full:
         scope = (after, timeline.archived), range(since, until), timeline.exact_until, job.schedule
         if run := await node.workers.run("step", seal_ids, partition.number, *scope):
@@ -105,6 +106,9 @@ async def compact_once(node: Host, partition: Partition) -> bool:
 async def backfill(node: Host, partition: Partition) -> bool:
     spread = partial(_spread, node, partition, urgency=Urgency.REPAIR)
     backfiller = Backfiller(partition, node.files.fetch, partial(node.workers.run, "compact"), spread)
+    dropped, replicas = partition.state.dropped_lists, partition.replica.route.nodes
+    if dropped and await partition.propose(missing(partition.timeline, dropped, replicas)):
+        return True
     return await backfiller.work(node.files.lost(partition.number))
 
 

@@ -46,7 +46,9 @@ def install(
     network: Network, api: Api | None, leaders: Leaders, partitions: int, leading: Callable[[int], Led], fetch: Fetch
 ) -> None:
     async def give_up(request: GiveUp) -> Absence:
-        return await accept_loss(fetch, leading(request.partition), request.file)
+        absence = await accept_loss(fetch, partition := leading(request.partition), request.file)
+        now = partition.timeline.exact_until
+        return absence if absence.end else Absence(absence.file, now, now)
 
     async def first_absent(request: AskAbsent) -> str:
         timeline = leading(request.partition).timeline
@@ -61,7 +63,7 @@ def install(
             raise NotFound(f"{name[:200]!r} is no stored file; give its name as `kestrel status` does: PARTITION/FILE")
         absence = await leaders.call(int(match[1]), GiveUp(int(match[1]), name), Absence, TIMEOUT_S)
         minutes: dict[str, Any] = {"from": format_minute(absence.start), "to": format_minute(absence.end)}
-        return json_response({"file": name, **minutes, "counts_kept": absence.settled})
+        return json_response({"file": name, **minutes, "counts_kept": absence.settled or absence.start == absence.end})
 
     network.handle(GiveUp, give_up)
     network.handle(AskAbsent, first_absent)

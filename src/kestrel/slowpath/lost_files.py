@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import Any, Protocol
 
+from msgspec.structs import replace
+
 from kestrel.archive import index
 from kestrel.errors import Conflict, NotFound, Unavailable
 from kestrel.files.drafts import is_draft
@@ -20,6 +22,7 @@ from kestrel.times import format_minute
 PATIENCE_TRIES = 5
 """A second apart, so that a holder which is only restarting costs nothing."""
 DESCRIBED = 20
+_LOST_LIST = "put it back from a backup, or order the rules again in full with a replay of its minutes"
 
 Fetch = Callable[[Iterable[FileRef]], Awaitable[None]]
 
@@ -33,24 +36,37 @@ class Led(Protocol):
     async def propose(self, record: Record) -> bool: ...
 
 
+def _known(timeline: Timeline, names: Iterable[str]) -> list[FileRef]:
+    wanted = list(names)
+    dropped = timeline.dropped_lists() if any(name not in timeline.files for name in wanted) else {}
+    return [file for name in wanted if (file := timeline.files.get(name) or dropped.get(name))]
+
+
+def missing(timeline: Timeline, names: Iterable[str], replicas: Sequence[str] = (), folding: bool = False) -> Missing:
+    """The replicas are to hold any list that has no holders, so that they take up a copy that is put back."""
+    files = _known(timeline, names)
+    lists = tuple(replace(file, holders=file.holders or tuple(replicas)) for file in files if file.kind == "list")
+    return Missing(tuple(file.name for file in files if file.kind != "list"), folding, lists)
+
+
 async def unfetchable(fetch: Fetch, timeline: Timeline, names: Iterable[str], tries: int = 1) -> tuple[str, ...]:
     """Those of the timeline's files that no holder supplies in that many tries."""
     for attempt in range(tries):
         await asyncio.sleep(min(1, attempt))
         try:
-            await fetch([timeline.files[name] for name in names if name in timeline.files])
+            await fetch(_known(timeline, names))
             return ()
         except Unfetchable as error:
             names = error.names
     return tuple(names)
 
 
-async def step_without(fetch: Fetch, partition: Led, names: Sequence[str]) -> bool:
+async def step_without(fetch: Fetch, partition: Led, names: Sequence[str], replicas: Sequence[str]) -> bool:
     """A step failed for lack of these files. If they were known to be absent, it was its fold that needed them."""
     timeline = partition.timeline
     unknown = [name for name in names if name not in timeline.absent]
     lacking = await unfetchable(fetch, timeline, unknown or names, PATIENCE_TRIES)
-    return bool(lacking) and await partition.propose(Missing(lacking, folding=not unknown))
+    return bool(lacking) and await partition.propose(missing(timeline, lacking, replicas, folding=not unknown))
 
 
 async def accept_loss(fetch: Fetch, partition: Led, name: str) -> Absence:
@@ -67,8 +83,12 @@ async def accept_loss(fetch: Fetch, partition: Led, name: str) -> Absence:
         pass
     else:
         raise Conflict(f"{name} is not lost: a copy has just been read")
-    if can_rebuild(timeline, file) or file.kind not in ("archive", "block"):
-        raise Conflict(f"only an archive, or a block that can't be rebuilt, can be given up, and {name} is neither")
+    if file.kind == "list" and name in timeline.needed_lists():
+        raise Conflict(f"{name} is a block list that an epoch still needs; {_LOST_LIST}")
+    if can_rebuild(timeline, file) or file.kind not in ("archive", "block", "list"):
+        raise Conflict(
+            f"only an archive, a list, or a block that can't be rebuilt, can be given up, and {name} is none of those"
+        )
     if (end := Absence.of(file, timeline.settings).end) > timeline.exact_until:
         raise Conflict(f"{name} can be given up once the windows before {format_minute(end)} have closed")
     if file.kind == "block" and timeline.replay and timeline.replay.epoch.number == file.epoch:
@@ -98,7 +118,7 @@ class Backfiller:
         drafts = {file.name: file for file in files if is_draft(timeline, file)}
         new = [f.name for f in files if f.name not in timeline.absent and f.name not in drafts and f.kind != "incoming"]
         if new and (lacking := await unfetchable(self._fetch, timeline, new)):
-            return await self._partition.propose(Missing(lacking))
+            return await self._partition.propose(missing(timeline, lacking))
         if await self._track_copies():
             return True
         # A bucket that is down must not keep the others waiting.
@@ -115,7 +135,7 @@ class Backfiller:
         if back := tuple(name for name, found in watched.items() if not found and name not in lacking):
             return await self._partition.propose(Found(back))
         gone = tuple(name for name, found in watched.items() if found and name in lacking)
-        return bool(gone) and await self._partition.propose(Missing(gone))
+        return bool(gone) and await self._partition.propose(missing(timeline, gone))
 
     async def _count_again(self, draft: FileRef) -> bool:
         timeline, start = self._partition.timeline, max(draft.start, self._partition.timeline.floor)
@@ -148,7 +168,7 @@ class Backfiller:
                 scope = partition.number, timeline.settings, near, schedule, through, start, end
                 added += await self._run(count_the_rest, *scope)
         except Unfetchable as error:
-            return await partition.propose(Missing(error.names))
+            return await partition.propose(missing(timeline, error.names))
         record = Backfill(tuple(removed), await self._spread(added), tuple(names), tuple(ranges), through, switched)
         return await partition.propose(record)
 
@@ -161,6 +181,8 @@ def _needs_operator(timeline: Timeline, absence: Absence) -> bool:
 def advise(timeline: Timeline, absence: Absence) -> str:
     if absence.found:
         return "it is recounted once those windows have closed, and no other file of theirs is lacking"
+    if absence.file.kind == "list" and absence.end:
+        return _LOST_LIST
     if _needs_operator(timeline, absence):
         return (
             "bring back a node that holds it, or put it back from a backup; "
@@ -178,10 +200,12 @@ def describe_absences(timeline: Timeline) -> list[str]:
         if not each.settled:
             effects = ["late events there wait"] if each.held and not each.accepted else []
             if each.uncounted_from < each.end:
-                effects.append(
-                    f"its windows from {format_minute(each.uncounted_from)} on have no counts, "
-                    "and even with a copy back get none until they have all closed"
+                waits = (
+                    ""
+                    if each.file.kind == "list"
+                    else ", and even with a copy back get none until they have all closed"
                 )
+                effects.append(f"its windows from {format_minute(each.uncounted_from)} on have no counts{waits}")
             alarms.append("; ".join([str(each), *effects, advise(timeline, each)]))
     more = len(alarms) - DESCRIBED
     return alarms[:DESCRIBED] + ([f"{more:,} more files can't be read"] if more > 0 else [])

@@ -84,6 +84,10 @@ class Step(Struct, frozen=True):
     """It leaves old late records to the next step, and so needs nothing from the bucket."""
 
     @property
+    def rules(self) -> tuple[int, set[str]]:
+        return self.schedule[-1][1].number, self.schedule[-1][1].list_files()
+
+    @property
     def may_defer(self) -> bool:
         return not self.defers and (self.deferred is None or self.deferred.file.rows <= MOST_DEFERRED)
 
@@ -135,8 +139,8 @@ class _Rolling:
     closed_until: int
     after: int
     through: int
-    epoch: int
-    """The one in force when it last counted."""
+    rules: tuple[int, set[str]]
+    """The epoch in force when it last counted, and the lists that it had of those."""
     outdated_until: int = 0
     """Its counts of earlier minutes may be under an epoch that has been replaced since."""
     duplicate: bytearray = field(default_factory=bytearray)
@@ -157,8 +161,8 @@ def run_step(store: FileStore, step: Step) -> Cutover:
     # Taken out while it changes, so that a fold which fails halfway is never used again.
     state = _resume(store, step, _rolling.pop((store.root, step.partition), None))
     state.fold.ids.settings = step.settings
-    if state.epoch != (in_force := step.schedule[-1][1].number):
-        state.epoch, state.outdated_until = in_force, step.settings.first_unreached(step.through_time)
+    if state.rules != step.rules:
+        state.rules, state.outdated_until = step.rules, step.settings.first_unreached(step.through_time)
     waiting, state.waiting, key = state.waiting, {}, (step.through, bool(earlier))
     try:
         records, through, through_time = folded = waiting.get(key) or _fold_log(step, state, earlier)
@@ -284,12 +288,12 @@ def _resume(store: FileStore, step: Step, state: _Rolling | None) -> _Rolling:
     if state and state.through == step.after and state.closed_until <= step.closed_until:
         state.fold.forget(step.closed_until)
         adopt_runs(store, state.fold, step.runs)
-        return _Rolling(state.fold, step.closed_until, step.after, step.after, state.epoch, state.outdated_until)
+        return _Rolling(state.fold, step.closed_until, step.after, step.after, state.rules, state.outdated_until)
     if state and (state.after, state.closed_until) == (step.after, step.closed_until) and state.through <= step.through:
         return state
     fold = Fold(step.settings)
     restore_fold(store, fold, step.files, step.closed_until, step.schedule, step.runs)
-    return _Rolling(fold, step.closed_until, step.after, step.after, step.schedule[-1][1].number)
+    return _Rolling(fold, step.closed_until, step.after, step.after, step.rules)
 
 
 def _fold_log(step: Step, state: _Rolling, deferred: Sequence[Part]) -> _Folded:

@@ -75,6 +75,8 @@ class Absence(Struct, frozen=True):
             state = f"{self.file.name} is back but not yet recounted"
         else:
             state = f"no copy of {self.file.name} can be read"
+        if self.end == END_OF_TIME:
+            return f"{state}, which affects all minutes from {format_minute(self.start)} on"
         return f"{state}, which affects {format_minute(self.start)} to {format_minute(self.end)}" if self.end else state
 
 

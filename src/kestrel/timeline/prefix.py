@@ -1,11 +1,13 @@
 """What a prefix of the log has established, and the questions that this answers. `timeline.py` changes it."""
 
 from bisect import bisect_right
+from collections.abc import Iterable
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from kestrel.counting.epoch import Epoch, Exemption
+from kestrel.counting.epoch import Epoch, Exemption, Schedule
+from kestrel.counting.schedule import between
 from kestrel.errors import Expired, Unavailable
 from kestrel.log.entry import Entry
 from kestrel.settings import END_OF_TIME, Change, Settings
@@ -13,11 +15,13 @@ from kestrel.timeline import records
 from kestrel.timeline.absences import Absence, Range, joined
 from kestrel.timeline.epochs import Pending, Replay
 from kestrel.timeline.files import FileRef, RunRef
+from kestrel.timeline.lists import file_of, lists_of, without
 from kestrel.timeline.spans import Span
 from kestrel.timeline.table import FileTable
 
-FORMAT = 3
+FORMAT = 4
 """Each format only adds fields and kinds of file, so the earlier ones read as they are."""
+EXPORTS = 4096
 
 
 class Closing(Struct, frozen=True, array_like=True):
@@ -82,10 +86,14 @@ class Prefix(Struct):
     books: dict[str, Books] = {}
     lost: list[tuple[int, int]] = []
     """Ranges of positions (after, before) that clients may have heard of, but whose records this log doesn't have."""
+    exports: list[int] = []
+    """The marks of the latest backups of this log, oldest first."""
     restored: bool = False
     """This log has taken over a backup's timeline."""
     absent: dict[str, Absence] = {}
     """By name, the files of which no copy could be had."""
+    refolded: int = 0
+    """The position of the last record that made every fold of the open windows outdated, by bringing back a file."""
     deferred: Absence | None = None
     """The archive of old late records that a closing left unjudged, so as not to wait for the bucket."""
     began: dict[int, int] = {}
@@ -154,6 +162,25 @@ class Prefix(Struct):
     def unfoldable(self) -> set[str]:
         """The files that folds are built without."""
         return {name for name, each in self.absent.items() if each.uncounted_from < each.end}
+
+    def holds(self, names: Iterable[str]) -> bool:
+        """Whether these are among the files, and none is known to be unreadable."""
+        return all(name in self.files and (name not in self.absent or self.absent[name].found) for name in names)
+
+    def needed_lists(self) -> set[str]:
+        """The files that some minute is counted under, or is about to be."""
+        epochs = [epoch for _, epoch in between(self.schedule, self.kept)]
+        return set(lists_of([*epochs, *(each.epoch for each in (self.pending, self.replay) if each)]))
+
+    def dropped_lists(self) -> dict[str, FileRef]:
+        """Lists that the schedule names, and the files lack. Releases before 0.4.0 let such epochs take effect."""
+        named = lists_of(epoch for _, epoch in self.schedule)
+        return {name: file_of(each) for name, each in named.items() if name not in self.files}
+
+    def fold_schedule(self, start: int = 0) -> Schedule:
+        """From that minute on, but for the lists that folds lack. Their windows' counts are neither shown nor kept."""
+        lost = {name for name in self.unfoldable() if self.absent[name].file.kind == "list" and not self.holds([name])}
+        return without(between(self.schedule, start), lost) if lost else self.schedule
 
     def unsealed(self) -> tuple[int, int]:
         """The position after which the next run begins, and its first generation."""

@@ -49,6 +49,8 @@ class Sealed(_Record, frozen=True):
 class BeginEpoch(_Record, frozen=True):
     epoch: Epoch
     replay_from: int | None
+    needs_lists: bool = False
+    """It has no effect unless the timeline holds the epoch's lists. False in the logs of releases before 0.4.0."""
 
 
 class Staged(_Record, frozen=True):
@@ -82,6 +84,7 @@ class Prepare(_Record, frozen=True):
     """Fast paths begin to count the open windows under the epoch too, out of sight."""
 
     epoch: Epoch
+    needs_lists: bool = False
 
 
 class Screened(_Record, frozen=True):
@@ -97,6 +100,7 @@ class Enforce(_Record, frozen=True):
     epoch: int
     changed: tuple[str, ...] = ()
     """The advertisers whose counts it changes, if it has a notice for them."""
+    needs_lists: bool = False
 
 
 class Activate(_Record, frozen=True):
@@ -125,10 +129,13 @@ class Switch(_Record, frozen=True):
     changed: tuple[str, ...] = ()
     """The advertisers whose counts it changes, if it has a notice for them."""
     restated: Restatement | None = None
+    needs_lists: bool = False
 
 
 class Cancel(_Record, frozen=True):
     epoch: int
+    abandons: bool = False
+    """The replay is dropped even if its epoch has taken over the open windows."""
 
 
 class Rewrite(_Record, frozen=True):
@@ -148,6 +155,8 @@ class Missing(_Record, frozen=True):
     names: tuple[str, ...]
     folding: bool = False
     """A fold has to be built without them."""
+    lists: tuple[FileRef, ...] = ()
+    """Block lists, which the timeline may not have among its files. Releases before 0.4.0 put them in `names`."""
 
 
 class Found(_Record, frozen=True):
@@ -233,6 +242,12 @@ class Filed(Rewrite, frozen=True):
     """The position that it was computed at. None in the logs of earlier releases, which kept no uninvoiced counts."""
 
 
+class Exported(_Record, frozen=True):
+    """A backup was given this log's timeline. A log that holds the record also holds all that the backup does."""
+
+    mark: int
+
+
 class Receive(_Record, frozen=True):
     """Files of a backup, of kind "incoming": kept and repaired, but part of no answer until `Restore`."""
 
@@ -252,9 +267,8 @@ _EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Exempt | Stag
 _FileRecord = Rewrite | Emptied | Placed | Uploading | Uploaded | Deleted
 _LossRecord = Missing | Found | AcceptLoss | Backfill
 _RetentionRecord = Configure | Expire
-Record = (
-    Receive | Restore | Cutover | Sealed | _EpochRecord | _LossRecord | _FileRecord | _RetentionRecord | Book | Filed
-)
+_BackupRecord = Exported | Receive | Restore
+Record = _BackupRecord | Cutover | Sealed | _EpochRecord | _LossRecord | _FileRecord | _RetentionRecord | Book | Filed
 
 encode_record = msgspec.msgpack.Encoder().encode
 decode_record = msgspec.msgpack.Decoder(Record).decode

@@ -7,7 +7,7 @@ from msgspec.structs import asdict, replace
 
 from kestrel.counting.caught import added
 from kestrel.counting.epoch import Epoch, Exemption
-from kestrel.counting.schedule import between, replay_end
+from kestrel.counting.schedule import replay_end
 from kestrel.errors import Damaged
 from kestrel.limits import RESTATEMENTS
 from kestrel.log.entry import Entry, Snapshot
@@ -16,10 +16,13 @@ from kestrel.timeline import records
 from kestrel.timeline.absences import Absence, joined, keeping, outside
 from kestrel.timeline.epochs import Pending, Replay, during
 from kestrel.timeline.files import FileRef, RunRef
-from kestrel.timeline.prefix import FORMAT, Books, Closing, Prefix
+from kestrel.timeline.lists import absence_of, ended_at
+from kestrel.timeline.prefix import EXPORTS, FORMAT, Books, Closing, Prefix
 from kestrel.timeline.records import Record
 from kestrel.timeline.spans import RECENT_SPANS, Span, overwrite
 from kestrel.timeline.table import FileTable
+
+_Taking = records.Prepare | records.Enforce | records.BeginEpoch | records.Switch
 
 
 class Timeline(Prefix):
@@ -79,15 +82,15 @@ class Timeline(Prefix):
                 self._keep_lists(file.name for file in record.files)
                 return True
             case records.Prepare():
-                return self._prepare(record.epoch)
+                return self._may_take(record, record.epoch) and self._prepare(record.epoch)
             case records.Screened() | records.Enforce():
                 if self.pending is None or self.pending.epoch.number != record.epoch:
                     return False
                 if isinstance(record, records.Enforce):
-                    return self._enforce(self.pending, record)
+                    return self._may_take(record, self.pending.epoch) and self._enforce(self.pending, record)
                 return self.pending.screen((*self.exempt.get(record.epoch, ()), *record.exempt))
             case records.BeginEpoch():
-                return self._begin(record)
+                return self._may_take(record, record.epoch) and self._begin(record)
             case records.Exempt():
                 self.announced = record.exemptions
                 return True
@@ -95,7 +98,7 @@ class Timeline(Prefix):
                 return self._miss(record)
             case records.Found():
                 for name in self.absent.keys() & set(record.names):
-                    self.absent[name] = replace(self.absent[name], found=True)
+                    self._find(self.absent[name])
                 return True
             case records.AcceptLoss():
                 return self._accept_loss(record)
@@ -132,6 +135,9 @@ class Timeline(Prefix):
                 return self._expire(record)
             case records.Book():
                 return self._book(record)
+            case records.Exported():
+                self.exports = [*self.exports[1 - EXPORTS :], record.mark]
+                return True
             case records.Receive():
                 self._add(tuple(replace(file, kind="incoming") for file in record.files))
                 return True
@@ -145,9 +151,9 @@ class Timeline(Prefix):
             case records.Activate():
                 return self._activate(self.replay)
             case records.Switch():
-                return self._switch(self.replay, record)
+                return self._may_take(record, self.replay.epoch) and self._switch(self.replay, record)
             case records.Cancel():
-                return self._cancel(self.replay)
+                return self._cancel(self.replay, record.abandons)
 
     def _cut_over(self, record: records.Cutover) -> bool:
         if record.after != self.archived or record.switched != self.switched:
@@ -202,10 +208,43 @@ class Timeline(Prefix):
                 first = min(absence.uncounted_from, max(absence.start, self.exact_until))
                 absence = replace(absence, uncounted_from=first)
             self.absent[name] = replace(absence, found=False)
+        for file in record.lists:
+            self._miss_list(file, record.folding)
         if self.absent == before:
             return False
         self.switched = self.position
         return True
+
+    def _miss_list(self, file: FileRef, folding: bool) -> None:
+        absence = absence_of(file, self.schedule, self.floor)
+        if file.name not in self.files:
+            if file.name not in self.needed_lists():
+                return
+            self._add((file,))
+        if (known := self.absent.get(file.name)) and known.end:
+            start = min(known.start, absence.start) if absence.end else known.start
+            absence = replace(known, start=start, end=max(known.end, absence.end), found=False)
+        if folding and self.exact_until < absence.end:
+            absence = replace(absence, uncounted_from=min(absence.uncounted_from, max(absence.start, self.exact_until)))
+        self.absent[file.name] = absence
+
+    def _find(self, absence: Absence) -> None:
+        absence = replace(absence, found=True)
+        if absence.file.kind == "list" and absence.end:
+            if absence.hides(self.closed_until, END_OF_TIME):
+                self.refolded = self.position
+            absence = ended_at(absence, self.closed_until if absence.owes_counts else 0)
+            self.switched = self.position
+        self.absent[absence.file.name] = absence
+
+    def _may_take(self, record: _Taking, epoch: Epoch) -> bool:
+        return not record.needs_lists or self.holds(epoch.list_files())
+
+    def _end_lack_of_lists(self, start: int, end: int) -> None:
+        """The minutes [start, end) have been counted anew, under an epoch whose lists are held."""
+        for name, each in self.absent.items():
+            if each.file.kind == "list" and 0 < each.end <= end:
+                self.absent[name] = ended_at(each, start if start > self.floor else 0)
 
     def _accept_loss(self, record: records.AcceptLoss) -> bool:
         absence = self.absent.get(record.removed[0])
@@ -249,6 +288,7 @@ class Timeline(Prefix):
         self.began = dict.fromkeys(range(self.in_force.number + 1, number), start) | self.beginnings()
         self._keep_lists(self.in_force.list_files())
         self._govern(start, replace(pending.epoch, continues=self.epoch_of(start).layer))
+        self._end_lack_of_lists(start, END_OF_TIME)
         self.pending = None
         if pending.epoch.custom_rules():
             # What its replay exempted from here on was never part of the recount.
@@ -329,6 +369,7 @@ class Timeline(Prefix):
         self._keep_lists(replay.epoch.list_files())
         self._govern(start, replay.epoch)
         self.schedule = keeping(frozen, before, [*self.schedule, *(item for item in before if item[0] >= until)])
+        self._end_lack_of_lists(start, until)
         self._note_changed(number, record.changed)
         if record.restated and record.restated.counts:
             self.restated = dict([*self.restated.items(), (number, record.restated)][-RESTATEMENTS:])
@@ -339,12 +380,13 @@ class Timeline(Prefix):
         self._drop([file for file in replaced if not any(file.overlaps(*minutes) for minutes in frozen)])
         return True
 
-    def _cancel(self, replay: Replay) -> bool:
+    def _cancel(self, replay: Replay, abandons: bool) -> bool:
         number = replay.epoch.number
-        if replay.start < END_OF_TIME and any(epoch.number == number for _, epoch in self.schedule):
+        governs = any(epoch.number == number for _, epoch in self.schedule)
+        if replay.start < END_OF_TIME and governs and not abandons:
             return False
         self._drop_replay(replay)
-        if replay.start < END_OF_TIME:
+        if replay.start < END_OF_TIME and not governs:
             self.exempt.pop(number, None)
         return True
 
@@ -386,9 +428,7 @@ class Timeline(Prefix):
         # Records just below the floor still decide which ones above it are duplicates.
         old = self.table.ending_by(self.settings.dedup_start(floor))
         old = [file for file in old if file.kind != "block" or file.end <= self.kept]
-        epochs = [epoch for _, epoch in between(self.schedule, self.kept)]
-        epochs += [each.epoch for each in (self.pending, self.replay) if each]
-        named = set().union(*map(Epoch.list_files, epochs)) if any(file.kind == "list" for file in old) else ()
+        named = self.needed_lists() if any(file.kind == "list" for file in old) else ()
         self._drop([file for file in old if file.kind != "incoming" and file.name not in named])
         self.spans = [span for span in self.spans if span.end > floor]
         self.absent = {name: each for name, each in self.absent.items() if each.end > floor or name in self.files}
