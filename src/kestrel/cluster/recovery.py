@@ -47,6 +47,17 @@ class Disk(NamedTuple):
     cluster: str
     mirror: Mirror
     terms: dict[int, int]
+    routes: list[Route]
+    """Those under which its logs entered their terms."""
+
+    def versions(self) -> dict[str, Version]:
+        """A log's route stands in for a mirrored one of an earlier term."""
+        found, generation = versions_of(self.mirror.items.values(), self.mirror.generation), self.mirror.generation
+        for route in self.routes if found else ():
+            key = f"{ROUTES}{route.partition}"
+            if key not in found or codec.decode(found[key].value, Route, key).term < route.term:
+                found[key] = Version(generation, route.change, 0, codec.encode(route))
+        return found
 
 
 class _Overtaken(Exception):
@@ -58,7 +69,8 @@ def read_disk(folder: Path) -> Disk | None:
     if (owner := identity.read_folder(folder)) is None:
         return None
     with contextlib.closing(Wal(folder / "log", lambda: None)) as wal:
-        return Disk(owner.node, owner.cluster, Mirror.read(folder), _terms(wal))
+        routes = [route for partition in wal.partitions() if (route := wal.log(partition).head.route)]
+        return Disk(owner.node, owner.cluster, Mirror.read(folder), _terms(wal), routes)
 
 
 async def require_current(store: MetaStore, folder: Path) -> Mirror:
@@ -210,7 +222,7 @@ class Recovery:
         await self._write({_BEGUN: codec.wrap(b"")})
 
     def _own_versions(self) -> dict[str, Version]:
-        return newest(versions_of(disk.mirror.items.values(), disk.mirror.generation) for disk in self._disks)
+        return newest(disk.versions() for disk in self._disks)
 
     def _own_terms(self) -> dict[str, dict[int, int]]:
         return {disk.node: disk.terms for disk in self._disks}

@@ -11,6 +11,7 @@ from xxhash import xxh3_64_intdigest
 
 from kestrel.errors import Damaged
 from kestrel.log.entry import Entry, Snapshot
+from kestrel.log.route import Route
 
 MAGIC = b"KWAL"
 VERSION = 1
@@ -89,6 +90,8 @@ class Head(Struct):
     """The replica's runs that stopped cleanly."""
     remnant: tuple[tuple[int, int, int], ...] = ()
     """(first position, end, run) of the entries that were set aside. They are still part of this term's log."""
+    route: Route | None = None
+    """The one under which it entered the term. A node's copy of the metadata may be a moment behind."""
 
     @classmethod
     def blank(cls, damaged: bool = False, dropped: bool = False) -> "Head":

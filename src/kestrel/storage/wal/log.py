@@ -10,6 +10,7 @@ from pathlib import Path
 
 from kestrel.errors import Damaged, Unreadable
 from kestrel.log.entry import Entry, Snapshot
+from kestrel.log.route import Route
 from kestrel.storage import disk
 from kestrel.storage.wal.format import HEADER_BYTES, Head, Segment, Slot
 from kestrel.storage.wal.located import Extent, Located, read_located
@@ -103,10 +104,10 @@ class PartitionLog:
         self.head.last = slot.last
         self.unarchived_bytes += slot.size
 
-    def adopt(self, term: int, keep: int) -> None:
+    def adopt(self, term: int, keep: int, route: Route | None = None) -> None:
         self._cut(min(keep, self.last))
         self._drop_remnant()
-        self.head.term, self._synced = term, 0
+        self.head.term, self.head.route, self._synced = term, route, 0
         self.write_head()
 
     def read(self, position: int, max_bytes: int) -> list[Entry]:
