@@ -1,0 +1,35 @@
+"""One `client.reader` goes from exact back to provisional."""
+
+import contextlib
+import json
+
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from kestrel.client import AsyncClient
+from tests.known_bugs.expecting import known_bug, require
+
+
+def answer(version):
+    window = {"start": "2027-01-01T00:00:00Z", "kind": "exact" if version == 9 else "provisional", "version": version}
+    return {"cursor": version, "stale": False, "windows": [window | {"campaigns": {}}]}
+
+
+async def gateway(request):
+    """The window has turned exact since the stream's second message was sent."""
+    if request.path == "/v1/counts":
+        return web.json_response(answer(9))
+    messages = [answer(version) for version in [2, 3, 9] if version >= int(request.query.get("after", 0))]
+    return web.Response(text="".join(f"data: {json.dumps(each)}\n\n" for each in messages))
+
+
+@known_bug("buffered messages are not compared with the cursor")
+async def test_a_stream_gives_nothing_older_than_the_same_readers_poll():
+    async with RawTestServer(gateway) as server, AsyncClient(f"http://127.0.0.1:{server.port}", "t") as client:
+        reader = client.reader("a1")
+        async with contextlib.aclosing(reader.stream()) as stream:
+            await anext(stream)
+            assert (await reader.counts(0, 60_000))["windows"][0]["kind"] == "exact"
+            while not (windows := (await anext(stream))["windows"]):
+                pass
+    require(windows[0]["kind"] == "exact", f"after the exact window came {windows[0]}")

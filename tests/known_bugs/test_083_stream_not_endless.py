@@ -1,0 +1,39 @@
+"""The client's endless stream raises after a week."""
+
+import contextlib
+import json
+
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from kestrel.client import AsyncClient
+from kestrel.errors import Invalid
+from kestrel.times import format_time, now_ms, parse_time
+from tests.backup.story import DAY
+from tests.known_bugs.expecting import Broken, known_bug
+from tests.serving.reading import this_minute
+
+
+@known_bug("it reconnects with its first start")
+async def test_a_stream_that_began_over_a_week_ago_reconnects():
+    starts = []
+
+    async def gateway(request):
+        """The first connection was made while its start was in range."""
+        starts.append(parse_time(request.query.get("from", str(now_ms()))))
+        if len(starts) > 1 and starts[-1] < now_ms() - 7 * DAY:
+            return web.json_response({"detail": "a stream can hold 10,080 minutes at most"}, status=422)
+        now = format_time(this_minute())
+        message = {"cursor": len(starts), "stale": False, "as_of": now, "exact_until": now, "windows": []}
+        return web.Response(text=f"data: {json.dumps(message)}\n\n")
+
+    async with (
+        RawTestServer(gateway) as server,
+        AsyncClient(f"http://127.0.0.1:{server.port}", "t") as client,
+        contextlib.aclosing(client.reader("a1").stream(this_minute() - 8 * DAY)) as stream,
+    ):
+        try:
+            while (await anext(stream))["cursor"] < 2:
+                pass
+        except Invalid as error:
+            raise Broken(f"the stream raises {error!r}") from None
