@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from kestrel.errors import Invalid
+from kestrel.storage.descriptors import open_descriptor
 
 _JOINERS = "\u200c\u200d"
 
@@ -53,6 +54,10 @@ def whole_file(name: str | None) -> Iterator[BinaryIO]:
     """It appears only once it is complete. Without a name it is standard output."""
     if name is None:
         yield sys.stdout.buffer
+        return
+    if (inherited := open_descriptor(Path(name))) is not None:
+        with inherited:
+            yield inherited
         return
     path = Path(name).resolve()
     if path.exists() and not path.is_file():  # A pipe or a device must not be replaced.

@@ -1,9 +1,9 @@
 """Fetches a long range of counts for many advertisers: in order, in pages, and several requests at a time."""
 
 import asyncio
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 from kestrel.client import AsyncClient, Counts
 from kestrel.errors import Conflict
@@ -20,9 +20,12 @@ Survey = asyncio.Task[tuple[set[int], list[tuple[int, int]]]]
 
 
 class Pages:
-    """Each page is a snapshot of its own, so a replay's switch could fall between two of them.
+    """Each page is a snapshot of its own, so a replay's switch could fall between two of them, and partitions
+    switch by themselves. So no two answers may show the range from both sides of a switch.
 
-    A range of several pages is therefore surveyed before its first and after its last, and the epochs must be the same.
+    New rules could also reach its open windows. So a range of several pages is surveyed before its first and after its
+    last, and the epochs must be the same.
+
     If only minutes with events are wanted, the first survey is by hour, and spares the pages its empty hours.
     """
 
@@ -34,6 +37,8 @@ class Pages:
         self._spans = list(pairwise([start, *_cuts(start, end, step, zone), end]))
         self._trim = skip_empty and step == "minute" and end - start <= MINUTES_IN_PAGE * 60
         self._fetching: deque[Page] = deque()
+        self._epochs: defaultdict[int, set[int]] = defaultdict(set)
+        """Those that the answers have shown, by their `replayed_through`."""
 
     @property
     def for_each_advertiser(self) -> int:
@@ -67,7 +72,17 @@ class Pages:
 
     async def _counts(self, advertiser: str, start: int, end: int, step: str) -> Counts:
         span = start * MINUTE_MS, end * MINUTE_MS
-        return await self._client.counts(advertiser, *span, campaign=self._campaign, step=step, tz=self._zone)
+        answer = await self._client.counts(advertiser, *span, campaign=self._campaign, step=step, tz=self._zone)
+        shown = self._epochs[answer.get("replayed_through", 0)]
+        shown.update(epoch for window in answer["windows"] for epoch in window.get("epochs") or [window["epoch"]])
+        for before, after in combinations(sorted(self._epochs), 2):
+            oldest = min(self._epochs[before], default=after)
+            if switched := [epoch for epoch in self._epochs[after] if max(before, oldest) < epoch <= after]:
+                raise Conflict(
+                    f"a replay was under way during the export, and epoch {max(switched)} had reached only some of its "
+                    "counts; run it again once that replay is active"
+                )
+        return answer
 
     async def _survey(self, advertiser: str, step: str) -> tuple[set[int], list[tuple[int, int]]]:
         """The range's epochs, and the parts of it that need fetching."""

@@ -38,6 +38,7 @@ class Counts(TypedDict):
     cursor: int
     exact_until: str
     ranked: NotRequired[int]
+    replayed_through: NotRequired[int]
     windows: list[Window]
 
 

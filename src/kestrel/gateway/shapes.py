@@ -116,7 +116,12 @@ SCHEMAS: dict[str, Schema] = {
         campaigns=mapping(ref("Tally")),
     ),
     "Counts": record(
-        optional={"ranked": said(COUNT, "With `top`: how many campaigns have events in the range and match `search`.")},
+        optional={
+            "ranked": said(COUNT, "With `top`: how many campaigns have events in the range and match `search`."),
+            "replayed_through": said(
+                COUNT, "Every replay up to this epoch has switched for this advertiser, or was cancelled."
+            ),
+        },
         advertiser=TEXT,
         as_of=said(TIME, "Every event saved before this is included."),
         stale=FLAG,

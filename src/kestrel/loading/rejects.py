@@ -9,6 +9,7 @@ import msgspec
 
 from kestrel.loading.rows import Reject
 from kestrel.storage import disk
+from kestrel.storage.descriptors import open_descriptor
 
 EXAMPLES = 5
 
@@ -28,7 +29,9 @@ class Rejects:
         printable_name = name.encode(errors="replace").decode()
         for reject in rejects:
             if self._file is None:
-                self._file = self.path.open("ab") if self._append else self.path.open("wb")
+                self._file = open_descriptor(self.path) or (
+                    self.path.open("ab") if self._append else self.path.open("wb")
+                )
             record = {"file": printable_name, "line": reject.line, "reason": reject.reason, "content": reject.content}
             self._file.write(msgspec.json.encode(record) + b"\n")
             self.count += 1
@@ -38,7 +41,7 @@ class Rejects:
             self._file.flush()
 
     def sync(self) -> None:
-        if self._file is not None:
+        if self._file is not None and self.path.is_file():  # A pipe or a terminal can't be synced.
             os.fsync(self._file.fileno())
             disk.sync_path(self.path.absolute().parent)
 

@@ -106,17 +106,20 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
     """At most this old when it was taken. None if the replica can't tell."""
     lost: tuple[tuple[int, int], ...] = ()
     """`Timeline.lost`: the positions between each pair belong to a history that this log does not continue."""
+    replayed_through: int = 0
+    """Every replay up to this epoch has switched here, or was cancelled."""
 
     def age_after(self, seconds: float) -> int | None:
         return None if self.age_ms is None else int(self.age_ms + seconds * 1000) + 1
 
     def fields(self, age_ms: int | None) -> bytes:
         """An answer's JSON from after the advertiser to before the first window."""
+        replayed = f',"replayed_through":{self.replayed_through}' if self.replayed_through else ""
         return (
             f',"as_of":"{format_time(self.time)}","stale":{_boolean(is_stale(age_ms))},'
             f'"age_ms":{"null" if age_ms is None else age_ms},"cursor":{self.position},'
             f'"exact_until":"{format_minute(max(self.exact_until, self.floor))}",'
-            f'"floor":"{format_minute(self.floor)}","windows":['
+            f'"floor":"{format_minute(self.floor)}"{replayed},"windows":['
         ).encode()
 
 
