@@ -256,18 +256,10 @@ def test_a_mistyped_key_stops_it_before_anything_is_sent(monkeypatch):
         gate.add([value])
 
 
-def test_a_registrys_framing_is_read_around_json_and_stops_it_around_anything_else(monkeypatch):
-    monkeypatch.setattr(messages, "SEARCHED_MESSAGES", 3)
+def test_a_registrys_framing_is_read_around_json():
     framed = [b"\0\0\0\0" + schema + json.dumps(event("e")).encode() for schema in (b"\1", b"\n", b"{")]
-    avro, gate = b"\0\0\0\0\7\4e1\2", messages.Gate(Mapping())
-    events = messages.to_events([*framed, avro], Mapping())
-    assert events.decoded().indexes.tolist() == [0, 1, 2] and [each.line for each in events.rejects] == [3]
-    gate.add([avro, b"", avro])
-    assert "schema registry" in gate.reason
-    gate.add(framed)
-    assert not gate.reason  # A stray message must not stop a topic for good.
-    with pytest.raises(Invalid, match="schema registry"):
-        gate.add([avro] * 3)
+    assert not any(map(messages.is_binary, [*framed, b""]))
+    assert messages.to_events(framed, Mapping()).decoded().indexes.tolist() == [0, 1, 2]
 
 
 @pytest.mark.parametrize("mapping", [Mapping(), Mapping(columns={"ip": ("a.b",)}), Mapping(make_ids=True)])

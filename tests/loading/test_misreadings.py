@@ -80,12 +80,6 @@ def test_a_cell_reads_the_same_whatever_its_neighbours(read, written, meant, nei
     assert values(result, "campaign") == [meant, "x"]
 
 
-def test_a_cell_that_holds_whole_rows_gets_a_warning(read):
-    result = read(table(event(1, title='"Open'), event(2), event(3, title='27"'), event(4, title='"a,\nb"')))
-    assert values(result, "id") == ["1", "4"]
-    assert "lines 2 to 4 were read as one row" in result.message and result.message.count("\n") == 1
-
-
 def test_a_constant_id_is_refused_and_never_advised(read):
     text = "at\n2027-01-04T12:00:00Z\n"
     flags = ["--map", "time=at", "--set", "type=click", "--set", "advertiser=a", "--set", "campaign=c"]

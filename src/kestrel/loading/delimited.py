@@ -42,12 +42,13 @@ def read_delimited(text: Text, mapping: Mapping, delimiter: str | None, has_head
         names = [str(number + 1) for number in range(width)]
         mapping.check_columns(names, "in a file without a header")
     text.give_back(head.split("\n", skipped)[-1])
-    table = _Table(text, delimiter, names)
-    # A title is skipped, but a full row above the header is probably data.
+    table = _Table(text, delimiter, names, mapping)
+    # A title is skipped, but a row above the header that has every needed cell is probably data.
+    needed = [index for index, name in enumerate(names) if column_key(name) in mapping.needed_keys]
     above = [
-        Reject(number, f"lies above the header, which is on line {skipped}", line)
+        _misplaced(Reject(number, f"lies above the header, which is on line {skipped}", line), mapping)
         for number, line in enumerate(lines[: max(0, skipped - 1)], 1)
-        if sum(map(bool, cells := _cells(line, delimiter))) == len(names) and any(map(_has_digit, cells))
+        if _looks_like_data(_cells(line, delimiter), needed, len(names))
     ]
     while True:
         first, piece = text.line, text.read_lines()
@@ -58,8 +59,16 @@ def read_delimited(text: Text, mapping: Mapping, delimiter: str | None, has_head
         yield rows
 
 
-def _has_digit(cell: str) -> bool:
-    return any(map(str.isdigit, cell))
+def _looks_like_data(cells: list[str], needed: list[int], width: int) -> bool:
+    filled = {index for index, cell in enumerate(cells) if cell}
+    return filled.issuperset(needed) and len(filled) >= min(2, width) and any(map(str.isdigit, "".join(cells)))
+
+
+def _misplaced(reject: Reject, mapping: Mapping) -> Reject:
+    """For a flaw whose mending moves other rows. Those would then get new ids, so none may be sent before."""
+    if mapping.make_ids:
+        raise Invalid(f"line {reject.line:,} {reject.reason}")
+    return reject
 
 
 def _cells(line: str, delimiter: str) -> list[str]:
@@ -98,8 +107,9 @@ def _steadiest(lines: list[str], delimiters: tuple[str, ...]) -> tuple[str, int]
 
 
 class _Table:
-    def __init__(self, text: Text, delimiter: str, names: list[str]) -> None:
+    def __init__(self, text: Text, delimiter: str, names: list[str], mapping: Mapping) -> None:
         self._text = text
+        self._mapping = mapping
         self._delimiter = delimiter
         self._least_width = max((index + 1 for index, name in enumerate(names) if name), default=0)
         self._names = distinct_keys(names)
@@ -150,7 +160,7 @@ class _Table:
     def _parse_odd(self, piece: str, first: int, is_regular: Mask) -> Rows:
         """The rows that begin on the other lines. It clears `is_regular` for the later lines of such a row."""
         waiting, number = deque(piece.split("\n")[:-1]), first
-        numbers, rows, rejects, warnings = [], [], [], []
+        numbers, rows, rejects = [], [], []
         for start in (first + np.flatnonzero(~is_regular)).tolist():
             if start < number:
                 continue
@@ -161,19 +171,20 @@ class _Table:
             cells, used = self._quoted(waiting) if '"' in line else (line.split(self._delimiter), 1)
             if cells is None:
                 rejects.append(Reject(number, "a quote is not closed, or text follows the closing quote", line))
+            elif used > 1 and self._swallows_rows(cells, waiting, used) and self._holds_an_event(waiting, used):
+                reason = (
+                    f"opens a quote that would make one row of lines {number:,} to {number + used - 1:,}, although "
+                    "they hold several events; remove that quote"
+                )
+                rejects.append(_misplaced(Reject(number, reason, "\n".join(islice(waiting, used))), self._mapping))
             elif any(map(str.strip, cells)):
                 if self._fits(cells):
                     numbers.append(number)
-                    rows.append((cells + [""] * len(self._names))[: len(self._names)])
+                    rows.append(self._padded(cells))
                 else:
                     reason = f"has {len(cells)} column{'s' * (len(cells) != 1)}, not {self._least_width}"
                     hint = f"; put quotes around text that holds {self._delimiter!r}"
                     rejects.append(Reject(number, reason + hint * (len(cells) > self._least_width), line))
-            if cells and used > 1 and self._swallows_rows(cells, waiting, used):
-                warnings.append(
-                    f"lines {number:,} to {number + used - 1:,} were read as one row, because a quoted cell holds what "
-                    "look like whole rows; if that quote is a stray one, remove it and run this again"
-                )
             is_regular[number - first : number - first + used] = False
             number += used
             for _ in range(used):
@@ -181,7 +192,17 @@ class _Table:
         self._text.give_back(
             "".join(line + "\n" for line in islice(waiting, max(0, first + len(is_regular) - number), None))
         )
-        return replace(Rows.of_cells(numbers, self._names, rows, rejects), warnings=warnings)
+        return Rows.of_cells(numbers, self._names, rows, rejects)
+
+    def _padded(self, cells: list[str]) -> list[str]:
+        return (cells + [""] * len(self._names))[: len(self._names)]
+
+    def _holds_an_event(self, waiting: deque[str], used: int) -> bool:
+        """Whether one of a row's later lines would be a valid event by itself."""
+        later = [self._padded(self._quotes.literally(line)) for line in islice(waiting, 1, used)]
+        rows = Rows.of_cells(range(len(later)), self._names, later, [])
+        rows.ids = pa.repeat("id", len(later)) if self._mapping.make_ids else None
+        return bool(len(self._mapping.convert(rows).lines))
 
     def _fits(self, cells: list[str]) -> bool:
         return len(cells) >= self._least_width and not any(map(str.strip, cells[len(self._names) :]))

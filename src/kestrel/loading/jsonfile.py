@@ -127,8 +127,12 @@ def read_json(text: Text, needed: Collection[str]) -> Iterator[Events]:
 def _ends_well(around: str, needed: Collection[str]) -> bool:
     """Whether the text around the array is one document, with no other events in it."""
     try:
-        document = json.loads(around)
+        return not _holds_events(json.loads(around), needed)
     except (ValueError, RecursionError):
         return False
-    members = document.values() if isinstance(document, dict) else ()
-    return not any(isinstance(value, list) and value and _share(value[0], needed) > 0.5 for value in members)
+
+
+def _holds_events(value: Any, needed: Collection[str]) -> bool:
+    if isinstance(value, list):
+        return any(_share(each, needed) > 0.5 or _holds_events(each, needed) for each in value)
+    return isinstance(value, dict) and any(_holds_events(each, needed) for each in value.values())

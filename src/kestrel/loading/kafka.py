@@ -1,6 +1,7 @@
 """A member of a Kafka consumer group. The only module that knows confluent-kafka, whose calls block."""
 
 import asyncio
+import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +9,16 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeVar
 
-from confluent_kafka import OFFSET_BEGINNING, OFFSET_END, Consumer, KafkaError, KafkaException, Message, TopicPartition
+from confluent_kafka import (
+    OFFSET_BEGINNING,
+    OFFSET_END,
+    Consumer,
+    KafkaError,
+    KafkaException,
+    Message,
+    TopicPartition,
+    libversion,
+)
 
 from kestrel.errors import Invalid, Unavailable
 
@@ -31,6 +41,10 @@ _FIXED = {
     "enable.partition.eof": "true",  # The end of a partition can lie past its last message, after transaction markers.
 }
 _HOPELESS = (KafkaError.TOPIC_AUTHORIZATION_FAILED, KafkaError.GROUP_AUTHORIZATION_FAILED)
+_UNREADABLE = (KafkaError._BAD_MSG, KafkaError._BAD_COMPRESSION, KafkaError._NOT_IMPLEMENTED)
+"""librdkafka goes on after such a batch, and its offsets would pass for transaction markers."""
+OLDEST_LIBRARY = 0x020D0200
+"""librdkafka 2.13.2. From 2.2 until then, a partition that is paused at its end resumes one message too far."""
 
 
 class Partition(NamedTuple):
@@ -48,6 +62,8 @@ class Stretch:
     messages: list[Message] = field(default_factory=list)
     following: int = 0
     """The offset to commit once they are durable."""
+    began_at: int = -1
+    """Its first offset, if it is the first since the partition was assigned."""
 
 
 class Gap(NamedTuple):
@@ -63,6 +79,9 @@ class Topic:
     """`name` is a topic, or a pattern that begins with `^`."""
 
     def __init__(self, name: str, settings: dict[str, str]) -> None:
+        if (library := libversion())[1] < OLDEST_LIBRARY:
+            raise Invalid(f"librdkafka {library[0]} skips messages after a pause; run `pip install -U confluent-kafka`")
+        self._name = name
         self.trouble = ""
         """The last thing that went wrong with the brokers, until they answer again."""
         self.cluster: str | None = None
@@ -82,6 +101,8 @@ class Topic:
         """What the assigned partitions were last told. None after a rebalance."""
         self._expected: dict[Partition, int] = {}
         self._gaps: list[Gap] = []
+        self._origins: dict[Partition, int] | None = None
+        """If the group is new, where its partitions began. What Kafka deleted before then was never its to read."""
 
     async def poll(self, paused: bool) -> dict[Partition, Stretch]:
         """A paused member still polls, or the group would expel it."""
@@ -102,7 +123,7 @@ class Topic:
         """The offsets that were passed over because Kafka had deleted them. None if the brokers can't say yet."""
         gaps = self._gaps[:]
         with suppress(KafkaException):
-            deleted = await _call(self._asking, self._deleted, gaps) if gaps else []
+            deleted = await _call(self._asking, self._deleted, gaps) if gaps or self._origins is None else []
             del self._gaps[: len(gaps)]
             return deleted
         return None
@@ -137,6 +158,9 @@ class Topic:
         for message in self._consumer.consume(BATCH_MESSAGES, POLL_S):
             if (error := message.error()) is None or error.code() == KafkaError._PARTITION_EOF:
                 arrived[message.topic(), message.partition()].append(message)
+            elif error.code() in _UNREADABLE:
+                where = f"offset {message.offset()} of {message.topic()}/{message.partition()}"
+                raise Invalid(f"Kafka's client can't read {where}, which is not committed: {error.str()}")
             else:
                 self._note(error)
         self.trouble = "" if arrived else self.trouble
@@ -148,6 +172,8 @@ class Topic:
         stretch, expected = Stretch(), self._expected.get(partition)
         for message in arrived:
             offset = message.offset() or 0
+            if expected is None:
+                stretch.began_at = offset
             if expected is None or offset > expected:
                 gaps.append(Gap(partition, expected, offset))
             if message.error() is None:
@@ -173,11 +199,23 @@ class Topic:
         )
 
     def _deleted(self, gaps: list[Gap]) -> list[tuple[Partition, range]]:
+        if self._origins is None:
+            self._origins = self._find_origins()
         committed = self._committed({gap.partition for gap in gaps if gap.start is None})
-        ranges = [(key, range(committed[key] if start is None else start, end)) for key, start, end in gaps]
-        ranges = [(key, offsets) for key, offsets in ranges if offsets and offsets.start >= 0]
+        starts = {key: self._origins.get(key, 0) if offset < 0 else offset for key, offset in committed.items()}
+        ranges = [(key, range(starts[key] if start is None else start, end)) for key, start, end in gaps]
+        ranges = [(key, offsets) for key, offsets in ranges if offsets]
         oldest = self._edges({key for key, _ in ranges}, OFFSET_BEGINNING)
         return [(key, offsets) for key, offsets in ranges if offsets.start < oldest[key]]
+
+    def _find_origins(self) -> dict[Partition, int]:
+        """Ask before this member's first commit."""
+        is_pattern = self._name.startswith("^")
+        topics = self._observer.list_topics(None if is_pattern else self._name, _BROKER_S).topics
+        own = [name for name in topics if not is_pattern or re.match(self._name, name)]
+        partitions = [Partition(name, number) for name in own for number in topics[name].partitions]
+        is_new = all(offset < 0 for offset in self._committed(partitions).values())
+        return self._edges(partitions, OFFSET_BEGINNING) if is_new else {}
 
     def _committed(self, partitions: Iterable[Partition]) -> dict[Partition, int]:
         """Negative where the group has none."""

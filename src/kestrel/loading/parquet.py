@@ -44,7 +44,7 @@ class Parquet:
             columns |= {path: in_column(columns[root], path.split(".")[1:]) for path, root in paths.items()}
             columns = {name: self._mended(values.plain(column)) for name, column in columns.items()}
             self._rows_read += batch.num_rows
-            yield Rows(lines, columns)
+            yield Rows(lines, columns, paths=paths)
 
     def _batches(self, names: list[str]) -> Iterator[pa.RecordBatch]:
         yield from self._file.iter_batches(ROWS_IN_BATCH, columns=names, use_threads=False)

@@ -20,11 +20,12 @@ from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 from kestrel.client.delivery import Parcel
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Transport
+from kestrel.errors import Invalid
 from kestrel.limits import EVENTS_IN_BODY, MIB
 from kestrel.loading.kafka import Partition, Stretch, Topic
 from kestrel.loading.loader import BODY_BYTES
 from kestrel.loading.mapping import Mapping
-from kestrel.loading.messages import Gate, to_events
+from kestrel.loading.messages import Gate, is_binary, to_events
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Events, Integers, Reject
 
@@ -72,6 +73,22 @@ def message_names(cluster: str, stretches: list[tuple[Partition, Stretch]]) -> l
     return names
 
 
+def _cut_at_binary(stretches: dict[Partition, Stretch]) -> Invalid | None:
+    """Ends each stretch before a message that is not JSON. Its events can't be read, so it must stay uncommitted."""
+    error = None
+    for key, stretch in stretches.items():
+        for index, message in enumerate(stretch.messages):
+            if is_binary(message.value() or b""):
+                stretch.messages, stretch.following = stretch.messages[:index], message.offset() or 0
+                error = Invalid(
+                    f"offset {stretch.following} of {key} has a schema registry's framing around Avro or Protobuf, and "
+                    "only JSON can be read; it is not committed. Produce its events again as JSON, and move the "
+                    "group's offset past it"
+                )
+                break
+    return error
+
+
 def _fits(piece: _Piece, size: int, count: int) -> bool:
     """Into a request that has this many bytes and events."""
     return size + len(piece.ndjson) <= BODY_BYTES and count + len(piece.sources) <= EVENTS_IN_BODY
@@ -98,6 +115,7 @@ class Relay:
         self._sending: dict[Parcel, set[Partition]] = {}
         self._changed = asyncio.Condition()
         self._durable: dict[Partition, int] = {}
+        self._last_rejected: Message | None = None
 
     @property
     def obstacle(self) -> str:
@@ -109,12 +127,14 @@ class Relay:
             async with task_group() as tasks:
                 work = [self._keep_committing(), *(self._keep_sending() for _ in range(self._concurrency))]
                 helpers = [tasks.create_task(each) for each in work]
-                await self._read(stop)
+                error = await self._read(stop)
                 await self._until(lambda: not (self._piles or self._sending), LAST_SENDS_S)
                 for task in helpers:
                     task.cancel()
         finally:
             await self._commit()
+        if error:
+            raise error
 
     async def _until(self, condition: Callable[[], object], timeout: float | None = None) -> None:
         with suppress(TimeoutError):
@@ -128,14 +148,21 @@ class Relay:
     def _has_room(self) -> bool:
         return self._piled_bytes < PILED_BYTES
 
-    async def _read(self, stop: asyncio.Event) -> None:
+    async def _read(self, stop: asyncio.Event) -> Invalid | None:
+        """Returns why it can't go on, if so. What it has read until then is still to be sent."""
         held: list[tuple[Partition, Stretch]] = []
-        while not stop.is_set():
+        error = None
+        while not (stop.is_set() or error):
             if not self.paused:
                 await self._until(self._has_room, PAUSE_AFTER_S)
             lacks_cluster = bool(held) and self._mapping.make_ids and self._topic.cluster is None
             self.paused = lacks_cluster or not self._has_room()
             stretches = await self._topic.poll(self.paused)
+            error = _cut_at_binary(stretches)
+            # A committed offset is what shows a later deletion, also if the cluster takes nothing until then.
+            self._durable = {
+                key: each.began_at for key, each in stretches.items() if each.began_at >= 0
+            } | self._durable
             self.gate.add(message.value() or b"" for each in stretches.values() for message in each.messages)
             held += stretches.items()
             if held and self._mapping.make_ids and self._topic.cluster is None:
@@ -146,6 +173,7 @@ class Relay:
                 self._pile(*await asyncio.to_thread(self._convert, held))
                 held = []
                 await self._announce()
+        return error
 
     def _convert(
         self, stretches: list[tuple[Partition, Stretch]]
@@ -218,7 +246,9 @@ class Relay:
             await self._announce()
 
     def _reject(self, partition: Partition, message: Message, reason: str) -> None:
-        content = (message.value() or b"").decode(errors="backslashreplace")
+        """A message may hold thousands of events. Its content goes with the first of those rejected in a row."""
+        is_repeat, self._last_rejected = message is self._last_rejected, message
+        content = "" if is_repeat else (message.value() or b"").decode(errors="backslashreplace")
         self._rejects.add(str(partition), [Reject(message.offset() or 0, reason, content)])
         self.totals.rejected += 1
 

@@ -11,12 +11,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from kestrel.counting.text import Text, hash_keys
-from kestrel.loading.rows import Events, Rows
-from kestrel.loading.values import plain
+from kestrel.loading.mapping import REQUIRED, Mapping
+from kestrel.loading.rows import Events, Rows, column_key
+from kestrel.loading.values import each, plain
 
 
 class RowIds:
-    def __init__(self) -> None:
+    def __init__(self, mapping: Mapping) -> None:
+        self._required = {key for name in REQUIRED for key in mapping.sources.get(name, ())}
         self._file = ""
         self._rows = 0
 
@@ -27,19 +29,59 @@ class RowIds:
         self._rows += count + len(rejected)
         if not count:
             return pa.array([], pa.string())
-        contents = _contents(batch) if isinstance(batch, Rows) else _bytes(batch.json)
+        contents = _contents(batch, self._required) if isinstance(batch, Rows) else _bytes(batch.json)
         self._file = self._file or sha256(contents[0].as_py()).hexdigest()
         keys = hash_keys(Text.from_arrow(pa.repeat(self._file, count)), Text.from_arrow(contents))
         digits = np.frombuffer(keys.astype("<u8").tobytes().hex().encode(), "S32")
         return pc.binary_join_element_wise(pa.array(digits).cast(pa.string()), pa.array(numbers).cast(pa.string()), "-")
 
 
-def _contents(rows: Rows) -> pa.Array:
-    """Only columns that are there whatever the flags, and whose text no release of Arrow will spell differently."""
-    columns = [plain(column) for name, column in rows.columns.items() if "." not in name]
-    columns = [column.cast(pa.int64()) if pa.types.is_timestamp(column.type) else column for column in columns]
-    texts = [_bytes(column) for column in columns if column.type == pa.string() or pa.types.is_integer(column.type)]
-    return pc.binary_join_element_wise(pa.repeat(b"", len(rows.lines)), *texts, b"\x1f", null_handling="replace")
+def _contents(rows: Rows, required: set[str]) -> pa.Array:
+    """The file's own columns, whatever the flags, in a form that no release of Arrow will spell differently.
+
+    Columns of text, integers and times tell the rows of a flat file apart, and such files' ids hash nothing else. All
+    columns count if one is nested or has a dotted name, or if a required field comes from one of another type.
+    """
+    own = {name: plain(column) for name, column in rows.columns.items() if name not in rows.paths}
+    others = {name: column for name, column in own.items() if "." in name or not _is_simple(column.type)}
+    simple = [_as_integers(column) for name, column in own.items() if name not in others]
+    texts = [*map(_bytes, simple)]
+    if any("." in name or pa.types.is_nested(own[name].type) or column_key(name) in required for name in others):
+        texts += map(_spelled, others.values())
+    return _joined(texts, len(rows.lines))
+
+
+def _is_simple(kind: pa.DataType) -> bool:
+    return bool(kind == pa.string() or pa.types.is_integer(kind) or pa.types.is_timestamp(kind))
+
+
+def _as_integers(column: pa.Array) -> pa.Array:
+    """Arrow's spelling of times and floats may change, but their bits don't."""
+    if pa.types.is_temporal(column.type) or pa.types.is_floating(column.type):
+        return column.view(pa.type_for_alias(f"int{column.type.bit_width}"))
+    return column
+
+
+def _spelled(column: pa.Array) -> pa.Array:
+    column = plain(column.storage if isinstance(column, pa.ExtensionArray) else column)
+    kind = column.type
+    if pa.types.is_struct(kind):
+        return _joined([*map(_spelled, column.flatten())], len(column))
+    if pa.types.is_map(kind):
+        return _spelled(column.cast(pa.list_(pa.struct([kind.key_field, kind.item_field]))))
+    if pa.types.is_nested(kind):
+        ends = np.cumsum(pc.list_value_length(column).fill_null(0).to_numpy())
+        items = pa.ListArray.from_arrays(np.append(0, ends), _spelled(column.flatten()).fill_null(b""))
+        return pc.binary_join(items, b"\x1e")
+    if pa.types.is_binary(kind) or pa.types.is_fixed_size_binary(kind):
+        return column.cast(pa.binary())
+    if pa.types.is_decimal(kind):
+        return each(column, "{:f}".format).cast(pa.binary())
+    return _bytes(column.cast(pa.int8()) if pa.types.is_boolean(kind) else _as_integers(column))
+
+
+def _joined(texts: list[pa.Array], count: int) -> pa.Array:
+    return pc.binary_join_element_wise(pa.repeat(b"", count), *texts, b"\x1f", null_handling="replace")
 
 
 def _bytes(column: pa.Array) -> pa.Array:

@@ -1,7 +1,7 @@
 """What passes between the stages of an import. Every row keeps the number of its line in the file."""
 
 import unicodedata
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 
@@ -32,7 +32,8 @@ class Rows:
     """For each row, more members for its JSON object, each after a comma."""
     ids: pa.Array | None = None
     """If they are made from the file and row."""
-    warnings: list[str] = field(default_factory=list)
+    paths: Collection[str] = ()
+    """The columns that are not the file's own, but parts of them that flags name."""
 
     @classmethod
     def of_cells(

@@ -18,6 +18,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 
 from kestrel.errors import Invalid
@@ -28,17 +29,21 @@ from kestrel.loading.jsonfile import read_json, read_ndjson, wrapped_array
 from kestrel.loading.jsonrows import garbled, mapped, with_needed_keys
 from kestrel.loading.mapping import NAMES, Mapping
 from kestrel.loading.parquet import Parquet
-from kestrel.loading.rejects import EXAMPLES
 from kestrel.loading.rowids import RowIds
 from kestrel.loading.rows import Events, Rows
+from kestrel.loading.streams import Blocking, Concatenated
 from kestrel.loading.text import Text, misencoded
 
 FORMATS = ("ndjson", "json", "csv", "tsv", "w3c", "parquet")
 _ENCODING_ADVICE = "name the file's --encoding, or pass --replace-bad-bytes"
+_UNENDED = (
+    "has no line end, so it may be half written, and would get another id once it is whole; "
+    "if it is whole, add a line end and run this again"
+)
 _UNPACKERS: dict[bytes, Callable[[Any], Any]] = {
     b"\x1f\x8b": gzip.open,
-    b"BZh": bz2.open,
-    b"\xfd7zXZ": lzma.open,
+    b"BZh": partial(Concatenated, bz2.BZ2Decompressor),
+    b"\xfd7zXZ": partial(Concatenated, lzma.LZMADecompressor),
     b"\x28\xb5\x2f\xfd": lambda file: pa.CompressedInputStream(file, "zstd"),
     b"\x04\x22\x4d\x18": lambda file: pa.CompressedInputStream(file, "lz4"),
     b"PK\x03\x04": lambda file: _only_member(zipfile.ZipFile(file)),
@@ -72,8 +77,6 @@ class Source:
         self._mapping = mapping
         self._parquet: Parquet | None = None
         self._text: Text | None = None
-        self._warnings: list[str] = []
-        self._more_warnings = 0
         self.is_empty = True
         self.bytes_read = 0
         self.size: int | None = None
@@ -86,13 +89,9 @@ class Source:
     @property
     def warnings(self) -> list[str]:
         """What was read in a way that the file's writer may not have meant."""
-        more = [f"and so on, in {self._more_warnings:,} more places"] if self._more_warnings else []
-        replaced = (
-            [f"line {self._bad_line:,} is the first with bytes that are not text; they were read as U+FFFD"]
-            if self._bad_line
-            else []
-        )
-        return self._warnings + more + replaced
+        if not self._bad_line:
+            return []
+        return [f"line {self._bad_line:,} is the first with bytes that are not text; they were read as U+FFFD"]
 
     @property
     def _bad_line(self) -> int | None:
@@ -100,10 +99,10 @@ class Source:
         return reader.bad_line if reader and not self._layout.replace_bad_bytes else None
 
     def parts(self) -> Generator[Part]:
-        row_ids = RowIds() if self._mapping.make_ids else None
+        row_ids = RowIds(self._mapping) if self._mapping.make_ids else None
         is_stdin = self.name == "-"
         with (
-            open(sys.stdin.fileno() if is_stdin else self.name, "rb", closefd=not is_stdin) as file,
+            io.BufferedReader(Blocking(sys.stdin.fileno() if is_stdin else self.name, closefd=not is_stdin)) as file,
             ExitStack() as stack,
         ):
             try:
@@ -112,10 +111,6 @@ class Source:
                         self.bytes_read = int(self._parquet.fraction_read * self.size) if self._parquet else file.tell()
                     if row_ids:
                         batch.ids = row_ids.next(batch)
-                    if isinstance(batch, Rows):
-                        self._warnings += batch.warnings
-                        self._more_warnings += len(self._warnings[EXAMPLES:])
-                        del self._warnings[EXAMPLES:]
                     lines = [*batch.lines[-1:].tolist(), *(reject.line for reject in batch.rejects[-1:])]
                     if lines:
                         self.is_empty = False
@@ -130,6 +125,9 @@ class Source:
 
     def _convert(self, batch: Rows | Events) -> Events:
         events = self._mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, self._mapping)
+        if isinstance(batch, Rows) and batch.ids is not None and self._text and self._text.unended_line:
+            unended = np.flatnonzero(events.lines == self._text.unended_line)
+            events = events.without(dict.fromkeys(unended.tolist(), _UNENDED))
         if self._bad_line is None:
             return events
         if isinstance(batch, Events) or self._parquet:

@@ -40,6 +40,8 @@ class Text:
         self._returned = ""
         self.line = 1
         """The number of the line on which the next piece starts."""
+        self.unended_line: int | None = None
+        """The last line, once it has turned out to have no line end."""
         self.bad_line: int | None = None
         """The first line with bytes that are not text, unless the user expects such bytes."""
 
@@ -58,7 +60,7 @@ class Text:
             if (length := length + len(pieces[-1])) > LINE_CHARACTERS:
                 raise Invalid(f"line {self.line:,} never ends; is --format right?")
             if not (more := self.read(size)):
-                more, self.line = "\n", self.line + 1
+                more, self.unended_line, self.line = "\n", self.line, self.line + 1
             pieces.append(more)
         pieces[-1], line_end, self._returned = pieces[-1].rpartition("\n")
         return "".join([*pieces, line_end])

@@ -1,0 +1,143 @@
+"""`kestrel consume` commits past no message that it has neither sent nor named."""
+
+import asyncio
+import contextlib
+import json
+from types import SimpleNamespace
+
+import confluent_kafka
+import pytest
+from confluent_kafka import KafkaError
+
+from kestrel.client import AsyncClient
+from kestrel.counting.decode import Router
+from kestrel.errors import Invalid, KestrelError
+from kestrel.loading import kafka, messages, relay
+from kestrel.loading.kafka import Topic
+from kestrel.loading.mapping import Mapping
+from kestrel.loading.rejects import Rejects
+from tests.client.fake_gateway import FakeGateway
+from tests.cluster import event
+from tests.loading.test_kafka import brokers  # noqa: F401
+
+AVRO = b"\0\0\0\0\7\4e1\2"
+
+
+@contextlib.asynccontextmanager
+async def relaying(brokers, folder, verdict="saved", topic="events"):  # noqa: F811
+    async with FakeGateway(lambda *_: verdict) as gateway, AsyncClient(gateway.url, "token") as client:
+        member = Topic(topic, {"bootstrap.servers": brokers.address, "group.id": "g", "session.timeout.ms": "6000"})
+        rejects, stop = Rejects(folder / "rejects", append=True), asyncio.Event()
+        running = relay.Relay(member, client.transport, Mapping(), rejects, 8, print)
+        task = asyncio.create_task(running.run(stop))
+        try:
+            async with asyncio.timeout(120):
+                yield SimpleNamespace(gateway=gateway, relay=running, task=task, member=member)
+        finally:
+            task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
+            await member.close()
+            rejects.close()
+
+
+async def until(condition):
+    while not await asyncio.to_thread(condition):
+        await asyncio.sleep(0.1)
+
+
+async def overflow(brokers, topic):  # noqa: F811
+    """The mock keeps 5 MB of a partition."""
+    for start in range(0, 200, 10):
+        padded = [event(f"e{n}", pad="x" * 50_000) for n in range(start, start + 10)]
+        await asyncio.to_thread(brokers.produce, padded, topic, partition=0)
+
+
+@pytest.mark.parametrize(
+    "flaw", [b"\\ud83d", b"\xff", b"raw\ttab", b"raw\nline", b'","deep":' + b"[" * 5000 + b"]" * 5000 + b',"x":"']
+)
+@pytest.mark.parametrize("indent", [None, 2])
+@pytest.mark.parametrize("field", ["title", "campaign"])
+def test_a_flaw_in_one_event_of_a_message_costs_what_it_would_in_the_api(flaw, indent, field):
+    flawed = event("e1", **{field: "a?b"})
+    for document in [event("e0", note='}]",\\'), flawed, event("e2")], flawed:
+        value, router = json.dumps(document, indent=indent).encode().replace(b"?", flaw), Router(1)
+        rejected = len(router.add(value if isinstance(document, list) else b"[%b]" % value, array=True)[1])
+        events = messages.to_events([value], Mapping())
+        assert len(events.decoded().indexes) == (3 if isinstance(document, list) else 1) - rejected
+
+
+@pytest.mark.parametrize("avro", [AVRO, b"\0\0\0\0\7{\4e1\2"])
+async def test_avro_among_json_stops_it_with_only_the_messages_before_committed(brokers, tmp_path, avro):  # noqa: F811
+    brokers.produce([event("0"), event("1"), avro, event("3")], partition=0)
+    async with relaying(brokers, tmp_path) as run:
+        with pytest.raises(Invalid, match=r"offset 2 of events/0 .*Avro"):
+            await run.task
+    assert (run.gateway.written, brokers.committed()) == (["0", "1"], 2)
+
+
+async def test_deletions_are_reported_in_a_partition_that_has_no_committed_offset(brokers, tmp_path):  # noqa: F811
+    brokers.produce([event("first")], partition=0)
+    async with relaying(brokers, tmp_path, topic="^event.*"):
+        await until(lambda: brokers.committed() == 1)
+    await overflow(brokers, "events-new")
+    async with relaying(brokers, tmp_path, topic="^event.*") as run:
+        await until(lambda: run.relay.totals.saved + run.relay.totals.skipped == 200)
+        assert run.relay.totals.skipped
+
+
+async def test_a_new_group_reports_only_what_was_deleted_after_it_began(brokers, tmp_path):  # noqa: F811
+    await overflow(brokers, "events")
+    async with relaying(brokers, tmp_path, "refused") as run:
+        await until(brokers.committed)
+        first = brokers.committed()
+        assert (run.relay.totals.skipped, first < 200) == (0, True)
+    await overflow(brokers, "events")
+    async with relaying(brokers, tmp_path) as run:
+        await until(lambda: brokers.committed() == 400)
+        assert run.relay.totals.saved + run.relay.totals.skipped == 400 - first
+
+
+async def test_a_partition_that_was_paused_at_its_end_resumes_with_its_next_message(brokers):  # noqa: F811
+    async def offsets(wanted):
+        seen = []
+        while wanted not in seen:
+            seen += [message.offset() for each in (await topic.poll(False)).values() for message in each.messages]
+        for _ in range(15):  # The end of the partition is reported after the next empty fetch.
+            await topic.poll(False)
+        return seen
+
+    brokers.produce([b"{}"] * 2, partition=0)
+    topic = Topic("events", {"bootstrap.servers": brokers.address, "group.id": "g"})
+    async with contextlib.aclosing(SimpleNamespace(aclose=topic.close)), asyncio.timeout(120):
+        assert await offsets(1) == [0, 1]
+        for _ in range(10):
+            await topic.poll(True)
+        brokers.produce([b"{}"] * 3, partition=0)
+        assert await offsets(4) == [2, 3, 4]
+
+
+def test_a_library_that_skips_messages_after_a_pause_is_refused(monkeypatch):
+    monkeypatch.setattr(kafka, "libversion", lambda: ("2.13.0", 0x020D00FF), raising=False)
+    with pytest.raises(Invalid, match=r"2\.13\.0 skips messages.*pip install"):
+        Topic("events", {"bootstrap.servers": "127.0.0.1:1", "group.id": "g"})
+    assert confluent_kafka.libversion()[1] >= kafka.OLDEST_LIBRARY
+
+
+@pytest.mark.parametrize("code", [KafkaError._BAD_MSG, KafkaError._BAD_COMPRESSION, KafkaError._NOT_IMPLEMENTED])
+async def test_a_batch_that_the_library_could_not_read_stops_it(brokers, code):  # noqa: F811
+    topic = Topic("events", {"bootstrap.servers": brokers.address, "group.id": "g"})
+    async with contextlib.aclosing(SimpleNamespace(aclose=topic.close)):
+        place = {"topic": lambda: "events", "partition": lambda: 0, "offset": lambda: 7}
+        flawed = SimpleNamespace(error=lambda: KafkaError(code, "it failed its check"), **place)
+        consumer, topic._paused = topic._consumer, False
+        topic._consumer = SimpleNamespace(consume=lambda *_: [flawed], close=consumer.close)
+        with pytest.raises(KestrelError, match=r"offset 7 of events/0.*failed its check"):
+            await topic.poll(False)
+
+
+async def test_a_message_is_kept_once_however_many_of_its_events_are_rejected(brokers, tmp_path):  # noqa: F811
+    brokers.produce([value := [event(str(n)) for n in range(300)]], partition=0)
+    async with relaying(brokers, tmp_path, "rejected") as run:
+        await until(lambda: run.relay.totals.rejected == 300)
+    contents = [json.loads(line)["content"] for line in (tmp_path / "rejects").read_text().splitlines()]
+    assert (len(contents), [*filter(None, contents)]) == (300, [json.dumps(value)])

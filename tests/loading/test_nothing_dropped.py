@@ -1,0 +1,139 @@
+"""Every record of a file is loaded once, or named in an error."""
+
+import bz2
+import datetime
+import json
+import lzma
+import os
+import select
+import subprocess
+import sys
+import time
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from tests.loading.test_misreadings import HEADER, NOON, event, ndjson, table, values
+
+PACKERS = pytest.mark.parametrize("pack", [bz2.compress, lzma.compress])
+
+
+def streams(pack):
+    return [pack(ndjson(*(event(f"{hour}-{n}") for n in range(200))).encode()) for hour in range(3)]
+
+
+@PACKERS
+@pytest.mark.parametrize("padding", [0, 4, 100_000])
+def test_every_stream_of_a_compressed_file_is_read(read, pack, padding):
+    result = read(b"".join(each + bytes(padding) for each in streams(pack)), name="e.ndjson.z")
+    assert (result.status, len(result.events)) == (0, 600)
+
+
+@PACKERS
+def test_damage_anywhere_in_a_later_stream_is_an_error(read, pack):
+    first, second, third = streams(pack)
+    for at in range(0, len(second) - 1, 7):
+        flipped = second[:at] + bytes([second[at] ^ 4]) + second[at + 1 :]
+        for content in first + flipped + third, first + second[: at + 1]:
+            result = read(content, name="e.ndjson.z")
+            assert (result.status, "damaged" in result.message) == (1, True) or len(result.events) == 600
+
+
+def ids_of(read, tmp_path, content, *flags):
+    if not isinstance(content, str):
+        columns = {name: [value] for name, value in event().items() if name != "id"} | content
+        pq.write_table(pa.table(columns), content := tmp_path / "e.parquet")
+    result = read(content, "--make-ids", *flags)
+    assert result.status == 0, result.message
+    return values(result, "id")
+
+
+def moment(seconds):
+    return datetime.datetime.fromtimestamp(NOON // 1000 + seconds, datetime.UTC)
+
+
+DIFFERING = {
+    "a dotted name": lambda n: table(event(title=n)).replace("title", "host.name"),
+    "a dotted name in Parquet": lambda n: {"host.name": [f"web{n}"]},
+    "a struct": lambda n: {"host": [{"name": f"web{n}", "up": True}]},
+    "a struct's time": lambda n: {"host": [{"at": moment(n)}]},
+    "a struct's decimal": lambda n: {"host": [{"price": Decimal(n)}]},
+    "a struct's float": lambda n: {"host": [{"load": n / 2}]},
+    "a list": lambda n: {"hosts": [[{"name": "a"}, {"name": f"web{n}"}]]},
+    "a map": lambda n: {"tags": pa.array([{"host": n}], pa.map_(pa.string(), pa.int8()))},
+    "a name stored as bytes": lambda n: {"campaign": [b"c%d" % n]},
+}
+
+
+@pytest.mark.parametrize("content", DIFFERING.values(), ids=DIFFERING)
+def test_files_that_differ_in_any_kind_of_column_get_different_ids(read, tmp_path, content):
+    one, again, other = (ids_of(read, tmp_path, content(n)) for n in (1, 1, 2))
+    assert one == again != other
+
+
+def test_flags_that_name_a_path_change_no_id(read, tmp_path):
+    content = {"host": [{"name": "web1", "ip": "::1"}]}
+    flags = (), ("--map", "server=host.name"), ("--map", "ip=host.ip", "--drop-unmapped")
+    assert len({ids_of(read, tmp_path, content, *each)[0] for each in flags}) == 1
+
+
+def test_a_flat_file_keeps_the_ids_of_earlier_releases(read, tmp_path):
+    content = {"id": [0], "price": [0.5], "clicked": [False], "user": [b"u"], "day": [moment(0).date()], "title": [""]}
+    pq.write_table(pa.table({name: [value] for name, value in event().items()} | content), tmp_path / "e.parquet")
+    assert values(read(tmp_path / "e.parquet", "--make-ids"), "id") == ["516fb748ab3eaad6a12707bb9327909c-1"]
+
+
+def test_rows_above_the_header_are_named_although_some_cells_are_empty(read):
+    header, first, second = table(event("a1"), event("x2")).splitlines(keepends=True)
+    text = "Report 2027,,,,,\nRange,2027-01-01,2027-01-31,,,\n" + first + header + second
+    result = read(text)
+    assert (result.status, values(result, "id"), list(result.rejects)) == (1, ["x2"], [3])
+    result = read(text, "--make-ids")  # Mending it would change every id.
+    assert (result.status, result.events, "line 3" in result.message) == (1, [], True)
+
+
+@pytest.mark.parametrize("wrap", [lambda rows: {"events": rows}, lambda rows: [{"day": {"rows": [None, *rows]}}]])
+def test_a_second_array_of_events_is_found_at_any_depth(read, wrap):
+    for document in {"events": [event(1)], "late": wrap([event(2)])}, {"late": wrap([event(2)]), "events": [event(1)]}:
+        result = read(json.dumps(document, indent=1), name="e.json")
+        assert (result.status, "keep one array" in result.message) == (1, True)
+
+
+def test_a_pause_is_not_the_end_of_an_input_that_does_not_block(tmp_path):
+    reading, writing = os.pipe()
+    os.set_blocking(reading, False)
+    command = sys.executable, "-m", "kestrel", "import", "-", "--dry-run"
+    with subprocess.Popen(command, stdin=reading, stdout=subprocess.PIPE, cwd=tmp_path) as process:
+        os.write(writing, ndjson(event(1)).encode())
+        while select.select([reading], [], [], 0)[0]:
+            time.sleep(0.01)
+        time.sleep(1)
+        os.write(writing, ndjson(event(2)).encode())
+        os.close(writing)
+        assert (len(process.communicate()[0].splitlines()), process.returncode) == (2, 0)
+    os.close(reading)
+
+
+@pytest.mark.parametrize("delimiter", [",", "\t"])
+def test_a_last_line_that_may_be_half_written_gets_no_id(read, delimiter):
+    text = table(event(1, title="news.example"), event(2, title="news.example"), delimiter=delimiter)
+    early, whole = read(text[:-4], "--make-ids"), read(text, "--make-ids")
+    assert (early.status, "line end" in early.rejects[3], whole.status) == (1, True, 0)
+    assert values(early, "id") == values(whole, "id")[:1]
+    assert read(text[:-1]).status == 0
+
+
+def test_rows_that_a_stray_quote_would_join_are_rejected(read):
+    text = table(event(0), event(1, title='"Open'), event(2), event(3, title='27"'), event(4, title='"a,\nb"'))
+    result = read(text)
+    assert (result.status, values(result, "id"), "lines 3 to 5" in result.rejects[3]) == (1, ["0", "4"], True)
+    result = read(text, "--make-ids")  # Mending it would move the later rows' numbers.
+    assert (result.status, result.events, "lines 3 to 5" in result.message) == (1, [], True)
+
+
+def test_prose_with_as_many_commas_as_a_row_stays_a_cell(read):
+    prose = "Dear all,\n" + ", ".join(HEADER)
+    result = read(table(event(1, title=f'"{prose}"'), event(2)))
+    assert (result.status, result.message, values(result, "title")) == (0, "", [prose, None])
