@@ -126,7 +126,7 @@ class Endpoint:
 
 async def _allow_other_origins(request: Request) -> Response:
     """A page from one gateway fails over to the others. That is safe, as browsers never add a token by themselves."""
-    names = "authorization, content-type, last-event-id, if-none-match"
+    names = "authorization, content-type, last-event-id, if-none-match, if-version"
     allowed = {"Origin": "*", "Methods": "GET, POST", "Headers": names}
     headers = {f"Access-Control-Allow-{name}": value for name, value in allowed.items()}
     return Response(status=204, headers=headers | {"Access-Control-Max-Age": "7200"})

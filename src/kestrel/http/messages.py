@@ -9,7 +9,8 @@ from typing import NamedTuple, Protocol, TypeVar
 import msgspec
 
 from kestrel import metrics, times
-from kestrel.errors import Invalid, KestrelError
+from kestrel.errors import Invalid, KestrelError, Outdated
+from kestrel.http.preconditions import Precondition
 from kestrel.http.tokens import Token, check_name
 
 T = TypeVar("T")
@@ -93,6 +94,13 @@ class Request:
     caller: Caller = Caller()  # noqa: RUF009
     waited_s: float = 0.0
     """For a read: from its last byte's arrival until its handler began."""
+    precondition: Precondition | None = None
+    """The server gives one to each write."""
+
+    def require_version(self, version: int, subject: str) -> None:
+        """Call it between reading `version` and a compare-and-swap on that."""
+        if self.precondition is not None:
+            self.precondition.require(version, subject)
 
     @property
     def advertiser(self) -> str:
@@ -245,4 +253,6 @@ def problem(error: KestrelError) -> Response:
         "status": error.status,
         "detail": str(error).encode(errors="replace").decode(),
     }
+    if isinstance(error, Outdated):
+        document["version"] = error.version
     return Response(msgspec.json.encode(document), error.status, PROBLEM, headers)

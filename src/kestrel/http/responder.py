@@ -14,10 +14,11 @@ from typing import TYPE_CHECKING
 
 from kestrel import limits, metrics
 from kestrel.errors import KestrelError, Overloaded, Unavailable
-from kestrel.hints import AVOID_COMMENT
+from kestrel.hints import AVOID_COMMENT, VERSION_HEADER
 from kestrel.http.api import Endpoint
 from kestrel.http.head import Head
 from kestrel.http.messages import Download, Feed, Reply, Request, Response, problem
+from kestrel.http.preconditions import DATED_BYTES, Precondition
 from kestrel.http.tokens import Token
 from kestrel.http.unzip import unzip
 from kestrel.overload import REFUSE_AFTER_S
@@ -261,6 +262,9 @@ class Responder:
                 raise Overloaded(
                     f"this gateway is working on {limits.RUNNING_REQUESTS} requests; try again, or another"
                 )
+            if not endpoint.only_reads:
+                request.precondition = self._precondition(request, len(body))
+                request.precondition.require_fresh()
         started = time.monotonic()
         try:
             with self._server.holding(len(body)):
@@ -270,6 +274,14 @@ class Responder:
                 return await endpoint.handler(request)
         finally:
             metrics.HANDLER_SECONDS.labels(endpoint.path).observe(time.monotonic() - started)
+
+    def _precondition(self, request: Request, size: int) -> Precondition:
+        def has_left() -> bool:
+            return self.at_end or self.phase is Phase.GONE
+
+        header = request.headers.get(VERSION_HEADER.lower())
+        is_exact = self._server.relay is None and size <= DATED_BYTES and not self.socket.closed
+        return Precondition(header, self._server.stalls, self.socket.waited_s(), is_exact, has_left)
 
     def _open_feed(self, turn: Turn, request: Request, feed: Feed) -> None:
         try:
