@@ -256,16 +256,22 @@ def test_a_dry_run_rejects_what_the_cluster_would(read, flags):
     assert result.status == 1 and len(result.events) == 1 and result.rejects.keys() == {2, 3, 4}
 
 
+@pytest.mark.parametrize("make_ids", [False, True])
 @pytest.mark.parametrize("delimiter", ",\t; ")
-def test_a_row_reads_the_same_by_either_parser(read, delimiter, monkeypatch):
+def test_a_row_reads_the_same_by_either_parser(read, delimiter, make_ids, monkeypatch):
     rng = random.Random(delimiter)
     whole_row = delimiter.join(["e", "click", "acme", "c", str(NOON), "x"])
     cells = ["x"] * 20 + ["", '"a ""b"""', '"open', 'in"side', '"two\nlines"', f'"a\n{whole_row}\nb"', "x" + delimiter]
+    if make_ids:  # Quotes that hold whole events would stop it.
+        cells = [cell for cell in cells if cell != '"open' and whole_row not in cell]
     rows = [
         whole_row.replace("e", f"e{n}", 1)[:-1] + rng.choice(cells) + rng.choice(["\n"] * 9 + ["\n\n"])
         for n in range(500)
     ]
-    text, flags = HEADER.replace(",", delimiter) + "\n" + "".join(rows), ("--delimiter", delimiter, "--make-ids")
+    text, flags = (
+        HEADER.replace(",", delimiter) + "\n" + "".join(rows),
+        ("--delimiter", delimiter, *["--make-ids"] * make_ids),
+    )
     mixed = read(text, *flags)
     monkeypatch.setattr(delimited, "WIDEST_PATTERN", 0)
     assert len(mixed.events) > 300 and mixed == read(text, *flags)

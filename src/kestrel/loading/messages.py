@@ -58,13 +58,10 @@ def _texts(value: bytes) -> list[bytes]:
     """One line for each event. What is not JSON stays as it is, to be rejected with its reason."""
     if (value := _text(value))[:1] == b"{" and b"\n" not in value:
         return [value]
-    if (
-        value.startswith((b"{", b"["))
-        and (items := _items(value if value[:1] == b"[" else b"[%b]" % value)) is not None
-    ):
-        # A tab is what a line end is: a space between values, and a flaw within a string.
-        return [item.replace(b"\n", b"\t") for item in items]
-    return [line for line in value.split(b"\n") if line.replace(_BOM, b"").strip()]
+    items = _items(value if value[:1] == b"[" else b"[%b]" % value) if value.startswith((b"{", b"[")) else None
+    # A tab is what a line end is: a space between values, and a flaw within a string.
+    lines = value.split(b"\n") if items is None else [item.replace(b"\n", b"\t") for item in items]
+    return [line for line in lines if line.replace(_BOM, b"").strip()]
 
 
 def _items(array: bytes) -> list[bytes] | None:
@@ -79,7 +76,7 @@ def _items(array: bytes) -> list[bytes] | None:
         elif (depth := depth - (mark != b",")) == 0 or mark == b",":
             items.append(array[start : at - 1].strip())
             start = at
-    return [*filter(None, items)] if not depth and at == len(array) else None
+    return items if not depth and at == len(array) else None
 
 
 class Gate:
