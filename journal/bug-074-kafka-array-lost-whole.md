@@ -10,8 +10,7 @@ Half a surrogate pair in one of 500 events' optional fields: the API saved 500, 
 
 ## Cause
 
-Arrays were split by a strict JSON decoder. When it failed, the message was treated as NDJSON, and its one line rejected. Bad
-bytes, a raw control character, deep nesting, and an indented single object went the same way.
+Arrays were split by a strict JSON decoder. When it failed, the message was treated as NDJSON, and its one line rejected. A raw control character, deep nesting, and an indented single object went the same way.
 
 ## Fix
 
@@ -26,7 +25,7 @@ cluster's own decoder; 16 of its 20 cases failed before.
 
 ## Options and wrong guesses
 
-Mending the text before the strict decoder would hide flaws in required fields, and cures only two of the five. The standard
+Mending the text before the strict decoder would hide flaws in required fields, and cures only that one flaw. The standard
 library's decoder fails on deep nesting. My first version sent an item that was only a byte-order mark as a blank line, which
 moved the later events' indexes; the existing fuzz test caught that.
 
