@@ -32,7 +32,7 @@ class Image:
         assert entry.position == self.last + 1
         self.entries.append(entry)
 
-    def adopt(self, term, keep):
+    def adopt(self, term, keep, route=None):
         self.term, self.entries = term, [entry for entry in self.entries if entry.last <= keep]
         self.remnant = ()
         assert self.last == keep
@@ -110,7 +110,7 @@ class Log:
     def append(self, entry):
         self.change("append", entry)
 
-    def adopt(self, term, keep):
+    def adopt(self, term, keep, route=None):
         self.change("adopt", term, keep)
 
     def checkpoint(self, snapshot):

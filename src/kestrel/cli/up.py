@@ -240,11 +240,12 @@ def _await_ready(supervisor: Supervisor, ports: list[int], token: str, folder: P
         if (not waiting or time.monotonic() > repairs_at) and (body := _get(ports[0], "/v1/status", token)):
             status = msgspec.json.decode(body, type=Status)
             # Copies of files can take hours to remake, or be lost, and the cluster works without them.
+            # So it does with one full disk, for which /healthz fails too.
             up = sum(node.state in ("up", "draining", "drained") for node in status.nodes)
-            repairing = status.summary.missing_copies > 0 and up >= min(len(ports), LISTED)
+            rejoined = up >= min(len(ports), LISTED)
             dated = not any(problem.what in HALTING for problem in status.problems)
             served = status.summary.partitions_available == status.summary.partitions
-            if (not waiting or repairing) and served and dated:
+            if (not waiting or rejoined) and served and dated:
                 return True
             if explain:
                 _explain(status, ports[0], folder)

@@ -14,6 +14,7 @@ from kestrel.files.shortfall import TakeCensus
 from kestrel.log.route import Route
 from kestrel.meta import codec
 from kestrel.net.rpc import Network
+from kestrel.partition.saving import ANSWER_S, AskCanSave
 
 _ASK_S = 2.0
 _COUNT_S = 10.0
@@ -25,6 +26,7 @@ async def find_obstacles(view: ClusterView, network: Network, leaders: Leaders) 
         return ["the cluster is forming"]
     # Files are counted only if the rest is well, since that makes every holder look at its disk.
     obstacles = await _of_store(view) or await _of_replicas(network, routes.values())
+    obstacles = obstacles or await _of_saving(network, routes.values())
     if not obstacles:
         counted = await asyncio.gather(*(_of_files(leaders, number) for number in sorted(routes)))
         obstacles = [obstacle for found in counted for obstacle in found]
@@ -71,6 +73,17 @@ async def _of_replicas(network: Network, routes: Iterable[Route]) -> list[str]:
         for name in route.nodes:
             voters.setdefault(name, []).append(route)
     return [obstacle for found in await asyncio.gather(*(ask(*pair) for pair in voters.items())) for obstacle in found]
+
+
+async def _of_saving(network: Network, routes: Iterable[Route]) -> list[str]:
+    async def ask(name: str) -> str:
+        try:
+            return await network.call(name, AskCanSave(), str, ANSWER_S)
+        except KestrelError as error:
+            return f"node {name} does not answer: {error}"
+
+    names = sorted({name for route in routes for name in route.nodes})
+    return list(filter(None, await asyncio.gather(*map(ask, names))))
 
 
 async def _of_files(leaders: Leaders, partition: int) -> list[str]:

@@ -7,7 +7,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from kestrel.cluster.reports import NodeReport, PartitionReport
 
 _NODE: dict[str, tuple[str, Callable[[NodeReport], float]]] = {
-    "node_ready": ("1 while /healthz gives 200.", lambda n: n.ready and not n.missing_files),
+    "node_ready": ("1 while it is in step and has all its files.", lambda n: n.ready and not n.missing_files),
     "node_missing_files": ("Files that the node should hold, and lacks.", lambda n: n.missing_files),
     "node_slow": ("1 while its machine is much slower than the others.", lambda n: bool(n.slow)),
     "node_alarms": ("Alarms of the node, which /v1/status spells out.", lambda n: len(n.alarms)),

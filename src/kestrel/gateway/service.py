@@ -31,6 +31,7 @@ from kestrel.http.tokens import Tokens
 from kestrel.ingest.answers import Context
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts
+from kestrel.partition.saving import ANSWER_S, AskCanSave
 
 _READY = json_response({"ready": True})
 
@@ -132,9 +133,12 @@ class Front:
             self._readers.brief()
 
     async def _health(self, request: Request) -> Response:
-        if not self._node.ready:
+        node = self._node
+        if node.ready and (obstacle := await node.network.call(node.config.name, AskCanSave(), str, ANSWER_S)):
+            raise Unavailable(f"this node can't save events: {obstacle}")
+        if not node.ready:
             raise Unavailable("this node is still rejoining or catching up; /v1/status says what it waits for")
-        if missing := self._node.files.holdings.missing:
+        if missing := node.files.holdings.missing:
             raise Unavailable(f"this node lacks {missing:,} of its files; /v1/status says whether they can be fetched")
         return _READY
 

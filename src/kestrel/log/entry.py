@@ -4,6 +4,8 @@ from typing import TYPE_CHECKING, Protocol
 
 from msgspec import Struct
 
+from kestrel.log.route import Route
+
 if TYPE_CHECKING:
     Payload = bytes | memoryview
 else:
@@ -75,8 +77,11 @@ class Log(Protocol):
 
     def append(self, entry: Entry) -> None: ...
 
-    def adopt(self, term: int, keep: int) -> None:
-        """Drop the entries after position `keep` (`base` <= `keep`), and set the term, atomically."""
+    def adopt(self, term: int, keep: int, route: Route | None = None) -> None:
+        """Drop the entries after position `keep` (`base` <= `keep`), and set the term, atomically.
+
+        The term's `route` is kept with it, for rebuilding a lost metadata store.
+        """
 
     def salvage(self) -> None:
         """Append some of the entries that damage has set aside, if they now follow `last` and can be read."""

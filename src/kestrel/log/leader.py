@@ -35,6 +35,7 @@ class Leader:
         """It commits nothing, while one follower syncs and the other is out of its reach. Those two may do better."""
         self._round = self._asked = self._handing_over = NEVER
         self._urgent = True
+        self._tick_s = timing.TICK
         self._hurried: Peer | None = None
         self._proposed: Route | None = None
         self._successor, self._draining = "", False
@@ -76,8 +77,19 @@ class Leader:
         """`time` comes from `stamp`; the caller has judged its events by it."""
         entry = Entry(self.log.last + 1, count, time, events, payload)
         self.log.append(entry)
-        self._appended = now.monotonic
+        self._appended, self._tick_s = now.monotonic, timing.TICK
         return entry
+
+    def tick_soon(self) -> None:
+        self._tick_s = timing.HEARTBEAT
+
+    def synced_by(self, node: str) -> int:
+        """How far that replica is known to have synced the log, or 0 unless it counts towards commits."""
+        if node == self.replica.node:
+            return self.log.synced
+        peer, voters = self.peers.get(node), self.replica.route.voters
+        counts = peer is not None and any((each.node, each.incarnation) == (node, peer.incarnation) for each in voters)
+        return peer.synced if peer and counts else 0
 
     def begin_check(self, everyone: bool = True) -> float:
         """A read that arrives now may be answered once `confirmed` is greater than the result.
@@ -116,7 +128,7 @@ class Leader:
         self.confirmed = max(self.confirmed, self._quorum(ALWAYS, lambda peer: peer.round, NEVER))
         if now.monotonic - self._reviewed >= timing.HEARTBEAT or replica.fitness is not self._reviewed_as:
             self._review(now)
-        if now.monotonic - self._appended >= timing.TICK and self.accepting(now):
+        if now.monotonic - self._appended >= self._tick_s and self.accepting(now):
             self.append(now, self.stamp(now))
         self._replicate(now)
         if self._successor and (replica.commit == self.log.last or not self._draining):
@@ -160,6 +172,7 @@ class Leader:
                         stalled=self.stalled or self._in_the_way,
                         standbys=self.standbys,
                         clear_damage=peer.clear_damage(self.log),
+                        seen_synced=peer.synced,
                     ),
                 )
 

@@ -42,6 +42,8 @@ class Append(_Message, frozen=True):
     standbys: tuple[str, ...] = ()
     clear_damage: tuple[str, int] | None = None
     """This run of the receiver may clear its disk's mark of damage, once it holds the log up to this position."""
+    seen_synced: int = 0
+    """How far the leader has heard that the receiver has synced."""
 
     @property
     def reach(self) -> int:

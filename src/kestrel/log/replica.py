@@ -79,6 +79,8 @@ class Replica:
         self._sources: dict[str, _Source] = {}
         self._heard = now.monotonic
         self._leader_commit: int | None = None
+        self._seen_synced, self._saved = 0, now.monotonic
+        """How far the leader has seen this replica sync, and when that last moved or was all."""
         self._adopt()
 
     @property
@@ -101,6 +103,18 @@ class Replica:
         heard = now.monotonic - self._heard < timing.AGREE_SILENCE and self._leader_commit is not None
         heard = heard and self.candidate is None
         return self.voting and not self.fenced and heard and self.commit >= (self._leader_commit or 0)
+
+    def is_saving(self, now: Now) -> bool:
+        return now.monotonic - self._saved <= timing.NOT_SAVING
+
+    def why_not_saving(self, now: Now) -> str | None:
+        """For a replica that hears its leader, or leads, and yet adds nothing to commits."""
+        following = self._leader_commit is not None and self.is_steady(now) and not self.fenced
+        if self.is_saving(now) or not (self.leader or following):
+            return None
+        if self.log.synced > self._seen_synced:
+            return f"its acknowledgements don't reach the leader; check that it can connect to {self.route.leader}"
+        return "its disk does not sync the log; check the disk"
 
     def is_steady(self, now: Now) -> bool:
         """No takeover is under way, or can be due within a heartbeat."""
@@ -137,6 +151,7 @@ class Replica:
                 self.leader.route_changed(now)
             return
         self.leader, self.fenced, self._heard, self._leader_commit = None, False, now.monotonic, None
+        self._saved = now.monotonic
         self._sources.clear()
         self._adopt()
         if route.leader == self.node and self.voting and not self.diverged:
@@ -185,6 +200,7 @@ class Replica:
 
     def poll(self, now: Now) -> None:
         if self.leader:
+            self._note_seen(self.log.synced, now)
             self.leader.poll(now)
         elif not self._ended:
             self._acknowledge(now)
@@ -239,7 +255,7 @@ class Replica:
             log.mark_damaged()
         if route.term > log.term and not self.diverged:
             shared = route.start - 1 if route.term == log.term + 1 else self.commit
-            log.adopt(route.term, max(log.base, min(log.last, shared)))
+            log.adopt(route.term, max(log.base, min(log.last, shared)), route)
             if self.voting:  # Perhaps on an operator's order, which gave up whatever the damage took.
                 self.clear_damage()
         if route.term == log.term:
@@ -252,6 +268,7 @@ class Replica:
             self.fence()
         elif not message.stalled:
             self._heard, self._standbys, self._leader_commit = now.monotonic, message.standbys, message.commit
+            self._note_seen(message.seen_synced, now)
             if self.candidate and self.candidate.phase is Phase.PRE_VOTE:
                 self.candidate = None
         before = log.last
@@ -279,6 +296,10 @@ class Replica:
             source.round, source.gap = message.round, message.after > log.last
         # New entries are acknowledged by their sync, unless the disk is so slow that the leader would think us dead.
         source.due |= message.urgent or log.last == before or now.monotonic - source.told >= timing.HEARTBEAT
+
+    def _note_seen(self, synced: int, now: Now) -> None:
+        if synced != self._seen_synced or synced == self.log.last:
+            self._seen_synced, self._saved = synced, now.monotonic
 
     def _acknowledge(self, now: Now) -> None:
         log = self.log

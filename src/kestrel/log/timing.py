@@ -14,6 +14,8 @@ AGREE_SILENCE = 0.35
 RESEND = 0.1
 STALL = 1.0
 """A peer that has been silent this long counts as down."""
+NOT_SAVING = 3.0
+"""A replica is out of step once its leader has seen it sync nothing for this long."""
 META_RETRY = 1.0
 CAMPAIGN = 3.0
 """A takeover that makes no progress for this long starts again."""

@@ -31,7 +31,7 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload) -> Pa
         caught_up=partition.caught_up,
         warm=replica.warm,
         position=timeline.position,
-        waiting=(replica.waiting() or "") if state.able else UNABLE,
+        waiting=(replica.waiting() or replica.why_not_saving(now) or "") if state.able else UNABLE,
         obstacle=replica.obstacle,
         alarms=tuple(alarms),
     )

@@ -110,9 +110,9 @@ class Partition:
 
     @property
     def caught_up(self) -> bool:
-        replica = self.replica
+        replica, now = self.replica, self.node.now()
         working = self.leading if replica.leader else bool(self.state.folding) or not replica.should_fold
-        return working and replica.in_touch(self.node.now())
+        return working and replica.in_touch(now) and replica.is_saving(now)
 
     @property
     def fold_is_awaited(self) -> bool:

@@ -18,6 +18,7 @@ from kestrel.partition.gathering import Gathering
 from kestrel.partition.host import Host
 from kestrel.partition.intake import Submission
 from kestrel.partition.partition import Partition
+from kestrel.partition.saving import SavingCheck
 from kestrel.partition.submit import Archived, Result, Submit, Submitted
 from kestrel.partition.witness import keep_witnessed
 from kestrel.times import AFTER_TURN_S, TICK_S, until_next
@@ -58,6 +59,7 @@ class Replication:
         node.network.listen(Bundle, self._receive)
         node.network.converse(Submit, self._submit)
         node.network.handle(Archived, self._archived)
+        SavingCheck(node)
 
     async def run(self) -> None:
         self.node.view.on_change(self._follow_view)
