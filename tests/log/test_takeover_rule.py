@@ -1,6 +1,7 @@
 """Which replies to a fence are enough to end a term."""
 
 import pytest
+from msgspec.structs import replace
 
 from kestrel.log.candidate import covers
 from kestrel.log.messages import Fenced
@@ -40,4 +41,25 @@ def test_a_takeover_waits_for_records_that_only_an_unreadable_disk_may_hold(may_
     route = Route(0, tuple(Voter(node, node) for node in "abc"))
     replies = {node: Fenced(route, "another run", 10, intact=True) for node in "ab"}
     replies["c"] = Fenced(route, "another run", 4, intact=True, held=held, may_grow_back=may_grow_back)
+    assert covers(route, replies) == covered
+
+
+@pytest.mark.parametrize(
+    ("states", "covered"),
+    [
+        ("torn torn torn", True),
+        ("torn sound sound", True),
+        ("torn emptied sound", False),
+        ("torn emptied running", False),
+        ("torn running emptied", False),
+        ("running running torn", True),
+        ("torn short sound", False),
+    ],
+)
+def test_a_log_whose_last_batch_was_cut_off_vouches_only_beside_another_sound_disk(states, covered):
+    route = Route(0, tuple(Voter(node, node) for node in "abc"))
+    replies = {
+        node: replace(reply(route, node, state), torn=state == "torn", held=12 * (state == "short"))
+        for node, state in zip("abc", states.split(), strict=True)
+    }
     assert covers(route, replies) == covered

@@ -9,12 +9,14 @@ from tests.simulator.oracle import Broken
 class Image:
     """One partition's log as plain data."""
 
-    def __init__(self, term=0, snapshot=None, entries=(), damaged=False, held=None, ended=(), remnant=()):
+    def __init__(self, term=0, snapshot=None, entries=(), damaged=False, held=None, ended=(), remnant=(), torn=False):
         self.term, self.snapshot, self.entries, self.damaged = term, snapshot, list(entries), damaged
-        self.held, self.ended, self.remnant = held, ended, remnant
+        self.held, self.ended, self.remnant, self.torn = held, ended, remnant, torn
 
     def copy(self):
-        return Image(self.term, self.snapshot, self.entries, self.damaged, self.held, self.ended, self.remnant)
+        return Image(
+            self.term, self.snapshot, self.entries, self.damaged, self.held, self.ended, self.remnant, self.torn
+        )
 
     @property
     def base(self):
@@ -61,6 +63,9 @@ class Image:
 
     def clear_damage(self):
         self.damaged, self.held, self.remnant = False, None, ()
+
+    def clear_torn(self):
+        self.torn = False
 
     def checkpoint(self, snapshot):
         self.snapshot = Snapshot(snapshot.base, snapshot.time, bytes(snapshot.state), snapshot.reach)
@@ -119,6 +124,11 @@ class Log:
     def clear_damage(self):
         self.change("clear_damage")
 
+    def clear_torn(self):
+        if self.torn:
+            self.change("clear_torn")
+
+    torn = property(lambda self: self.memory.torn)
     remnant = property(lambda self: self.memory.remnant)
     may_grow_back = property(lambda self: self.memory.may_grow_back)
 

@@ -261,3 +261,28 @@ def test_outdated_disks_are_named_as_such_whichever_term_they_are_from(later_ter
             assert any("the disks are outdated" in each for each in filter(None, said)), said
 
     simulate(SEED, story)
+
+
+@pytest.mark.parametrize("other_copy", ["emptied", "torn too"])
+def test_a_commit_that_was_cut_off_as_a_torn_write_is_not_given_up(other_copy):
+    async def story(world):
+        scene = await settled(world)
+        number, leader = scene.number, scene.leader.name
+        behind, second = (name for name in world.routes[number].nodes if name != leader)
+        world.meta_full, world.cuts = True, {(leader, behind)}
+        await scene.send("b")
+        kill_all(world)
+        world.meta_full, world.cuts = False, set()
+        true, images, route = images_of(world, number), images_of(world, number), world.routes[number]
+        images[leader].entries = [entry for entry in true[leader].entries if entry.last <= true[behind].last]
+        for image in images.values():
+            image.torn = True
+        if other_copy == "emptied":
+            restart_on(world, number, images | {second: Image()})
+            await asyncio.sleep(8)
+            assert world.routes[number] == route
+        restart_on(world, number, images)
+        assert (await scene.window())[2] == 2
+        await soon(lambda: not any(world.disks[name].image(number).torn for name in route.nodes))
+
+    simulate(SEED, story)

@@ -46,13 +46,15 @@ def covers(route: Route, replies: dict[str, Fenced]) -> bool:
     Any two voters may have committed a record. A replica that has not crashed vouches for what it lacks as well as for
     what it has. A crashed one may have lost its disk, so it takes both of the pair, one of them on a sound disk.
     A disk that can't be read has not answered for what lies on it: the other one may only look sound.
+    One whose last write was cut off counts as sound only if the other does too, as after any power cut.
     """
     end = max(reply.last for reply in replies.values())
     for pair in _doubtful_pairs(route, replies):
         answered = [replies[voter.node] for voter in pair if voter.node in replies]
         if any(reply.may_grow_back and reply.held > end for reply in answered):
             return False
-        if len(answered) < 2 or not any(reply.intact and reply.held <= end for reply in answered):
+        sound = [reply for reply in answered if reply.intact and reply.held <= end]
+        if len(answered) < 2 or (len(sound) < 2 and all(reply.torn for reply in sound)):
             return False
     return True
 

@@ -64,6 +64,10 @@ class Log(Protocol):
         """Whether records may have been cut off by damage, rather than by a torn last write."""
 
     @property
+    def torn(self) -> bool:
+        """Whether a last write was cut off as torn. Damage to one that was acknowledged can look the same."""
+
+    @property
     def held(self) -> int | None:
         """Where a damaged log ended before the damage, if that is known."""
 
@@ -94,6 +98,9 @@ class Log(Protocol):
 
     def clear_damage(self) -> None:
         """Clear the mark of damage, if there is one: the log again holds all that this replica ever acknowledged."""
+
+    def clear_torn(self) -> None:
+        """No takeover will ask any more what the runs before that cut acknowledged."""
 
     def read(self, position: int, max_bytes: int) -> list[Entry]:
         """The entries from the one that starts at `position` (> `base`): at least one if any.

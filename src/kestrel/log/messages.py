@@ -88,6 +88,8 @@ class Fenced(_Message, frozen=True):
     """Earlier runs that stopped cleanly on this disk, which therefore holds all that they acknowledged."""
     may_grow_back: bool = False
     """The records after `last` are not known to be lost: they can't be read at present, or are being joined up."""
+    torn: bool = False
+    """Its last write was cut off. That was most likely never synced, but damage after a power cut looks the same."""
 
 
 class Pull(_Message, frozen=True):

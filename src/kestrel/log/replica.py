@@ -146,6 +146,8 @@ class Replica:
             return
         old, candidate = self.route, self.candidate
         self.route, self.candidate = route, None
+        if self.voting:
+            self.log.clear_torn()
         if route.term == old.term:
             if self.leader:
                 self.leader.route_changed(now)
@@ -224,7 +226,7 @@ class Replica:
         log, intact = self.log, self._intact()
         log.salvage()
         ended = log.ended if intact else ()
-        return Fenced(self.route, self.incarnation, log.last, intact, log.held or 0, ended, log.may_grow_back)
+        return Fenced(self.route, self.incarnation, log.last, intact, log.held or 0, ended, log.may_grow_back, log.torn)
 
     def fill_hole_from(self, node: str) -> None:
         """What lies beyond the damage in this log may be on no other disk, so a takeover may need it joined up."""

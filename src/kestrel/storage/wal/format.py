@@ -16,6 +16,8 @@ from kestrel.log.route import Route
 MAGIC = b"KWAL"
 VERSION = 1
 MARK_NAME = "synced"
+TORN_NAME = "torn"
+"""An empty file, which stands in for `Head.torn` from before a cut until the heads are durable."""
 
 _FIELDS = struct.Struct("<4sBBxxIIQQQQqQ")
 _CHECKSUM = struct.Struct("<Q")
@@ -92,6 +94,8 @@ class Head(Struct):
     """(first position, end, run) of the entries that were set aside. They are still part of this term's log."""
     route: Route | None = None
     """The one under which it entered the term. A node's copy of the metadata may be a moment behind."""
+    torn: bool = False
+    """Bad bytes were cut off the last batch: a torn write, or damage to what was synced just before a power cut."""
 
     @classmethod
     def blank(cls, damaged: bool = False, dropped: bool = False) -> "Head":

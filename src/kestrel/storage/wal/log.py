@@ -78,6 +78,10 @@ class PartitionLog:
         return self.head.damaged
 
     @property
+    def torn(self) -> bool:
+        return self.head.torn
+
+    @property
     def held(self) -> int | None:
         return self.head.held
 
@@ -201,6 +205,11 @@ class PartitionLog:
             self._cut(self.last)
             self._drop_remnant()
             self.head.damaged, self.head.held, self._synced = False, None, 0
+            self.write_head()
+
+    def clear_torn(self) -> None:
+        if self.head.torn:
+            self.head.torn = False
             self.write_head()
 
     def reset(self, dropped: bool) -> None:

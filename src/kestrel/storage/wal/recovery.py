@@ -33,6 +33,7 @@ class Recovered:
     logs: dict[int, tuple[Head, list[Slot], list[Slot]]]
     """The head, the entries, and the remnant: the sound entries beyond a hole."""
     damaged: bool
+    torn: bool
 
 
 def recover(directory: Path) -> Recovered:
@@ -52,6 +53,9 @@ def recover(directory: Path) -> Recovered:
             durable = max([mark[1] if segment.number == mark[0] else 0, *(frame.durable for frame in frames.values())])
             torn = min((hole for hole in holes if hole >= durable), default=None)
             if torn is not None:
+                if data.count(0, torn) < len(data) - torn:  # Zeros are space that was allocated in advance.
+                    (directory / format.TORN_NAME).touch(0o600)
+                    disk.sync_path(directory)
                 segment.size = torn
                 os.truncate(path, torn)
                 disk.sync_path(path)
@@ -62,7 +66,11 @@ def recover(directory: Path) -> Recovered:
     if damage:
         log.error("the log in %s is damaged or incomplete at byte %d of file %d", directory, damage[1], damage[0])
     logs = {partition: findings.rebuild(partition, damage) for partition in findings.partitions()}
-    return Recovered(segments, max([mark[0], *(segment.number for segment in segments)]) + 1, logs, bool(damage))
+    if torn_end := format.TORN_NAME in os.listdir(directory):
+        for head, _, _ in logs.values():
+            head.torn = True
+    next_number = max([mark[0], *(segment.number for segment in segments)]) + 1
+    return Recovered(segments, next_number, logs, bool(damage), torn_end)
 
 
 def _read(path: Path, from_disk: bool = False) -> bytes:

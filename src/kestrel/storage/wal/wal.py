@@ -10,7 +10,7 @@ from pathlib import Path
 from kestrel.errors import Conflict
 from kestrel.limits import MIB
 from kestrel.storage import disk
-from kestrel.storage.wal.format import Head, Manifest, Segment
+from kestrel.storage.wal.format import TORN_NAME, Head, Manifest, Segment
 from kestrel.storage.wal.log import PartitionLog
 from kestrel.storage.wal.recovery import recover
 from kestrel.storage.wal.space import Space
@@ -48,6 +48,7 @@ class Wal:
         self._segments = recovered.segments
         """The finished files."""
         self.found_damage = recovered.damaged
+        self._found_torn = recovered.torn
         self._tail = Tail(Segment.new(recovered.next_number))
         self._logs = {
             partition: PartitionLog(partition, self.directory, self._tail, head, slots, remnant)
@@ -143,6 +144,7 @@ class Wal:
 
     def _take_batch(self) -> GroupCommit:
         batch = self._tail.batch
+        batch.supersedes, self._found_torn = TORN_NAME if self._found_torn else "", False
         batch.obsolete = [segment for segment in self._segments if not segment.entries]
         if batch.obsolete or batch.offset == 0:
             self._segments = [segment for segment in self._segments if segment.entries]

@@ -90,6 +90,9 @@ class Writer:
         if is_new:
             with contextlib.suppress(OSError):
                 os.fsync(self._mark)
+        if batch.supersedes:
+            with contextlib.suppress(OSError):
+                (self._directory / batch.supersedes).unlink()
         for segment in batch.obsolete:
             self._space.delete(self._directory / segment.name)
 

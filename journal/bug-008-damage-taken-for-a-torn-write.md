@@ -1,0 +1,40 @@
+# Damage in the last batch was taken for a torn write
+
+**Found by** a model that tested the log, from a caveat in `docs/storage.md`. After a power cut, one bit was flipped in
+the leader's last synced batch, and the other copy's disk was emptied. 100 of 200 saved events vanished, and status was empty.
+
+**Cause.** `log/synced` is not synced, so after a power cut nothing says that the last batch was whole. Recovery cut it
+off without a trace, and that disk then vouched for the log alone.
+
+## Fix
+
+The cut is remembered, as `torn` in every partition's head, until that replica is a voter again. An empty file `log/torn`
+is synced before the cut, and stands in until the heads are durable, so a second crash forgets nothing. A tail of zeros is
+preallocated space, and doesn't count.
+
+In a takeover that has only disks to go by, a torn log vouches for a pair of voters only if the other disk is sound too.
+That one may also be torn, so a plain power cut ends by itself even if it tears all three.
+
+| Option, weighed on paper | Verdict |
+|---|---|
+| Sync the mark before acknowledging | Two syncs for each commit, and the mark can be lost or damaged too. |
+| Mark every torn log as damaged | A power cut under load can tear two, and would then need `trust-disks`. |
+| Tell a tear from damage by its bytes: a short file, or a sector of zeros | Damage can look like that too, and a file system that exposes stale blocks tears into garbage. Either guess can be wrong. |
+| Bound the loss by the bad frames' headers, and go on if another log is as long | It would make the wait below rarer, but the header may be the damaged part. Not built. |
+
+## Tests
+
+`tests/storage/test_last_batch.py` flips bits in a body, a header and the magic, crashes again before any write, tears all
+three logs of a real cluster twice, and tears one beside an emptied disk. `tests/log/test_takeover_rule.py` has the rule,
+and `tests/simulator/test_witness.py` loses a real commit that way.
+
+## Cost
+
+- A power cut that really tears a log, together with an emptied or damaged disk, now waits for that disk or for
+  `trust-disks`. It used to go on. Nothing on the disks tells it from the loss above.
+- Heads have one more field, which is absent in older logs and then false.
+
+## What remains
+
+If the same last batch is damaged on both disks that hold it, both copies are gone, and it looks like a plain power cut.
+So does damage on one, while the other has gone back unnoticed. The witness exposes both unless the batch is newer than it.
