@@ -30,6 +30,10 @@ class Image:
     def may_grow_back(self):
         return any(entry.position == self.last + 1 for entry in self.remnant)
 
+    @property
+    def has_remnant(self):
+        return any(entry.position > self.last for entry in self.remnant)
+
     def append(self, entry):
         assert entry.position == self.last + 1
         self.entries.append(entry)
@@ -128,6 +132,7 @@ class Log:
         if self.torn:
             self.change("clear_torn")
 
+    has_remnant = property(lambda self: self.memory.has_remnant)
     torn = property(lambda self: self.memory.torn)
     remnant = property(lambda self: self.memory.remnant)
     may_grow_back = property(lambda self: self.memory.may_grow_back)

@@ -286,3 +286,20 @@ def test_a_commit_that_was_cut_off_as_a_torn_write_is_not_given_up(other_copy):
         await soon(lambda: not any(world.disks[name].image(number).torn for name in route.nodes))
 
     simulate(SEED, story)
+
+
+def test_records_beyond_a_hole_are_joined_up_although_an_outdated_disk_looks_sound():
+    async def story(world):
+        scene = await settled(world)
+        number, leader, old = scene.number, scene.leader.name, images_of(world, scene.number)
+        behind, outdated = (name for name in world.routes[number].nodes if name != leader)
+        world.meta_full, world.cuts = True, {(leader, behind)}
+        await scene.send("b")
+        kill_all(world)
+        world.meta_full, world.cuts, images = False, set(), images_of(world, number)
+        images[leader].damage(1, end_known=True)
+        world.plans[number] = replace(world.plans[number], nodes=(outdated, behind, leader))
+        restart_on(world, number, images | {outdated: old[outdated]})
+        assert (await scene.window())[2] == 2
+
+    simulate(SEED, story)

@@ -177,7 +177,7 @@ def test_logs_that_stay_unreadable_on_all_nodes_are_joined_up_again(scene):
     scene.check_whole()
 
 
-def test_nodes_wait_for_logs_that_none_can_read_and_the_last_goes_on_without_its_own(scene):
+def test_nodes_wait_for_logs_that_none_can_read_and_one_goes_on_without_its_own_once_the_others_save(scene):
     cluster = scene.cluster
     cluster.kill(0, 1, 2)
     scene.fail((0, 1, 2), "open-log", "EIO")
@@ -187,6 +187,14 @@ def test_nodes_wait_for_logs_that_none_can_read_and_the_last_goes_on_without_its
     assert not list(cluster.dir.glob("n*/log/*.unreadable"))
     for node in 0, 1:
         (scene.links / f"n{node}").unlink()
+    wait_until(lambda: "may hold the last copy" in cluster.logs(), "the last node to say why it waits")
+    assert not list(cluster.dir.glob("n*/log/*.unreadable"))
+    (scene.links / "n2").unlink()
+    repaired(cluster)
+
+    cluster.kill(2)
+    scene.fail([2], "open-log", "EIO")
+    cluster.restart(2)
     wait_until(lambda: list(cluster.dir.glob("n2/log/*.unreadable")), "a file to be set aside")
     scene.heal()
     scene.check_whole()

@@ -45,13 +45,15 @@ def covers(route: Route, replies: dict[str, Fenced]) -> bool:
 
     Any two voters may have committed a record. A replica that has not crashed vouches for what it lacks as well as for
     what it has. A crashed one may have lost its disk, so it takes both of the pair, one of them on a sound disk.
-    A disk that can't be read has not answered for what lies on it: the other one may only look sound.
+    A disk that can't be read has not answered for what lies on it: the other one may only look sound. Nor has one
+    whose records beyond a hole have yet to be joined up.
     One whose last write was cut off counts as sound only if the other does too, as after any power cut.
     """
     end = max(reply.last for reply in replies.values())
     for pair in _doubtful_pairs(route, replies):
         answered = [replies[voter.node] for voter in pair if voter.node in replies]
-        if any(reply.may_grow_back and reply.held > end for reply in answered):
+        longer_once = [reply for reply in answered if reply.held > end]
+        if any(reply.may_grow_back or (reply.has_remnant and reply.last < end) for reply in longer_once):
             return False
         sound = [reply for reply in answered if reply.intact and reply.held <= end]
         if len(answered) < 2 or (len(sound) < 2 and all(reply.torn for reply in sound)):

@@ -76,6 +76,10 @@ class Log(Protocol):
         """Whether the entry after `last` has been set aside, and is not known to be damaged."""
 
     @property
+    def has_remnant(self) -> bool:
+        """Whether any entries beyond `last` have been set aside."""
+
+    @property
     def ended(self) -> tuple[str, ...]:
         """The runs last given to `note_ended`."""
 

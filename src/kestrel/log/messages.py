@@ -90,6 +90,8 @@ class Fenced(_Message, frozen=True):
     """The records after `last` are not known to be lost: they can't be read at present, or are being joined up."""
     torn: bool = False
     """Its last write was cut off. That was most likely never synced, but damage after a power cut looks the same."""
+    has_remnant: bool = False
+    """Records lie beyond a hole in its log. Whether they join up is known only once the hole has been filled."""
 
 
 class Pull(_Message, frozen=True):

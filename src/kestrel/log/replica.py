@@ -226,7 +226,8 @@ class Replica:
         log, intact = self.log, self._intact()
         log.salvage()
         ended = log.ended if intact else ()
-        return Fenced(self.route, self.incarnation, log.last, intact, log.held or 0, ended, log.may_grow_back, log.torn)
+        doubts = log.may_grow_back, log.torn, log.has_remnant
+        return Fenced(self.route, self.incarnation, log.last, intact, log.held or 0, ended, *doubts)
 
     def fill_hole_from(self, node: str) -> None:
         """What lies beyond the damage in this log may be on no other disk, so a takeover may need it joined up."""

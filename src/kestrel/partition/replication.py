@@ -40,6 +40,15 @@ class Bundle(Struct, array_like=True):
     messages: list[Message]
 
 
+class AskLogEnd(Struct, frozen=True):
+    partition: int
+
+
+class LogEnd(Struct, frozen=True):
+    term: int = 0
+    synced: int = 0
+
+
 class Replication:
     def __init__(self, node: Host) -> None:
         self.node = node
@@ -59,6 +68,7 @@ class Replication:
         node.network.listen(Bundle, self._receive)
         node.network.converse(Submit, self._submit)
         node.network.handle(Archived, self._archived)
+        node.network.handle(AskLogEnd, self._log_end)
         SavingCheck(node)
 
     async def run(self) -> None:
@@ -195,6 +205,10 @@ class Replication:
         if lost := [each for each in holding if each.frozen]:
             raise Conflict(f"some of this receipt's events were never counted: {lost[0]}. Send them all again")
         return 0 if holding else partition.timeline.archived
+
+    async def _log_end(self, request: AskLogEnd) -> LogEnd:
+        partition = self.partitions.get(request.partition)
+        return LogEnd(partition.log.term, partition.log.synced) if partition else LogEnd()
 
     def _write(self) -> None:
         if self._write_timer is not None:

@@ -93,6 +93,10 @@ class PartitionLog:
             return True
 
     @property
+    def has_remnant(self) -> bool:
+        return any(position > self.last for position in self._remnant)
+
+    @property
     def ended(self) -> tuple[str, ...]:
         return self.head.ended
 

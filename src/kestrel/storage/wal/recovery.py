@@ -41,7 +41,7 @@ def recover(directory: Path) -> Recovered:
 
     Raises `UnreadableLog` or `OSError` if it can't see all that is on the disk. It may then be tried again.
     """
-    segments = sorted(filter(None, map(Segment.named, os.listdir(directory))), key=lambda segment: segment.number)
+    segments = _list(directory)
     mark = format.unpack_mark(_read(directory / format.MARK_NAME))
     findings = _Findings()
     for segment in segments:
@@ -71,6 +71,33 @@ def recover(directory: Path) -> Recovered:
             head.torn = True
     next_number = max([mark[0], *(segment.number for segment in segments)]) + 1
     return Recovered(segments, next_number, logs, bool(damage), torn_end)
+
+
+def last_positions_in(path: Path) -> dict[int, int]:
+    """By partition, the last position for which its log may need this unreadable file. Changes nothing.
+
+    A partition is left out if the later files don't tell: without a head among them, their entries are lost too.
+    """
+    lost, bounds, heads = Segment.named(path.name), dict[int, int](), dict[int, Head]()
+    try:
+        for segment in _list(path.parent):
+            if lost and segment.number <= lost.number:
+                continue
+            for frame in _scan(_read(path.parent / segment.name), segment.salt)[0].values():
+                before = frame.position - 1
+                if frame.kind == Kind.HEAD:
+                    heads[frame.partition] = msgspec.msgpack.decode(frame.body, type=Head)
+                    before = heads[frame.partition].last
+                if frame.kind != Kind.MANIFEST:
+                    bounds[frame.partition] = min(before, bounds.get(frame.partition, before))
+    except (UnreadableLog, OSError):
+        return {}
+    # The mark holds no entries. A damaged log has set some aside, which may lie anywhere.
+    return {partition: bounds[partition] if lost else 0 for partition, head in heads.items() if not head.damaged}
+
+
+def _list(directory: Path) -> list[Segment]:
+    return sorted(filter(None, map(Segment.named, os.listdir(directory))), key=lambda segment: segment.number)
 
 
 def _read(path: Path, from_disk: bool = False) -> bytes:
