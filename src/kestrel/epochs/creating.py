@@ -38,6 +38,7 @@ async def create(node: Host, request: Request) -> Response:
     by, edited, edited_from = await author_of(node.view, request), None, -1
     for _ in range(ATTEMPTS):
         _, turn = await node.view.read(orders.TURN)
+        request.require_version(turn, "the list of epochs")
         earlier = await all_orders(node.view)
         # Lists are worked out again only if they depend on rules that an activation has changed meanwhile.
         activations, fresh = sum(order.activated for order in earlier), False

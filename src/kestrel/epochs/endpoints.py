@@ -100,10 +100,11 @@ async def _exemptions(node: Host, request: Request) -> Download:
 async def _change(node: Host, change: Callable[[Order], Order], request: Request) -> Response:
     while True:
         order, revision = await find_order(node.view, request.params["epoch"])
+        request.require_version(revision, f"epoch {order.epoch.number}")
         lost = await _lost_list(node, order) if change is _cancel else ""
         changed = replace(order, abandoned=True, problem=lost, format=4) if lost else change(order)
         key = orders.key_of(order.epoch.number)
-        if changed == order or await node.view.write(key, msgspec.json.encode(changed), revision):
+        if await node.view.write(key, msgspec.json.encode(changed), revision):
             return json_response(await _described(node, request, changed))
 
 
@@ -114,6 +115,7 @@ async def _activate(node: Host, request: Request) -> Response:
         _, turn = await node.view.read(orders.TURN)
         order, revision = await find_order(node.view, request.params["epoch"])
         if not order.activated:
+            request.require_version(revision, f"epoch {order.epoch.number}")
             everything = await all_orders(node.view)
             order = replace(activate(order, everything, history_only), activated_by=by)
             await holding.require_lists(node, order, everything)
