@@ -271,17 +271,21 @@ class EtcdStore(MetaStore):
 
     async def _request(self, path: str, body: object) -> tuple[_Reply, bool]:
         """Tries each member. Also returns whether an earlier attempt may have arrived."""
-        repeated = False
+        repeated, silent, token = False, False, self._token
         for _ in self._endpoints:
             member, started = self._current, asyncio.get_running_loop().time()
             try:
                 return await self._ask(member, path, body), repeated
             except _FAILURES as error:
                 repeated |= not isinstance(error, aiohttp.ClientConnectorError)
+                silent |= isinstance(error, TimeoutError)
                 self._give_up_on(member, error)
                 # A request that was lost in an election says nothing against a member that has answered since.
                 if isinstance(error, TimeoutError) and self._quick_at[member] > started + _HURRY_S:
                     self._current = member
+        if silent and self._token == token:
+            # etcd holds a request until its log reaches the index in the token, and a restore begins that log anew.
+            self._token = None
         self.problem = self._last_failure
         raise Unavailable(self.problem)
 
