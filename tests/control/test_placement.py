@@ -40,6 +40,16 @@ def ranks(standings, rank):
     return Counter(standing.plan.nodes[rank] for standing in standings)
 
 
+@pytest.mark.parametrize("added", [Condition.FIT, Condition.SUSPECT])
+def test_replicas_leave_full_disks_but_only_for_fit_nodes(added):
+    hosts = cluster(6)
+    standings = placed(hosts[:3], [0.0] * 6)
+    full = [host._replace(condition=Condition.LEAVING, full=True) for host in hosts[:3]]
+    standings, _ = settle(full + [host._replace(condition=added) for host in hosts[3:]], standings)
+    expected = hosts[3:] if added == Condition.FIT else full
+    assert {name for standing in standings for name in standing.plan.nodes} == {host.name for host in expected}
+
+
 def test_leaders_are_spread_again_while_all_nodes_are_on_probation():
     hosts = [host._replace(condition=Condition.SUSPECT) for host in cluster(3)]
     standings, _ = settle(hosts, [carried_out(Plan(number, ("m0-0", "m1-0", "m2-0"))) for number in range(6)])

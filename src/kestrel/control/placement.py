@@ -47,6 +47,8 @@ class Host(NamedTuple):
     """Other work, in events a second."""
     handicap: float = 1.0
     """How many times as long work takes on its machine as on most. Requests wait for leaders, so it weighs on those."""
+    full: bool = False
+    """Its disk takes no events, so its replicas move if a fit node can take them."""
 
 
 class Standing(NamedTuple):
@@ -116,7 +118,7 @@ class Layout:
     def apart(self, nodes: Nodes) -> bool:
         return len({self.host(name).machine for name in nodes}) == len(nodes)
 
-    def best_beside(self, others: Nodes, partition: int) -> str | None:
+    def best_beside(self, others: Nodes, partition: int, worst: Condition = Condition.SUSPECT) -> str | None:
         """The best node for one more copy.
 
         Among equals it is the one some steps after the last copy. Equal steps share copies out evenly, and other
@@ -128,8 +130,9 @@ class Layout:
             start = (names.index(others[-1]) + 1 + partition // len(names) % max(1, len(names) - 1)) % len(names)
         machines = {self.host(name).machine for name in others}
         zones = {self.host(name).zone for name in others}
+        takers = self._takers[start:] + self._takers[:start]
         best = min(
-            (host for host in self._takers[start:] + self._takers[:start] if host.machine not in machines),
+            (host for host in takers if host.machine not in machines and host.condition <= worst),
             key=lambda host: (host.zone in zones, host.condition, self._busyness(host)),
             default=None,
         )
@@ -243,6 +246,11 @@ def _repaired(layout: Layout, standing: Standing) -> Nodes:
         if (host.retired or never_arrived or given_up or crowded) and (
             successor := layout.best_beside(others, standing.plan.partition)
         ):
+            return (*others, successor)
+    # One at a time, so that the route can follow. A suspect node may be nearly full itself.
+    for name in reversed(nodes) if not standing.promoting else ():
+        others = tuple(other for other in nodes if other != name)
+        if layout.host(name).full and (successor := layout.best_beside(others, standing.plan.partition, Condition.FIT)):
             return (*others, successor)
     return nodes
 

@@ -139,6 +139,7 @@ class Roster:
                 record.member.zone,
                 _condition(record, now),
                 record.member.draining or record.liveness == Liveness.GONE or Role.STORE not in record.member.roles,
+                full=record.has_less_disk_than(limits.FREE_DISK_BYTES),
             )
             for _, record in sorted(self.records.items())
         ]
