@@ -226,6 +226,17 @@ async def test_a_draining_node_and_a_former_replica_are_emptied(rig):
     await until(lambda: (rig.holders(cold), rig.holders(block)) == ("efg", "abe"))
 
 
+async def test_a_node_is_not_done_with_until_the_leader_knows_that_it_drains(rig):
+    rig.history_nodes = "defg"
+    cold = rig.write("archive", TODAY - 5)
+    await rig.publish(cold)
+    await until(lambda: rig.holders(cold) == "def")
+    replicator = rig.nodes["a"].files.replicators[0]
+    assert [name for name in "adg" if replicator.may_place_on(name)] == ["a", "d"]
+    rig.states["d"] = "draining"
+    await until(lambda: rig.holders(cold) == "efg" and not replicator.may_place_on("d"))
+
+
 async def test_a_silent_holders_copies_count_as_missing_before_it_is_declared_gone(rig):
     ref = await rig.publish(rig.write(), rig.write())
     await told(rig, "abc", ref)

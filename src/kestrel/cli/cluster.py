@@ -98,12 +98,11 @@ def _drain(client: Client, args: argparse.Namespace) -> None:
     if args.wait:
 
         def obstacle() -> str:
-            status = _status(client)
-            left = [
-                f"{node.name} is {node.state}"
-                for node in status.nodes
-                if node.name in names and node.state not in ("drained", "stopped")
-            ]
+            status = _whole_status(client)
+            states = {node.name: node.state for node in status.nodes}
+            if removed := [name for name in names if name not in states]:
+                raise NotFound(f"node {removed[0]} was removed before it was seen drained; look at `kestrel status`")
+            left = [f"{name} is {states[name]}" for name in names if states[name] not in ("drained", "stopped")]
             causes = [problem.what for problem in status.problems if problem.subject == "cluster"]
             return "; ".join(left + causes) if left else ""
 
@@ -132,9 +131,7 @@ def _remove(client: Client, args: argparse.Namespace) -> None:
 
 
 def _targets(client: Client, args: argparse.Namespace) -> None:
-    status = _status(client)
-    if status.answered_by != status.coordinator:
-        raise Unavailable("the coordinator can't be reached, so some nodes would be left out; try again")
+    status = _whole_status(client)
     urls = [urlsplit(node.url) for node in status.nodes if node.state != "stopped"]
     groups = [{"targets": [url.netloc], "labels": {"__scheme__": url.scheme}} for url in sorted(urls)]
     with whole_file(args.output) as file:
@@ -162,7 +159,7 @@ def _unsettled(status: Status, waited_ms: float) -> str:
         return f"{grave[0].subject}: {grave[0].what}"
     if status.state == "forming":
         return "the cluster is forming"
-    if status.answered_by != status.coordinator:
+    if not _is_whole(status):
         return "the coordinator can't be reached"
     return _first(
         [f"partition {each.partition} is {each.state}" for each in status.partitions if each.state != "healthy"]
@@ -221,8 +218,11 @@ def _retire_secret(client: Client, args: argparse.Namespace) -> None:
         )
 
     def obstacle() -> str:
-        nodes = _status(client).nodes
-        return _first([f"node {node.name} still accepts the old secret" for node in nodes if old in node.secrets])
+        nodes = _whole_status(client).nodes if old else []
+        return _first(
+            [f"node {node.name} still accepts the old secret" for node in nodes if old in node.secrets]
+            or [f"node {node.name} has not reported yet" for node in nodes if node.state == "unknown"]
+        )
 
     _poll(obstacle, _SPREAD_MS)
     if old:
@@ -237,11 +237,23 @@ def _status(client: Client) -> Status:
     return msgspec.convert(client.call("GET", "/v1/status", query={"nodes": "all"}), Status)
 
 
+def _is_whole(status: Status) -> bool:
+    """Without a coordinator, a gateway of a large cluster lists only replicas. So does one that is taking over."""
+    return status.answered_by == status.coordinator and all(each.subject != "coordinator" for each in status.problems)
+
+
+def _whole_status(client: Client) -> Status:
+    status = _status(client)
+    if not _is_whole(status):
+        raise Unavailable("the coordinator can't be reached, so some nodes would be left out; try again")
+    return status
+
+
 def _chosen(client: Client, args: argparse.Namespace) -> list[str]:
     """Checks every name before anything is changed."""
     if not args.nodes and not args.machine:
         raise Invalid("name at least one node, or a machine with --machine")
-    nodes = _status(client).nodes
+    nodes = (_whole_status if args.machine else _status)(client).nodes
     unknown = [f"node named {name}" for name in set(args.nodes) - {node.name for node in nodes}]
     unknown += [f"machine named {name}" for name in set(args.machine) - {node.machine for node in nodes}]
     if unknown:

@@ -9,6 +9,7 @@ if TYPE_CHECKING:
     from kestrel.cluster.leaders import Leaders
     from kestrel.cluster.view import ClusterView
     from kestrel.control.agent import Control
+    from kestrel.files.files import Files
     from kestrel.http.api import Api
     from kestrel.net.rpc import Network
     from kestrel.partition.partition import Partition
@@ -20,6 +21,7 @@ class Host(Protocol):
     network: Network
     leaders: Leaders
     control: Control
+    files: Files
     api: Api | None
 
     def leading(self, number: int) -> Partition: ...

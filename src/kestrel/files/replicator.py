@@ -90,6 +90,8 @@ class FileReplicator:
         self._misplaced: dict[Urgency, dict[str, None]] = {Urgency.REPAIR: {}, Urgency.MOVE: {}}
         """Queues of the files whose holders are not their targets: those that lack copies, and the others."""
         self._moving: set[str] = set()
+        self._taking: Counter[str] = Counter()
+        """The nodes that the batches under way may make holders."""
         self._not_before: dict[str, float] = {}
         """Nodes that lately failed to take files."""
         self._refusing: set[str] = set()
@@ -131,6 +133,12 @@ class FileReplicator:
             for name in (catalog.held_only_by([node]) if holder.silent or node in self._gone else holder.missing)
             if name in timeline.files and is_draft(timeline, timeline.files[name])
         ]
+
+    def may_place_on(self, name: str) -> bool:
+        """Whether it may yet give the node a file: a copy is under way, or it hasn't heard that the node is leaving."""
+        is_home = any(name in homes for homes in self._homes.values())
+        leaving = name in self._draining or name in self._gone or name in self._down
+        return name in self._taking or name in self._replicas or (is_home and not leaving)
 
     async def judge(self, holder: str, names: list[str]) -> Verdicts:
         """Which of these files `holder` need not keep, as of a moment after it asked."""
@@ -330,6 +338,7 @@ class FileReplicator:
                 shares[name].append(ref)
         names = {ref.name for ref in batch}
         self._moving |= names
+        self._taking += Counter(shares.keys())
         try:
             store_on = self._node.files.transfers.store_on
             replies = await asyncio.gather(*(store_on(name, share, urgency) for name, share in shares.items()))
@@ -344,6 +353,7 @@ class FileReplicator:
             return bool(placed) and await self._partition.propose(Placed(placed))
         finally:
             self._moving -= names
+            self._taking -= Counter(shares.keys())
 
     async def _tell(self, name: str, holder: Holder) -> None:
         async with holder.turn:
