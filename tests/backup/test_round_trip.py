@@ -192,12 +192,12 @@ def test_damage_is_named_and_mended(old, start_cluster, tmp_path):
 
     for path in folder.glob("files/*/*"):
         flip(path, 20)
-    run(old.cluster, "backup", folder, "--verify")
+    run(old.cluster, "backup", folder)
     assert run(cluster, "restore", folder, "--check")["outcome"] == "intact"
     text = (folder / "manifest.json").read_text()
     (folder / "manifest.json").write_text(text.replace('"partitions":2', '"partitions":3'))
     assert "damaged" in refusal(cluster, "restore", folder, "--check")
-    (folder / "manifest.json").write_text(text.replace('"format":2', '"format":3', 1))
+    (folder / "manifest.json").write_text(text.replace('"format":3', '"format":4', 1))
     assert "newer Kestrel" in refusal(cluster, "restore", folder, "--check")
 
 

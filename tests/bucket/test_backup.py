@@ -59,7 +59,7 @@ def test_damage_strangers_and_rivals_are_refused(start_cluster, s3: S3):
     s3.put(key, bytes(len(s3.get(key))))
     assert key in refusal(cluster, "restore", backup, "--check")
     overtaken = InBucket(backup, 0)
-    run(cluster, "backup", backup, "--verify")
+    run(cluster, "backup", backup)
 
     async def take() -> None:
         async with AsyncClient(Access.from_dir(cluster.dir)) as client:

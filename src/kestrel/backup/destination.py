@@ -19,8 +19,8 @@ from kestrel.storage.store import Checksum
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 
-FORMAT = 2
-"""2 records the definition of epoch 1."""
+FORMAT = 3
+"""2 records the definition of epoch 1. The timelines of 3 have fields that earlier releases would ignore."""
 MANIFEST = "manifest.json"
 
 Chunks = Callable[[int], AsyncIterator[bytes]]
@@ -37,6 +37,8 @@ class Manifest(Struct, frozen=True):
     shared: Shared
     lacking: list[str] = []
     """Files that the timelines list, but of which the cluster had no copy left."""
+    marked: bool = False
+    """Each partition's log has recorded its timeline's mark, as it does from format 3 on."""
 
 
 class _Envelope(Struct, frozen=True):
@@ -66,6 +68,10 @@ class Destination(ABC):
     @abstractmethod
     def writing(self) -> AbstractContextManager[None]:
         """For the length of a backup. Committing deletes files, so it refuses a place that holds other things."""
+
+    @abstractmethod
+    def reading(self) -> AbstractContextManager[None]:
+        """For the length of a restore, from before it reads the manifest. No update deletes a file meanwhile."""
 
     @abstractmethod
     def envelope(self) -> bytes | None:
@@ -120,5 +126,5 @@ class Destination(ABC):
             if not self.has(ref, contents):
                 raise Damaged(
                     f"{self.name}/files/{ref.name} is missing or damaged; take it from another copy of the backup, "
-                    "or run `kestrel backup --verify` if the old cluster still runs"
+                    "or run `kestrel backup` if the old cluster still runs"
                 )

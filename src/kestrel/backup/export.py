@@ -1,4 +1,4 @@
-"""`/v1/backup`. It only reads: the cluster keeps no state for a backup, so any gateway can continue one."""
+"""`/v1/backup`. The cluster keeps no state for a backup that is under way, so any gateway can continue one."""
 
 from __future__ import annotations
 
@@ -8,10 +8,11 @@ import time
 from functools import partial
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel import times
 from kestrel.backup.host import Host
-from kestrel.backup.wire import BINARY, Outline, Shared, parse_file, parse_number
+from kestrel.backup.wire import BINARY, Outline, Shared, mark_of, parse_file, parse_number
 from kestrel.cluster import changes, revocations
 from kestrel.cluster.records import REVOKED
 from kestrel.epochs import orders
@@ -20,6 +21,8 @@ from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.files.transfer import Urgency
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.storage.bucket import bucket_url
+from kestrel.storage.store import Checksum
+from kestrel.timeline.records import Exported
 
 ARCHIVE_WAIT_S = 8.0
 """In one request, which must end before the client takes the gateway for hung."""
@@ -97,7 +100,11 @@ async def _archived_timeline(node: Host, request: AskTimeline) -> bytes:
             raise Conflict(f"partition {request.partition} does not hold position {request.through}; start again")
         if timeline.archived >= request.through or not partition.state.unarchived_events:
             if timeline.table.encode_some():
-                return timeline.snapshot().state
+                # A restore keeps the cursors up to `archived`, and no event lies between there and the log's end.
+                covered = timeline.archived if partition.state.unarchived_events else timeline.position
+                state = replace(timeline, archived=covered).snapshot().state
+                await partition.propose(Exported(mark_of(Checksum(state).digest())))
+                return state
             await asyncio.sleep(0)
         else:
             await asyncio.sleep(_LOOK_EVERY_S)

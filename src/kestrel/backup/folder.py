@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import shutil
 from collections.abc import Iterator
@@ -17,6 +18,8 @@ from kestrel.timeline.files import FileRef
 
 _OWN_NAMES = {"lock", "lost+found"}
 _PARTIAL = ".part"
+_READERS = "readers"
+"""Restores share a lock on this empty file, and a commit needs it alone."""
 
 
 class Folder(Destination):
@@ -36,6 +39,17 @@ class Folder(Destination):
         os.umask(0o077)
         with locked(self.root, "`kestrel backup`"):
             self._make_private()
+            if self.has_backup:
+                (self.root / _READERS).touch()
+            yield
+
+    @contextlib.contextmanager
+    def reading(self) -> Iterator[None]:
+        """It writes nothing, so the folder may be mounted read-only."""
+        with contextlib.ExitStack() as held:
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                readers = held.enter_context((self.root / _READERS).open("rb"))
+                fcntl.lockf(readers, fcntl.LOCK_SH, 1, self._own_byte())
             yield
 
     def envelope(self) -> bytes | None:
@@ -88,6 +102,21 @@ class Folder(Destination):
         return True
 
     def commit(self, manifest: Manifest, refs: list[FileRef]) -> None:
+        with (self.root / _READERS).open("ab") as readers:
+            byte = self._own_byte()
+            try:
+                fcntl.lockf(readers, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, byte)
+            except (BlockingIOError, PermissionError):
+                raise Conflict(
+                    f"`kestrel restore` is reading {self.root}, so it is left as it is; run this again afterwards"
+                ) from None
+            self._commit(manifest, refs)
+
+    def _own_byte(self) -> int:
+        """Copies by `cp -al` share the file, so each folder locks a byte of its own."""
+        return self.root.stat().st_ino % 2**31
+
+    def _commit(self, manifest: Manifest, refs: list[FileRef]) -> None:
         for ref in refs:
             if self.unfinished.has(ref):
                 target = self.complete.path(ref.name)

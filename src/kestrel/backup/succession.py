@@ -1,10 +1,11 @@
 """Whether a new backup may take the place of the one in its folder: it must not know less. Pure."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
-from kestrel.backup.wire import Shared
+from kestrel.backup.wire import Shared, mark_of
 from kestrel.counting.epoch import Epoch
 from kestrel.epochs.orders import Order
+from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute, format_time
 
@@ -13,15 +14,14 @@ CLOCKS_DIFFER_MS = 3_600_000
 """More than sound clocks do. A restore waits until its clocks reach the backup's log time."""
 
 
-def shortfall(old: Timeline, new: Timeline, now_ms: int) -> str:
-    """How one partition's new timeline is worse than its old one. Empty if it isn't."""
+def shortfall(old: Timeline, new: Timeline, now_ms: int, lacking: Container[str] = ()) -> str:
+    """How one partition's new timeline is worse than the old, whose backup is `lacking` files. Empty if it isn't."""
     lost = any(after < old.position and (after, before) not in old.lost for after, before in new.lost)
     if lost or new.position < old.position:
         return "has lost records that the backup holds"
-    for name, absence in new.absent.items():
-        if absence.accepted and name in old.files and name not in old.absent:
-            return f"has given up {name}, which the backup holds"
-    if day := _thinner_day(old, new):
+    if name := _given_up(old, new, lacking):
+        return f"has given up {name}, whose contents the backup holds"
+    if day := _thinner_day(old, new, lacking):
         return f"has lost records of {day} that the backup holds"
     if any(name not in new.books or new.books[name].version < books.version for name, books in old.books.items()):
         return "has lost rates or invoices that the backup holds"
@@ -30,9 +30,31 @@ def shortfall(old: Timeline, new: Timeline, now_ms: int) -> str:
     return ""
 
 
-def _thinner_day(old: Timeline, new: Timeline) -> str:
-    """A cluster that went back as a whole knows of no loss, and soon passes the old position again."""
-    files = [file for file in old.select("archive") if file.start >= new.floor and file.name not in old.absent]
+def descends(old: FileRef, new: Timeline) -> bool:
+    """Whether the new timeline's log is the one that the old came from, at a later point.
+
+    A cluster that went back as a whole knows of no loss, and soon passes the old position and number of records again.
+    """
+    return mark_of(old.checksum) in new.exports
+
+
+def diverges(old: Timeline, new: Timeline) -> bool:
+    """For backups without marks: whether the new log published, before the old position, a file that the old didn't."""
+    return any(file.version <= old.position and name not in old.files for name, file in new.files.items())
+
+
+def _given_up(old: Timeline, new: Timeline, lacking: Container[str]) -> str:
+    """The old timeline's `absent` doesn't say what its backup lacks: that may have kept a copy from an earlier run."""
+    for name, absence in new.absent.items():
+        is_news = absence.accepted and not (name in old.absent and old.absent[name].accepted)
+        merged_from_old = absence.file.kind == "archive" and absence.file.first <= old.archived
+        if is_news and name not in lacking and (name in old.files or merged_from_old):
+            return name
+    return ""
+
+
+def _thinner_day(old: Timeline, new: Timeline, lacking: Container[str]) -> str:
+    files = [file for file in old.select("archive") if file.start >= new.floor and file.name not in lacking]
     for start, end in sorted({(file.start // _DAY * _DAY, -(-file.end // _DAY) * _DAY) for file in files}):
         held = sum(file.rows for file in files if start <= file.start and file.end <= end)
         if sum(file.rows for file in new.select("archive", start, end)) < held:

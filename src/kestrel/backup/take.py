@@ -26,14 +26,13 @@ ROUND_PAUSE_S = 1.0
 
 
 class Backup:
-    def __init__(self, client: AsyncClient, destination: Destination, verify: bool = False) -> None:
+    def __init__(self, client: AsyncClient, destination: Destination) -> None:
         self.transferred = Transferred()
         self.files: list[FileRef] = []
         self.lacking: list[str] = []
         """The files that the cluster has lost, and of which the destination has no copy either."""
         self._client = client
         self._destination = destination
-        self._verify = verify
         self._timelines: dict[int, FileRef] = {}
         self._progress: list[Timeline] = []
         self._begun_epoch = 1
@@ -62,9 +61,8 @@ class Backup:
             self._refuse("the cluster", succession.shared_shortfall(last.shared, latest.shared))
         shared = replace(latest.shared, orders=[self._as_of_timelines(order) for order in latest.shared.orders])
         timelines = [self._timelines[partition] for partition in sorted(self._timelines)]
-        manifest = Manifest(
-            outline.cluster, format_time(outline.time), outline.settings, timelines, shared, sorted(self.lacking)
-        )
+        began, lacking = format_time(outline.time), sorted(self.lacking)
+        manifest = Manifest(outline.cluster, began, outline.settings, timelines, shared, lacking, marked=True)
         await asyncio.to_thread(self._destination.commit, manifest, self.files)
         return manifest
 
@@ -87,12 +85,17 @@ class Backup:
             )
 
     def _compare(self, partition: int, timeline: Timeline) -> None:
-        if self._last:
-            try:
-                old = self._destination.timeline(self._last.timelines[partition])
-            except Damaged:
-                return  # It can't be restored, so anything is better.
-            self._refuse(f"partition {partition}", succession.shortfall(old, timeline, now_ms()))
+        if (last := self._last) is None:
+            return
+        subject, ref = f"partition {partition}", last.timelines[partition]
+        try:
+            old = self._destination.timeline(ref)
+        except Damaged:
+            # Its archives may still be the last copies, so the new one is held to what the manifest shows.
+            old = Timeline(last.settings, archived=ref.last)
+        self._refuse(subject, succession.shortfall(old, timeline, now_ms(), set(last.lacking)))
+        if not succession.descends(ref, timeline) if last.marked else succession.diverges(old, timeline):
+            self._refuse(subject, "has no trace of this backup in its log, and may have gone back to before it")
 
     def _as_of_timelines(self, order: Order) -> Order:
         finished = all(each.has_finished(order.epoch.number, order.replay_from is not None) for each in self._progress)
@@ -158,7 +161,7 @@ class Backup:
         return ref
 
     async def _copy_file(self, ref: FileRef) -> None:
-        if not await asyncio.to_thread(self._destination.has, ref, self._verify, unfinished=True):
+        if not await asyncio.to_thread(self._destination.has, ref, verify=True, unfinished=True):
             # A wrong checksum may come from an earlier run's remains, or from any holder, so each goes first in turn.
             for turn in range(len(ref.holders) + 1):
                 if await self._download(replace(ref, holders=ref.holders[turn:] + ref.holders[:turn])):

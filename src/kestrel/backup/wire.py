@@ -65,6 +65,11 @@ def flags_of(settings: Settings) -> str:
     return " ".join(f"--{name.replace('_', '-')} {value}" for name, value in counting_of(settings).items())
 
 
+def mark_of(checksum: bytes) -> int:
+    """What a partition's log remembers of a timeline that it gave to a backup."""
+    return int.from_bytes(checksum[:8], "little")
+
+
 def file_parameter(ref: FileRef) -> str:
     return encode(msgspec.msgpack.encode(ref))
 

@@ -20,7 +20,7 @@ from kestrel.client import AsyncClient
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     backup_progress.add_arguments(parser)
-    parser.add_argument("--verify", action="store_true", help="also reread the backup's files, and replace bad ones")
+    parser.add_argument("--verify", action="store_true", help="no effect: each run rereads every file")
     parser.add_argument("--replace", action="store_true", help="overwrite another cluster's backup, or a better one")
 
 
@@ -33,7 +33,7 @@ def run(args: argparse.Namespace) -> int:
 async def _take(args: argparse.Namespace, client: AsyncClient, destination: Destination) -> int:
     began = time.monotonic()
     async with client:
-        backup = Backup(client, destination, args.verify)
+        backup = Backup(client, destination)
         manifest = await backup_progress.showing("backing up", backup.transferred, backup.take(args.replace))
     facts = backup_progress.summary(manifest, backup.files, backup.transferred, time.monotonic() - began)
     if args.json:

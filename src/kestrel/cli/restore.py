@@ -26,9 +26,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     began = time.monotonic()
-    restoration = Restoration(backup_progress.destination_of(args))
+    source = backup_progress.destination_of(args)
+    with source.reading():
+        restoration = Restoration(source)
+        outcome = asyncio.run(_restore(args, restoration))
     manifest = restoration.manifest
-    outcome = asyncio.run(_restore(args, restoration))
     facts = backup_progress.summary(manifest, restoration.files, restoration.transferred, time.monotonic() - began)
     if args.json:
         print_json({"outcome": outcome, **facts, "flags": flags_of(manifest.settings)})
