@@ -113,7 +113,7 @@ async def _holdings(node: "Host", request: AskHoldings) -> dict[str, int]:
     partition = node.leading(request.partition)
     await partition.confirm()
     if (replicator := node.files.replicators.get(request.partition)) is None:
-        raise NotLeader(f"{node.name} has only just begun to lead partition {request.partition}")
+        raise NotLeader(f"{node.config.name} has only just begun to lead partition {request.partition}")
     held = Counter(dict.fromkeys(filter(replicator.may_place_on, request.names), 0))
     async for files in in_slices(list(partition.timeline.files.values())):
         for file in files:
