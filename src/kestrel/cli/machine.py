@@ -167,6 +167,7 @@ def node_arguments(machine: Machine, base: Path) -> list[list[str]]:
         },
         **msgspec.structs.asdict(machine.counting),
     }
+    shared |= {key: None for key in ("zone", "advertise", "archive") if shared[key] == ""}
     if machine.tls:
         shared |= {f"tls_{key}": base / path for key, path in msgspec.structs.asdict(machine.tls).items()}
     nodes = []

@@ -11,6 +11,7 @@ import signal
 import sys
 import warnings
 from collections.abc import Sequence
+from itertools import pairwise
 
 from kestrel.cli.output import printable
 from kestrel.errors import Conflict, KestrelError
@@ -36,6 +37,8 @@ COMMANDS = {
     "restore": ("kestrel.cli.restore", "load a backup into a new cluster"),
     "bench": ("kestrel.cli.bench", "measure freshness and throughput under the standard load"),
 }
+_MAY_BE_EMPTY = ("--note", "--notice", "--null", "--search")
+"""Their empty text means what it says."""
 
 
 class _ShowVersion(argparse.Action):
@@ -75,10 +78,21 @@ def _parse(parser: argparse.ArgumentParser, arguments: list[str]) -> argparse.Na
         guess = get_close_matches(first, COMMANDS, 1)
         advice = f"did you mean {guess[0]!r}?" if guess else "`kestrel --help` lists them"
         parser.error(f"{first!r} is not a command; {advice}")
+    _refuse_empty(parser, arguments)
     args, unknown = parser.parse_known_args(arguments)
     if unknown:
         parser.error(f"{first} doesn't take {' '.join(unknown)}; see `kestrel {first} --help`")
     return args
+
+
+def _refuse_empty(parser: argparse.ArgumentParser, arguments: list[str]) -> None:
+    """An unset shell variable must not pass for a flag that was left out, which often means all, or the default."""
+    for before, word in pairwise(arguments):
+        flag, equals, value = word.partition("=")
+        name = flag if word else before
+        is_empty = not word or (flag.startswith("--") and equals and not value)
+        if is_empty and name not in _MAY_BE_EMPTY and (arguments[0], name) != ("token", "--name"):
+            parser.error(f"the argument after {name[:64]} is empty; is a shell variable unset?")
 
 
 def _fail(message: str, status: int) -> int:
