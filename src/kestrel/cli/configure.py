@@ -8,7 +8,7 @@ import msgspec
 from kestrel.cli.output import plural, say
 from kestrel.client import Client
 from kestrel.configure.wire import SEARCH_S, Loss, NewSettings, Outcome
-from kestrel.errors import Conflict, Invalid
+from kestrel.errors import Conflict, Invalid, Outdated
 from kestrel.times import parse_duration
 
 _NAMED = 20
@@ -26,14 +26,24 @@ def run(client: Client, args: argparse.Namespace) -> None:
     if args.retention is None and args.lateness is None:
         raise Invalid("give --retention, --lateness or both")
 
-    def post(**flags: bool) -> Outcome:
+    def post(version: int | None = None, **flags: bool) -> Outcome:
         order = NewSettings(args.lateness, args.retention, **flags)
-        return msgspec.convert(client.call("POST", "/v1/settings", order, silence=SEARCH_S + 60), Outcome)
+        answer = client.call("POST", "/v1/settings", order, silence=SEARCH_S + 60, version=version)
+        return msgspec.convert(answer, Outcome)
 
     preview = post(dry_run=True)
     if preview.loss:
         _confirm(preview, preview.loss, args)
-    outcome = post(cut=preview.loss is not None, accept_loss=args.accept_loss)
+    try:
+        outcome = post(preview.version, cut=preview.loss is not None, accept_loss=args.accept_loss)
+    except Outdated:
+        # A copy whose answer was lost may have made the change. Then only the wait for the partitions remains.
+        if (now := post(dry_run=True)).before != now.after:
+            raise Conflict(
+                f"the settings were changed meanwhile, to a retention of {now.before.retention} and a lateness of "
+                f"{now.before.lateness}; run this again if it is still meant"
+            ) from None
+        outcome = post(now.version)
     before, after = preview.before, outcome.after
     say(f"Retention is {after.retention}, and lateness {after.lateness}. History begins at {outcome.floor}.")
     if parse_duration(after.lateness) > parse_duration(before.lateness):

@@ -3,6 +3,7 @@
 import os
 from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
 from contextlib import aclosing
+from dataclasses import replace
 from typing import Any, Self, Unpack
 
 import msgspec
@@ -16,7 +17,8 @@ from kestrel.client.reader import AsyncReader
 from kestrel.client.receipts import Receipts, is_saved
 from kestrel.client.sender import AsyncSender, SenderOptions
 from kestrel.client.transport import ANSWER_S, Query, Request, Transport, segment
-from kestrel.errors import Overloaded, Unavailable
+from kestrel.errors import Outdated, Overloaded, Unavailable
+from kestrel.hints import ASK_VERSION
 
 TIMEOUT_S = 30.0
 EVENTS_IN_REQUEST = 10_000
@@ -161,8 +163,24 @@ class AsyncClient:
         query: Query | None = None,
         repeatable: bool = True,
         silence: float = ANSWER_S,
+        version: int | None = None,
     ) -> Any:
-        """Any endpoint, with JSON in and out. A gateway that takes longer than `silence` to answer is given up."""
+        """Any endpoint, with JSON in and out. A gateway that takes longer than `silence` to answer is given up.
+
+        With `version`, a write raises `Outdated` if what it changes is at another. Without, it asks for the current
+        one first, so that a copy which was given up can't take effect after a later write.
+        """
         encoded = None if body is None else msgspec.json.encode(body)
-        request = Request(method, path, query, encoded, silence=silence)
-        return (await self.transport.call(request, self.timeout, repeatable)).json()
+        asks = version is None and method not in ("GET", "HEAD")
+        request = Request(method, path, query, encoded, silence=silence, version=ASK_VERSION if asks else version)
+        backoff = Backoff(self.timeout)
+        while True:
+            try:
+                return (await self.transport.call(request, self.timeout, repeatable)).json()
+            except Outdated as error:
+                if not asks:
+                    raise
+                if request.version != ASK_VERSION and not await self.transport.pause(error, backoff):
+                    raise Unavailable(f"other requests keep changing {path}; try again") from error
+                # After a pause that version may be old again.
+                request = replace(request, version=error.version if request.version == ASK_VERSION else ASK_VERSION)

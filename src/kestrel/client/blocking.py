@@ -236,7 +236,8 @@ class Client:
         query: Query | None = None,
         repeatable: bool = True,
         silence: float = ANSWER_S,
+        version: int | None = None,
     ) -> Any:
         return self._thread.run(
-            self._inner.call(method, path, body, query=query, repeatable=repeatable, silence=silence)
+            self._inner.call(method, path, body, query=query, repeatable=repeatable, silence=silence, version=version)
         )

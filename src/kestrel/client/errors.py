@@ -2,7 +2,7 @@
 
 import msgspec
 
-from kestrel.errors import Conflict, Expired, Invalid, KestrelError, NotFound, Overloaded, Unavailable
+from kestrel.errors import Conflict, Expired, Invalid, KestrelError, NotFound, Outdated, Overloaded, Unavailable
 
 
 class Denied(KestrelError):
@@ -32,6 +32,7 @@ class _Problem(msgspec.Struct):
     type: str = ""
     title: str = ""
     detail: str = ""
+    version: int | None = None
 
 
 _BY_STATUS: dict[int, type[KestrelError]] = {
@@ -54,6 +55,8 @@ def error_for(status: int, body: bytes, gateway: str) -> KestrelError:
         problem = msgspec.json.decode(body, type=_Problem)
     except msgspec.DecodeError:
         problem = _Problem()
+    if status == Outdated.status and problem.version is not None:
+        return Outdated(problem.detail, problem.version)
     if problem.type.endswith("/cursor-ahead-of-the-log"):
         kind = Conflict  # The cluster was restored from a backup. Asking again with this cursor will never work.
     return kind(problem.detail or problem.title or f"{gateway} answered HTTP {status}; is it a Kestrel gateway?")

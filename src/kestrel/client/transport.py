@@ -21,7 +21,7 @@ from kestrel.client.errors import error_for
 from kestrel.client.gateways import Gateways
 from kestrel.client.watchdog import READY_S, Patience, Watchdog
 from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable, Unconfirmed, Unreachable
-from kestrel.hints import AVOID_COMMENT, AVOID_HEADER
+from kestrel.hints import AVOID_COMMENT, AVOID_HEADER, VERSION_HEADER
 
 if TYPE_CHECKING:
     import aiohttp
@@ -46,6 +46,13 @@ class Request:
     body: bytes | None = None
     content_type: str = "application/json"
     silence: float = ANSWER_S
+    version: int | str | None = None
+    """Of what it changes."""
+
+    @property
+    def headers(self) -> dict[str, str]:
+        headers = {} if self.body is None else {"Content-Type": self.content_type}
+        return headers if self.version is None else headers | {VERSION_HEADER: str(self.version)}
 
 
 @dataclass(frozen=True)
@@ -196,7 +203,7 @@ class Transport:
                         request.method,
                         url,
                         data=None if request.body is None else _payload(request.body),
-                        headers={} if request.body is None else {"Content-Type": request.content_type},
+                        headers=request.headers,
                         timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_S, sock_read=request.silence),
                         allow_redirects=False,
                     )

@@ -34,9 +34,9 @@ def install(node: Host) -> None:
 
 
 async def _get(node: Host, request: Request) -> Response:
-    last, _ = await _read(node)
+    last, revision = await _read(node)
     settings = last.of(node.view.settings) if last else node.view.settings
-    return json_response(asdict(_durations(settings)) | {"changes": last.history if last else ()})
+    return json_response(asdict(_durations(settings)) | {"version": revision, "changes": last.history if last else ()})
 
 
 async def _read(node: Host) -> tuple[_Order | None, int]:
@@ -50,6 +50,8 @@ async def _post(node: Host, request: Request) -> Response:
     if node.closed:
         raise Unavailable(node.closed)
     stored, revision = await _read(node)
+    if not order.dry_run:
+        request.require_version(revision, "the settings")
     last: Change | None = stored
     standings = await node.leaders.each(AskStanding, InForce)
     for each in standings:
@@ -65,7 +67,7 @@ async def _post(node: Host, request: Request) -> Response:
         floor = max(floor, last.floor)
     outcome = Outcome(_durations(before), _durations(after), format_minute(floor), loss)
     if order.dry_run:
-        return json_response(outcome)
+        return json_response(replace(outcome, version=revision))
     if loss:
         _require_consent(order, outcome.floor, loss)
 
@@ -73,6 +75,7 @@ async def _post(node: Host, request: Request) -> Response:
     made = Made(format_time(now_ms()), await author_of(node.view, request), outcome.before, outcome.after)
     history = (*(stored.history if stored else ()), made)[-KEPT_CHANGES:]
     if not await changes.write(node.view, _Order(**asdict(change), history=history), revision):
+        request.require_version((await _read(node))[1], "the settings")
         raise Conflict("the settings were changed meanwhile; look at them, and try again")
     try:
         floors = await node.leaders.each(partial(AwaitChange, change=change), int, 2 * WAIT_S)

@@ -51,3 +51,5 @@ class Outcome(Struct, frozen=True):
     """The partitions whose floor has yet to get there."""
     by: Author | None = None
     """None for a dry run."""
+    version: int | None = None
+    """For a dry run: that of the settings which it saw."""

@@ -123,6 +123,7 @@ async def _member(node: "Host", request: Request) -> tuple[Member, int]:
     item = await node.view.meta.get(MEMBERS + name)
     if item is None:
         raise NotFound(f"the cluster has no node named {name[:100]}; `kestrel status` lists the nodes")
+    request.require_version(item.revision, f"node {name}")
     return codec.decode(item.value, Member, item.key), item.revision
 
 
@@ -130,7 +131,7 @@ async def _set_draining(node: "Host", draining: bool, request: Request) -> Respo
     while True:
         member, revision = await _member(node, request)
         wanted = replace(member, draining=draining)
-        if wanted == member or await node.view.meta.cas(MEMBERS + member.name, codec.encode(wanted), revision):
+        if await node.view.meta.cas(MEMBERS + member.name, codec.encode(wanted), revision):
             return json_response({"node": member.name, "draining": draining}, 202)
 
 
@@ -154,9 +155,11 @@ async def _trust_disks(node: "Host", request: Request) -> Response:
         raise NotFound(f"there is no partition {text[:20]}; they are numbered 0 to {status.summary.partitions - 1}")
     if found.state != "unavailable":
         raise Conflict(f"partition {text} is not waiting for a replica, so there is no need to risk its events")
+    request.require_version(found.term, f"partition {text}")
     key = f"{PLANS}{found.partition}"
     while item := await node.view.fetch(key):
-        order = replace(codec.decode(item.value, Plan, key), trust_disks_in_term=found.term)
+        plan = codec.decode(item.value, Plan, key)
+        order = replace(plan, trust_disks_in_term=max(found.term, plan.trust_disks_in_term))
         if await node.view.commit({key: item.revision}, {key: codec.encode(order)}):
             break
     return json_response({"partition": found.partition, "term": found.term}, 202)

@@ -155,15 +155,20 @@ async def ask(node: Asker, read: Read, reply_type: type[T], after: int | None) -
 
 
 async def ask_leader(
-    node: Asker, partition: int, request: Struct, reply_type: type[T], timeout: float = READ_TIMEOUT_S
+    node: Asker,
+    partition: int,
+    request: Struct,
+    reply_type: type[T],
+    timeout: float = READ_TIMEOUT_S,
+    repeat: bool = True,
 ) -> T:
-    """For long work that is safe to repeat. It fails within seconds if there is no leader, whatever the timeout."""
+    """For long work. It fails within seconds if there is no leader, whatever the timeout."""
 
     async def instead() -> T:
         await _until_leaderless(node, partition, PATIENCE_S)
         raise Leaderless(f"partition {partition} has no leader with a quorum; try again, or see /v1/status")
 
-    return await _hedged(node.leaders.call(partition, request, reply_type, timeout, bulk=True), instead)
+    return await _hedged(node.leaders.call(partition, request, reply_type, timeout, bulk=True, repeat=repeat), instead)
 
 
 async def _hedged(call: Awaitable[T], instead: Callable[[], Coroutine[Any, Any, T]]) -> T:
