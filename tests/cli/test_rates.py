@@ -2,11 +2,13 @@
 
 from pathlib import Path
 
+import msgspec
 import pytest
 
+from kestrel.cli.main import main
 from kestrel.cli.ratesfile import Edit, read_edits
 from kestrel.cli.ratesplan import make_plan
-from kestrel.client import Access, Client
+from kestrel.client import Access, AsyncClient, Client
 from kestrel.errors import Conflict, Expired, Invalid
 from kestrel.times import format_minute
 from tests.cli.test_commands import DAY_MS, TODAY, as_json, fail, succeed
@@ -183,45 +185,49 @@ def test_a_campaign_that_looks_like_a_priced_or_an_active_one_is_refused(cluster
     assert load(cluster, "advertiser,campaign,cpc\ntwins,launch,4\n").returncode == 0
 
 
-DOLLARS = {"currency": "USD", "tz": "UTC", "cpm": "0", "cpc": "0.40", "campaigns": {"launch": {"cpc": "0.55"}}}
+def test_a_file_that_one_advertiser_refuses_sets_nobody(cluster, client):
+    click_daily(cluster, "billed")
+    for name in "sound", "billed":
+        client.set_rates(name, {"currency": "USD", "cpc": "0.40"})
+    client.invoice("billed", (DAYS[0], DAYS[1]))
+    for row, cause in (f"{DATES[0]},EUR,0.50", "bills"), ("2001-01-01,USD,0.50", "expired"):
+        done = load(cluster, f"advertiser,from,currency,cpc\nsound,{DATES[0]},USD,0.99\nbilled,{row}\n")
+        assert done.returncode == 1 and cause in done.stderr
+        assert [each["rates"]["cpc"] for each in client.rate_history("sound")["history"]] == ["0.40"]
 
 
-def planned(changes, values, replaces=False, **flags):
-    """An edit from minute 10."""
-    return make_plan(changes, 99, [Edit("a", format_minute(10), values, replaces, "the file", flags)])
+def test_a_command_that_another_overtakes_keeps_both_prices(cluster, client, monkeypatch):
+    client.set_rates("raced", {"currency": "USD", "cpc": "0.10"})
+    read_history = AsyncClient.rate_history
+
+    async def overtaken(self, advertiser):
+        monkeypatch.setattr(AsyncClient, "rate_history", read_history)
+        answer = await read_history(self, advertiser)
+        succeed(cluster, "invoice", "rates", "raced", "--campaign", "video", "--cpc", "0.70", "--tz", "Asia/Tokyo")
+        return answer
+
+    monkeypatch.setattr(AsyncClient, "rate_history", overtaken)
+    words = ["--campaign", "search", "--cpc", "0.55", "--from", DATES[1], "--dir", str(cluster.dir)]
+    assert main(["invoice", "rates", "raced", *words]) == 0
+    history = client.rate_history("raced")["history"]
+    assert history[1]["from"] == format_minute(DAYS[1] // 60_000 - 9 * 60)
+    assert history[-1]["rates"]["campaigns"] == {"video": {"cpc": "0.70"}, "search": {"cpc": "0.55"}}
 
 
-@pytest.mark.parametrize(
-    ("values", "replaces", "flags", "cause"),
-    [
-        ({"currency": "JPY", "cpc": "60"}, False, {}, "the cpc of campaign 'launch' would have no price in JPY"),
-        ({"currency": "JPY", "cpc": "60"}, True, {}, "campaign 'launch'"),
-        ({"currency": "JPY", "campaigns": {"launch": {"cpc": "80"}}}, False, {}, "but the cpc would"),
-        ({}, False, {"currency": "JPY"}, "the cpc, the cpc of"),
-        (DOLLARS, True, {"currency": "JPY"}, "its prices are in USD"),
-    ],
-)
-def test_a_new_currency_needs_every_price_again(values, replaces, flags, cause):
-    with pytest.raises(Invalid, match=cause):
-        planned({0: DOLLARS}, values, replaces, **flags)
-    for own, whole in ({"cpc": "80"}, False), ({}, True):
-        yen = {"currency": "JPY", "cpc": "60", "campaigns": {"launch": own}}
-        assert planned({0: DOLLARS}, yen, whole).steps[10].items() >= yen.items()
+def test_finance_may_edit_rates(cluster):
+    with Client(cluster.gateways, cluster.token("finance")) as finance:
+        finance.call("PATCH", "/v1/advertisers/own/rates", {"edits": [{"currency": "USD", "cpc": "1"}]})
+        assert finance.call("GET", "/v1/advertisers/own/rates")["cpc"] == "1"
 
 
-def test_a_correction_ends_where_its_price_was_confirmed_or_replaced_and_says_so():
-    dearer, euros = DOLLARS | {"cpm": "1"}, DOLLARS | {"currency": "EUR", "cpm": "1"}
-    for later, replaces in (DOLLARS, False), (euros, False), (dearer, True):
-        plan = planned({0: DOLLARS, 20: later}, DOLLARS | {"cpc": "0.30"}, replaces)
-        assert list(plan.steps) == [10] and f"ends at {format_minute(20)}" in plan.notes[0]
-    plan = planned({0: DOLLARS, 20: dearer}, {"campaigns": {"new": {"cpc": "2"}}})
-    assert plan.steps[20] == dearer | {"campaigns": {"launch": {"cpc": "0.55"}, "new": {"cpc": "2"}}}
-    assert planned({0: DOLLARS, 20: dearer}, {"cpc": "0.4"}).notes == []
+def test_a_flag_cannot_give_the_prices_of_a_file_another_currency():
+    with pytest.raises(Invalid, match="its prices are in USD"):
+        Edit("a", None, {"currency": "USD", "cpc": "1"}, True, "the file", {"currency": "JPY"}).checked()
 
 
 def read(name, text, advertiser=None, verbatim=False):
     Path(name).write_text(text, "utf-8")
-    return [edit.applied_to({}, "UTC") for edit in read_edits(name, advertiser, verbatim)]
+    return msgspec.to_builtins(make_plan(read_edits(name, advertiser, verbatim), None).edits)
 
 
 def test_numbers_are_read_exactly_and_names_are_cleaned():

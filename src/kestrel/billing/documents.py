@@ -62,7 +62,7 @@ def rate_history(store: FileStore, books: View, now: int, since: int, shows_auth
             raise Invalid(f"the history would take over {HISTORY_BYTES // limits.MIB} MiB; give a later `from`")
         history.append(msgspec.Raw(encoded))
     about = {"advertiser": books.advertiser, "next_minute": format_minute(next_minute(tariff, now))}
-    return as_json(about | {"history": history})
+    return as_json(about | {"version": books.version, "history": history})
 
 
 def invoice_list(store: FileStore, books: View) -> Pieces:

@@ -4,18 +4,21 @@ from collections.abc import Mapping
 from pickle import PickleBuffer
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.billing import charges, days, documents, ledger
 from kestrel.billing.books import FINAL, SHARED, Heading, Invoice, Period, View, epoch_key, final_counts_in, invoice_id
+from kestrel.billing.edits import Editor, RatesEdit, RatesEdits
 from kestrel.billing.indexes import indexed
 from kestrel.billing.money import RATES_KEY, NewRates, Rates
 from kestrel.billing.stored import encode
-from kestrel.billing.tariff import NewPrices, next_minute, read_tariff, revise
+from kestrel.billing.tariff import NewPrices, Tariff, next_minute, read_tariff, revise
 from kestrel.billing.volumes import write_volume
-from kestrel.errors import Conflict, Invalid, Unavailable
+from kestrel.errors import Conflict, Expired, Invalid, Unavailable
 from kestrel.http.messages import decode_json
 from kestrel.http.tokens import Author
+from kestrel.serving.calendar import zone_named
 from kestrel.serving.windows import outline, visible_blocks
 from kestrel.settings import END_OF_TIME
 from kestrel.storage.store import FileStore
@@ -27,7 +30,7 @@ from kestrel.times import format_minute, parse_minute
 INVOICE_BYTES = 32 * limits.MIB
 """About 800,000 lines."""
 LOGGED_BYTES = 128 * limits.KIB
-"""A larger entry goes straight into a file, since every replica's event loop handles the log and the checkpoint."""
+"""More than this goes straight into a file, since every replica's event loop handles the log and the checkpoint."""
 
 
 class Booking(Struct, frozen=True):
@@ -70,24 +73,65 @@ class Drafting(Struct, frozen=True):
 
 
 def book_rates(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Booking:
-    new = _read_prices(bytes(body), job.by)
-    if new.start is None and not job.is_sure_of_time:
-        raise Unavailable("the cluster is not sure of the time, so it can't date these rates; give `from`, or wait")
-    tariff = read_tariff(store, job.books) if RATES_KEY in job.books.unfiled else None
-    entries = revise(tariff, new, job.now, job.floor, job.books.invoices(store, Heading))
-    until = tariff.next_change(new.start or next_minute(tariff, job.now)) if tariff else None
-    # First rates record the floor, so they are void if it has moved.
-    record = _record(store, job.partition, job.books, entries, new.start if tariff else job.floor) if entries else None
-    return Booking(record, documents.new_rates(new, until))
-
-
-def _read_prices(body: bytes, by: Author | None) -> NewPrices:
-    new = decode_json(body, NewRates)
+    new = decode_json(bytes(body), NewRates)
     new.check()
-    start = None if new.start is None else parse_minute(new.start, "from")
-    if start is not None and start >= END_OF_TIME:
+    rates, tariff = Rates(new.currency, new.tz, new.cpm, new.cpc, new.campaigns), _tariff(store, job)
+    minute = _first_minute(job, tariff, new.start)
+    entries = revise(tariff, [(minute, rates)], job.by, job.now, job.floor, job.books.invoices(store, Heading))
+    until = tariff.next_change(minute) if tariff else None
+    answer = documents.new_rates(NewPrices(rates, None if new.start is None else minute), until)
+    return Booking(_rates_record(store, job, tariff, entries, minute), answer)
+
+
+def book_edits(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Booking:
+    order, tariff = decode_json(bytes(body), RatesEdits), _tariff(store, job)
+    editor = Editor(tariff, zone := (tariff.tz if tariff else "UTC") if order.tz is None else order.tz)
+    zone_named(zone)
+    edits: dict[int, RatesEdit] = {}
+    for edit in order.edits:
+        edit.check()
+        minute = _first_minute(job, tariff, edit.start)
+        if edit.start is None and tariff and minute < tariff.priced_from:
+            minute = tariff.priced_from
+            editor.notes.append(f"the change begins with the first rates, at {format_minute(minute)}")
+        if minute in edits or (edit.start is None and len(order.edits) > 1):
+            raise Invalid("there are several changes, so each needs a date of its own")
+        edits[minute] = edit
+    if not (edits or tariff):
+        raise Invalid("the rates need a currency, such as --currency USD")
+    issued = job.books.invoices(store, Heading)
+    entries = revise(tariff, editor.revisions(edits) if edits else (), job.by, job.now, job.floor, issued)
+    if tariff and not entries and zone != tariff.tz:
+        # A zone has no date, so the last rates are stated again. A new change would end prices dated before it.
+        last = tariff.starts()[-1]
+        entries = revise(tariff, [(last, replace(tariff.rates_at(last), tz=zone))], job.by, job.now, job.floor, issued)
+    answer = documents.as_json({"notes": editor.notes})
+    if order.dry_run:
+        return Booking(None, answer, is_dry_run=True)
+    return Booking(_rates_record(store, job, tariff, entries, min(edits, default=None)), answer)
+
+
+def _tariff(store: FileStore, job: Pricing) -> Tariff | None:
+    return read_tariff(store, job.books) if RATES_KEY in job.books.unfiled else None
+
+
+def _first_minute(job: Pricing, tariff: Tariff | None, written: str | int | None) -> int:
+    if written is None:
+        if not job.is_sure_of_time:
+            raise Unavailable("the cluster is not sure of the time, so it can't date these rates; give `from`, or wait")
+        return next_minute(tariff, job.now) if tariff else 0
+    if (start := parse_minute(written, "from")) >= END_OF_TIME:
         raise Invalid(f"from must lie before {format_minute(END_OF_TIME)}")
-    return NewPrices(Rates(new.currency, new.tz, new.cpm, new.cpc, new.campaigns), start, by)
+    if start < job.floor:
+        raise Expired(f"the minutes before {format_minute(job.floor)} have expired; date the rates from then or later")
+    return start
+
+
+def _rates_record(
+    store: FileStore, job: Pricing, tariff: Tariff | None, entries: Mapping[str, bytes], start: int | None
+) -> Book | None:
+    """First rates record the floor, so they are void if it has moved."""
+    return _record(store, job.partition, job.books, entries, start if tariff else job.floor) if entries else None
 
 
 def show_issued(
@@ -97,7 +141,8 @@ def show_issued(
     if RATES_KEY not in books.unfiled:
         return None
     if isinstance(period, str):
-        period = ledger.period_of_month(period, read_tariff(store, books).tz, books.invoices(store, Heading).values())
+        tariff = read_tariff(store, books)
+        period = ledger.period_of_month(period, tariff.tz, books.invoices(store, Heading).values(), tariff.zones)
     name = invoice_id(partition, books.advertiser, *period)
     return documents.stored_invoice(store, books, name, shows_author) if books.holding(store, {name}) else None
 
@@ -131,7 +176,7 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
         )
     tariff, issued = read_tariff(store, books), books.invoices(store, Invoice)
     if isinstance(job.period, str):
-        month, period = job.period, ledger.period_of_month(job.period, tariff.tz, issued.values())
+        month, period = job.period, ledger.period_of_month(job.period, tariff.tz, issued.values(), tariff.zones)
     else:
         month, period = None, job.period
     if (name := invoice_id(job.partition, books.advertiser, *period)) in issued:
@@ -155,7 +200,8 @@ def _record(
     start: int | None,
     settled: int | None = None,
 ) -> Book:
-    large = {key: value for key, value in entries.items() if len(value) > LOGGED_BYTES}
+    is_large = sum(map(len, entries.values())) > LOGGED_BYTES
+    large = {key: value for key, value in entries.items() if is_large and key != RATES_KEY}
     files = (write_volume(store, partition, sorted(indexed(books.advertiser, large))),) if large else ()
     key, small = next(iter(entries)), {key: value for key, value in entries.items() if key not in large}
     return Book(books.advertiser, books.version, key, small.pop(key, b""), start, small, files, settled)

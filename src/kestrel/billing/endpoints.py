@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import re
 from functools import partial
+from weakref import WeakValueDictionary
 
 from msgspec import Struct
 
@@ -16,6 +17,7 @@ from kestrel.billing.evidence import Cursor
 from kestrel.billing.spend import endpoint as spend
 from kestrel.cluster.issued import author_of, sees_authors
 from kestrel.errors import Invalid
+from kestrel.hints import VERSION_HEADER
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import JSON, Reply, Request
 from kestrel.http.tokens import check_name
@@ -52,7 +54,9 @@ def install(node: Host, api: Api) -> None:
     spend.install(node, api)
     api.route("GET", "/v1/advertisers/{advertiser}/rates", partial(_get_rates, node), Access.ADVERTISER)
     api.route("GET", "/v1/advertisers/{advertiser}/rates/history", partial(_get_history, node), Access.ADVERTISER)
-    api.route("PUT", "/v1/advertisers/{advertiser}/rates", partial(_put_rates, node, asyncio.Lock()))
+    write_rates = partial(_write_rates, node, asyncio.Lock(), WeakValueDictionary())
+    api.route("PUT", "/v1/advertisers/{advertiser}/rates", write_rates)
+    api.route("PATCH", "/v1/advertisers/{advertiser}/rates", write_rates)
     api.route("POST", "/v1/invoices", partial(_issue, node), body_bytes=_ORDER_BYTES)
     api.route("GET", "/v1/invoices", partial(_list, node), Access.ADVERTISER)
     api.route("GET", "/v1/invoices/{id}", partial(_show, node), Access.ADVERTISER)
@@ -70,11 +74,24 @@ async def _get_history(node: Host, request: Request) -> Reply:
     return await _ask(node, partition, leader.GetHistory(partition, request.advertiser, since, sees_authors(request)))
 
 
-async def _put_rates(node: Host, large: asyncio.Lock, request: Request) -> Reply:
+async def _write_rates(
+    node: Host, large: asyncio.Lock, writers: WeakValueDictionary[str, asyncio.Lock], request: Request
+) -> Reply:
     """Large bodies are passed on one at a time. Copying several in one turn would hold up the loop."""
-    partition, by = _partition_of(node, request.advertiser), await author_of(node.view, request)
-    async with large if len(request.body) > limits.MIB else contextlib.nullcontext():
-        return await _ask(node, partition, leader.SetRates(partition, request.advertiser, bytes(request.body), by))
+    advertiser, by = request.advertiser, await author_of(node.view, request)
+    partition, edits = _partition_of(node, advertiser), request.method == "PATCH"
+    # A second copy would meet the version that the first has made, and 412 promises that nothing was written.
+    repeat = VERSION_HEADER.lower() not in request.headers
+    for _ in range(leader.ATTEMPTS):
+        async with writers.setdefault(advertiser, asyncio.Lock()):
+            version = await source.ask_leader(node, partition, leader.GetVersion(partition, advertiser), int)
+            request.require_version(version, f"the rates of {advertiser}")
+            async with large if len(request.body) > limits.MIB else contextlib.nullcontext():
+                write = leader.SetRates(partition, advertiser, bytes(request.body), by, version, edits)
+                with contextlib.suppress(leader.BooksChanged):
+                    answer = await source.ask_leader(node, partition, write, relay.Document, repeat=repeat)
+                    return relay.reply(node, answer)
+    raise leader.contended(advertiser)
 
 
 async def _issue(node: Host, request: Request) -> Reply:

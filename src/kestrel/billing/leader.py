@@ -22,11 +22,12 @@ from kestrel.billing.advertisers import with_rates
 from kestrel.billing.books import SHARED, Period, View, books_of, epoch_key, no_such_invoice
 from kestrel.billing.drafting import Booking
 from kestrel.billing.indexes import read_owner
+from kestrel.billing.money import RATES_KEY
 from kestrel.billing.relay import Document, Outbox
 from kestrel.billing.spend import leader as spend
 from kestrel.billing.stored import encode
 from kestrel.counting.epoch import Epoch
-from kestrel.errors import Expired, Invalid, Unavailable
+from kestrel.errors import Conflict, Expired, Invalid, Unavailable
 from kestrel.http.tokens import Author
 from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
@@ -45,7 +46,7 @@ T = TypeVar("T")
 
 SMALL_BOOKS_BYTES = 256 * limits.KIB
 """Books up to this size are read by the worker that dashboards wait for. Larger ones would hold them up."""
-_ATTEMPTS = 100
+ATTEMPTS = 100
 _PINNED_BYTES = 256 * limits.KIB
 
 
@@ -61,12 +62,25 @@ class GetHistory(Struct, frozen=True):
     shows_author: bool
 
 
+class GetVersion(Struct, frozen=True):
+    partition: int
+    advertiser: str
+
+
+class BooksChanged(Conflict):
+    """They are no longer at the version that was seen."""
+
+
 class SetRates(Struct, frozen=True):
     partition: int
     advertiser: str
     body: bytes
     """As the client sent it."""
     by: Author | None = None
+    seen: int | None = None
+    """The version of the books that it applies to. None for any."""
+    edits: bool = False
+    """The body has `RatesEdits`, and not `NewRates`."""
 
 
 class Issue(Struct, frozen=True):
@@ -109,6 +123,7 @@ def install(node: Host) -> None:
     spend.install(node, outbox)
     node.network.handle(GetRates, clerk.get_rates, stoppable=True)
     node.network.handle(GetHistory, clerk.get_history, stoppable=True)
+    node.network.handle(GetVersion, clerk.get_version, stoppable=True)
     node.network.handle(SetRates, clerk.set_rates)
     node.network.handle(Issue, clerk.issue)
     node.network.handle(ListInvoices, clerk.list_invoices, stoppable=True)
@@ -132,16 +147,23 @@ class Clerk:
         job = documents.rate_history, _now(partition), request.since, request.shows_author
         return await self._answer(partition, request.advertiser, *job)
 
+    async def get_version(self, request: GetVersion) -> int:
+        return books_of((await source.confirmed(self._node, request.partition)).timeline, request.advertiser).version
+
     async def set_rates(self, request: SetRates) -> Document:
         partition = await source.confirmed(self._node, request.partition)
 
         async def attempt() -> Booking | None:
             timeline, age = partition.timeline, partition.age_ms()
             books, is_sure = View.of(timeline, request.advertiser), age is not None and age <= limits.STALE_AFTER_MS
+            if request.seen not in (None, books.version):
+                raise BooksChanged(f"the books of advertiser {request.advertiser} have changed")
             pricing = drafting.Pricing(request.partition, books, request.by, _now(partition), is_sure, timeline.floor)
-            job = drafting.book_rates, pricing, PickleBuffer(request.body)
+            job = drafting.book_edits if request.edits else drafting.book_rates, pricing, PickleBuffer(request.body)
             lane = _lane(partition, request.advertiser, len(request.body))
             booking = await read_files(self._node, partition, lane, books.volumes, *job)
+            if not (booking.record or booking.is_dry_run):  # A new version voids the requests that were given up.
+                booking = replace(booking, record=Book(request.advertiser, books.version, RATES_KEY, b""))
             return booking if await self._book(partition, booking) else None
 
         return self._outbox.offer(request.advertiser, (await self._write(request.advertiser, attempt)).answer or [])
@@ -223,10 +245,10 @@ class Clerk:
     async def _write(self, advertiser: str, attempt: Callable[[], Awaitable[Booking | None]]) -> Booking:
         """Repeats the attempt while its record is void, because the books changed or its minutes expired meanwhile."""
         async with self._writers.setdefault(advertiser, asyncio.Lock()):
-            for _ in range(_ATTEMPTS):
+            for _ in range(ATTEMPTS):
                 if booking := await with_new_snapshots(attempt):
                     return booking
-        raise _contended(advertiser)
+        raise contended(advertiser)
 
     async def _book(self, partition: Partition, booking: Booking) -> bool:
         if (record := booking.record) is None:
@@ -304,9 +326,9 @@ async def _pin(partition: Partition, epochs: list[Epoch]) -> None:
         more = dict(entry for entry, size in zip(rest, sizes, strict=True) if size <= _PINNED_BYTES)
         if await partition.propose(Book(SHARED, books.version, key, value, more=more)):
             waiting = dict(rest[len(more) :])
-        elif (refused := refused + 1) == _ATTEMPTS:
-            raise _contended(SHARED)
+        elif (refused := refused + 1) == ATTEMPTS:
+            raise contended(SHARED)
 
 
-def _contended(advertiser: str) -> Unavailable:
+def contended(advertiser: str) -> Unavailable:
     return Unavailable(f"the books of advertiser {advertiser} keep changing; try again")

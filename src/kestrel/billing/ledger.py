@@ -25,8 +25,12 @@ from kestrel.billing.tariff import Revision, Tariff
 from kestrel.errors import Conflict
 from kestrel.http.tokens import Author
 from kestrel.serving.calendar import edges, month_range, zone_named
+from kestrel.settings import END_OF_TIME
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
+
+_ZONES_APART = 26 * 60
+"""From UTC-12 to UTC+14."""
 
 
 class Subject(Struct, frozen=True):
@@ -44,19 +48,37 @@ class Difference(Struct, frozen=True):
     recounted: Line
 
 
-def period_of_month(month: str, tz: str, issued: Collection[Heading]) -> Period:
-    """A month meets the invoices beside it, so that a change of zone or currency leaves no gap and no overlap."""
+def period_of_month(month: str, tz: str, issued: Collection[Heading], earlier_zones: Collection[str] = ()) -> Period:
+    """A month meets the invoices beside it, so that a change of zone or currency leaves no gap and no overlap.
+
+    An invoice is beside it if they would meet in any zone that the advertiser has had, or in one between those.
+    A month that begins with invoices is the rest after them or, if there is none, the last of them.
+    """
     start, end = month_range(month, zone_named(tz))
-    index = _month_index(month)
-    for other in issued:
-        distance = _month_index(other.month) - index if other.month else None
-        if distance == 0:
-            return other.start, other.end
-        start, end = other.end if distance == -1 else start, other.start if distance == 1 else end
-    for other in sorted(issued, key=lambda other: other.start):
-        if other.start <= start < other.end < end:
-            start = other.end
-    return start, end
+    starts, ends = map(list, zip(*(month_range(month, zone_named(each)) for each in {tz, *earlier_zones}), strict=True))
+    by_month = {_month_index(each.month) - _month_index(month): each for each in issued if each.month}
+    if 0 in by_month:
+        return by_month[0].period
+    # Undated books don't say which zones they have had, but their months do.
+    if 1 in by_month and abs(by_month[1].start - end) <= _ZONES_APART:
+        ends.append(by_month[1].start)
+    periods = sorted(each.period for each in issued if not each.only_adjusts)
+    if -1 in by_month:
+        start = by_month[-1].end
+    elif not any(first <= start <= last for first, last in periods):
+        before = [last for _, last in periods if min(starts) <= last < start]
+        start = max(before) if before else next((first for first, _ in periods if start < first <= max(starts)), start)
+
+    rest, closing, opened = start, None, min(start, *starts)
+    for first, last in periods:
+        if first <= rest < min(last, end):
+            if last > max(ends) or (first < opened and last >= min(ends)):
+                return closing or (rest, end)  # Without `closing`, it overlaps an invoice for more than this month.
+            rest, closing = last, (first, last) if last >= min(ends) else None
+    following = next((first for first, _ in periods if first >= rest), END_OF_TIME)
+    if rest < following and min(ends) <= following <= max(ends):
+        return rest, following
+    return closing or (rest, end)
 
 
 def month_of(period: Period, tz: str) -> str | None:

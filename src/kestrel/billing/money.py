@@ -1,7 +1,7 @@
 """Rates and prices. All arithmetic is exact, and each amount is rounded once."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from decimal import ROUND_HALF_EVEN, Context, Decimal
 from typing import NamedTuple
 
@@ -14,6 +14,7 @@ from kestrel.serving.calendar import zone_named
 
 RATES_KEY = "rates"
 """Of the entry that opens an advertiser's books. It stays in the timeline, so the key tells who has rates."""
+PRICES = ("cpm", "cpc")
 
 _PRICE = re.compile(r"\d{1,15}(\.\d{1,12})?", re.ASCII)
 _EXACT = Context(prec=80, rounding=ROUND_HALF_EVEN)
@@ -45,12 +46,8 @@ class Rates(Struct, frozen=True, forbid_unknown_fields=True):
     campaigns: dict[str, CampaignRates] = {}
 
     def check(self) -> None:
-        if not numbers.is_currency(self.currency):
-            raise Invalid(f"currency {self.currency[:64]!r} is unknown; give an ISO 4217 code such as USD")
+        check_terms(self.currency, CampaignRates(self.cpm, self.cpc), self.campaigns)
         zone_named(self.tz)
-        _check_prices(self, "")
-        for campaign, own in self.campaigns.items():
-            _check_prices(own, f" of {check_name(campaign, 'campaign')}")
 
     def price(self, campaign: str) -> Price:
         own = self.campaigns.get(campaign, CampaignRates())
@@ -63,7 +60,15 @@ class NewRates(Rates, frozen=True, forbid_unknown_fields=True):
     start: str | int | None = field(default=None, name="from")
 
 
-def _check_prices(prices: Rates | CampaignRates, whose: str) -> None:
+def check_terms(currency: str | None, default: CampaignRates, campaigns: Mapping[str, CampaignRates]) -> None:
+    if currency is not None and not numbers.is_currency(currency):
+        raise Invalid(f"currency {currency[:64]!r} is unknown; give an ISO 4217 code such as USD")
+    _check_prices(default, "")
+    for campaign, own in campaigns.items():
+        _check_prices(own, f" of {check_name(campaign, 'campaign')}")
+
+
+def _check_prices(prices: CampaignRates, whose: str) -> None:
     for name, text in ("cpm", prices.cpm), ("cpc", prices.cpc):
         if text is not None:
             check_price(text, f"the {name}{whose}")

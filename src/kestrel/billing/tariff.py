@@ -12,7 +12,7 @@ from kestrel import limits
 from kestrel.billing.books import INVOICE, Heading, Invoice, View, invoices_in
 from kestrel.billing.money import RATES_KEY, CampaignRates, Price, Rates, installed_digits
 from kestrel.billing.stored import DATED, UNDATED, decode, encode
-from kestrel.errors import Conflict, Expired, Invalid
+from kestrel.errors import Conflict, Invalid
 from kestrel.http.tokens import Author
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.store import FileStore
@@ -65,6 +65,11 @@ class Tariff:
         return self.latest.rates.tz
 
     @property
+    def zones(self) -> set[str]:
+        """All that it has had."""
+        return {revision.rates.tz for revision in self.revisions}
+
+    @property
     def priced_from(self) -> int:
         return 0 if self.at(0).has_prices else self._starts[1]
 
@@ -87,13 +92,16 @@ class Tariff:
         revision = self.at(minute)
         return replace(with_table(revision.rates, revision.table, self._read), tz=self.tz)
 
+    def read_table(self, table: str) -> dict[str, CampaignRates]:
+        return decode(self._read(table), dict[str, CampaignRates])
+
     def price(self, minute: int, campaign: str) -> Price | None:
         if not (revision := self.at(minute)).has_prices:
             return None
         if not revision.table:
             return revision.rates.price(campaign)
         if revision.table not in self._tables:
-            self._tables[revision.table] = self.rates_at(minute).campaigns
+            self._tables[revision.table] = self.read_table(revision.table)
         return replace(revision.rates, campaigns=self._tables[revision.table]).price(campaign)
 
     def starts(self, start: int = 0, end: int = END_OF_TIME) -> list[int]:
@@ -165,37 +173,43 @@ def next_minute(tariff: Tariff | None, now: int) -> int:
 class NewPrices(Struct, frozen=True):
     rates: Rates
     start: int | None
-    by: Author | None = None
 
 
 def revise(
-    tariff: Tariff | None, new: NewPrices, now: int, floor: int, issued: Mapping[str, Heading]
+    tariff: Tariff | None,
+    changes: Iterable[tuple[int, Rates]],
+    by: Author | None,
+    now: int,
+    floor: int,
+    issued: Mapping[str, Heading],
 ) -> dict[str, bytes]:
-    """The entries that set the new prices. There are none if the books have them already."""
-    start, (rates, table, campaigns) = new.start, split_table(new.rates)
-    is_known = not table or (tariff and any(each.table == table for each in tariff.revisions))
-    entries = {} if is_known else {table: campaigns}
-    if start is not None and start < floor:
-        raise Expired(f"the minutes before {format_minute(floor)} have expired; date the rates from then or later")
-    if tariff is None:
-        revision = Revision(1, start or 0, now, rates, installed_digits(rates.currency), new.by, table)
-        return {RATES_KEY: encode(floor), revision.key: encode(revision)} | entries
-    start = next_minute(tariff, now) if start is None else start
-    before = tariff.at(start)
-    if (before.start, replace(before.rates, tz=tariff.tz), before.table) == (start, rates, table):
+    """The entries that set these rates, each from its minute. There are none for those that the books have already."""
+    revisions, entries = ([*tariff.revisions], {}) if tariff else ([], {RATES_KEY: encode(floor)})
+    tables, set_at = {"", *(each.table for each in revisions)}, max(now, (tariff and tariff.latest.set_at) or 0)
+    for start, whole in changes:
+        rates, table, campaigns = split_table(whole)
+        if tariff:
+            before = tariff.at(start)
+            stored = before.has_prices, before.start, replace(before.rates, tz=tariff.tz), before.table
+            if stored == (True, start, rates, table):
+                continue
+        number, digits = revisions[-1].number + 1 if revisions else 1, _digits(revisions, rates.currency)
+        revisions.append(revision := Revision(number, start, set_at, rates, digits, by, table))
+        entries |= {revision.key: encode(revision)} | ({} if table in tables else {table: campaigns})
+        tables.add(table)
+    if not entries:
         return {}
-    set_at, digits = max(now, tariff.latest.set_at or 0), _digits(tariff.revisions, rates.currency)
-    revision = Revision(tariff.latest.number + 1, start, set_at, rates, digits, new.by, table)
-    revised = tariff.with_revisions([*tariff.revisions, revision])
-    if start not in tariff.starts(floor) and len(tariff.starts(floor)) > limits.RATE_CHANGES:
+    revised = tariff.with_revisions(revisions) if tariff else Tariff(revisions, entries.__getitem__, floor)
+    if len(revised.starts(floor)) > max(limits.RATE_CHANGES + 1, len(tariff.starts(floor)) if tariff else 0):
         raise Invalid(f"an advertiser's rates may change {limits.RATE_CHANGES:,} times within retention, and no more")
     for name, invoice in issued.items():
-        if not invoice.only_adjusts and revised.other_currency(*invoice.period, invoice.currency) is not None:
-            raise Conflict(
-                f"invoice {name} bills {format_minute(invoice.start)} to {format_minute(invoice.end)} in "
-                f"{invoice.currency}, and that can't change; date the rates in {rates.currency} from after it"
-            )
-    return {revision.key: encode(revision)} | entries
+        if invoice.only_adjusts or (minute := revised.other_currency(*invoice.period, invoice.currency)) is None:
+            continue
+        raise Conflict(
+            f"invoice {name} bills {format_minute(invoice.start)} to {format_minute(invoice.end)} in {invoice.currency}"
+            f", and that can't change; date the rates in {revised.at(minute).rates.currency} from after it"
+        )
+    return entries
 
 
 def _digits(revisions: Iterable[Revision], currency: str) -> int:

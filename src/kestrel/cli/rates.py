@@ -3,16 +3,21 @@
 import argparse
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import Any, cast
+from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
+from kestrel.billing.edits import RatesEdits
 from kestrel.cli import options
 from kestrel.cli.batches import for_each, note_failures
 from kestrel.cli.output import note, plural, print_json, print_table, say
 from kestrel.cli.ratesfile import EXAMPLE, Edit, Json, read_edits, refuse_lookalikes
-from kestrel.cli.ratesplan import Changes, Plan, make_plan, rates_at
-from kestrel.client import AsyncClient, Rates
+from kestrel.cli.ratesplan import make_plan
+from kestrel.client import AsyncClient
+from kestrel.client.asynchronous import INVOICE_SILENCE_S
+from kestrel.client.backoff import Backoff
 from kestrel.client.transport import segment
-from kestrel.errors import Invalid, NotFound
+from kestrel.errors import Invalid, NotFound, Outdated, Unavailable
 from kestrel.names import clean_name
 from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
 from kestrel.times import format_minute, now_ms, parse_minute
@@ -20,6 +25,13 @@ from kestrel.times import format_minute, now_ms, parse_minute
 _AUTHORS = 5
 TRAFFIC_DAYS = 31
 """A new campaign's name is compared with those that had events in this time."""
+
+
+class _Plan(NamedTuple):
+    order: RatesEdits
+    version: int
+    """Of the rates that it was checked against."""
+    is_first: bool
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -44,23 +56,23 @@ async def run(client: AsyncClient, args: argparse.Namespace) -> int:
         plan = await _plan(client, edits, args.verbatim)
         if plan.is_first and not args.verbatim:
             refuse_lookalikes("the command", [args.advertiser], await _rated(client))
-        await _carry_out(client, args.advertiser, plan)
+        await _carry_out(client, edits, plan, args.verbatim)
     try:
         answer = await client.rate_history(args.advertiser)
     except NotFound:
         raise NotFound(f"{args.advertiser} has no rates yet; set them with --currency, --cpm and --cpc") from None
-    changes = _changes(answer)
+    current = _current(answer)
     if args.json:
-        print_json(answer if args.history else rates_at(changes, parse_minute(answer["next_minute"])))
+        print_json(answer if args.history else current)
         return 0
-    say(f"{args.advertiser} is billed by the months of {rates_at(changes, 0)['tz']}.")
+    say(f"{args.advertiser} is billed by the months of {current['tz']}.")
     print_table(("from", "to", "campaign", ">cpm", ">cpc", ""), _table(answer["history"]))
     for each in answer["history"][-_AUTHORS:]:
         if "by" in each:
             note(f"The rates from {each['from'] or 'the beginning'} were set at {each['set_at']} by {author(each)}.")
     if since := answer["history"][0]["from"]:
         note(f"Traffic before {since} has no price, and invoices list it at 0.")
-    if len(changes) > 1 and any(edit.start is None for edit in edits):
+    if len(answer["history"]) > 1 and any(edit.start is None for edit in edits):
         note("Earlier traffic keeps its prices. To change those too, pass --from.")
     return 0
 
@@ -86,20 +98,20 @@ def _edits(args: argparse.Namespace) -> list[Edit]:
     return edits
 
 
-async def _plan(client: AsyncClient, edits: list[Edit], verbatim: bool) -> Plan:
+async def _plan(client: AsyncClient, edits: list[Edit], verbatim: bool) -> _Plan:
     advertiser = edits[0].advertiser
     try:
         answer = await client.rate_history(advertiser)
-        changes, next_minute = _changes(answer), parse_minute(answer["next_minute"])
     except NotFound:
-        changes, next_minute = {}, 0
-    plan = make_plan(changes, next_minute, edits)
-    known = {name for rates in changes.values() for name in rates["campaigns"]}
-    if not verbatim and (new := {name for rates in plan.steps.values() for name in rates["campaigns"]} - known):
+        answer = {"history": [], "version": 0}
+    stored = [each["rates"] for each in answer["history"]]
+    order = make_plan(edits, stored[0]["tz"] if stored else None)
+    known = {name for rates in stored for name in rates["campaigns"]}
+    if not verbatim and (new := {name for edit in order.edits for name in edit.campaigns} - known):
         active = await _active_campaigns(client, advertiser)
         refuse_lookalikes(edits[0].source, new, known)
         refuse_lookalikes(edits[0].source, new - active, active)
-    return plan
+    return _Plan(order, answer["version"], not stored)
 
 
 async def _active_campaigns(client: AsyncClient, advertiser: str) -> set[str]:
@@ -118,11 +130,25 @@ async def _rated(client: AsyncClient) -> set[str]:
     return {each["advertiser"] for each in listing["advertisers"]}
 
 
-async def _carry_out(client: AsyncClient, advertiser: str, plan: Plan) -> None:
-    for start, rates in plan.steps.items():
-        await client.set_rates(advertiser, cast(Rates, rates), None if start is None else format_minute(start))
-    for text in plan.notes:
-        note(text)
+async def _carry_out(
+    client: AsyncClient, edits: list[Edit], plan: _Plan, verbatim: bool, dry_run: bool = False
+) -> _Plan:
+    """If the rates have changed since the plan, it plans again. Edits that have been made already change nothing."""
+    advertiser, backoff = edits[0].advertiser, Backoff(client.timeout)
+    while True:
+        path, order = f"/v1/advertisers/{segment(advertiser)}/rates", replace(plan.order, dry_run=dry_run)
+        try:
+            answer = await client.call("PATCH", path, order, silence=INVOICE_SILENCE_S, version=plan.version)
+        except Outdated as error:
+            if not await client.transport.pause(error, backoff):
+                raise Unavailable(f"other requests keep changing the rates of {advertiser}; try again") from error
+            plan = await _plan(client, edits, verbatim)
+        except Invalid as error:
+            raise Invalid(f"{edits[0].source}, for {advertiser}: {error}") from None
+        else:
+            for text in () if dry_run else answer["notes"]:
+                note(f"{advertiser}: {text}.")
+            return plan
 
 
 async def _load(client: AsyncClient, edits: list[Edit], args: argparse.Namespace) -> int:
@@ -133,10 +159,17 @@ async def _load(client: AsyncClient, edits: list[Edit], args: argparse.Namespace
     rated = await _rated(client)
     if not args.verbatim:
         refuse_lookalikes(args.file, own.keys() - rated, rated)
-    plans, failed = await for_each("checking", own, lambda name: _plan(client, own[name], args.verbatim))
-    done: dict[str, None] = {}
+
+    async def check(name: str) -> _Plan:
+        plan = await _plan(client, own[name], args.verbatim)
+        return await _carry_out(client, own[name], plan, args.verbatim, dry_run=True)
+
+    plans, failed = await for_each("checking", own, check)
+    done: dict[str, _Plan] = {}
     if not failed:
-        done, failed = await for_each("setting", plans, lambda name: _carry_out(client, name, plans[name]))
+        done, failed = await for_each(
+            "setting", plans, lambda name: _carry_out(client, own[name], plans[name], args.verbatim)
+        )
     new = [name for name in done if name not in rated]
     if args.json:
         print_json({"advertisers": list(done), "new": new, "failed": failed})
@@ -148,8 +181,12 @@ async def _load(client: AsyncClient, edits: list[Edit], args: argparse.Namespace
     return 1 if failed else 0
 
 
-def _changes(answer: Json) -> Changes:
-    return {parse_minute(each["from"] or 0): each["rates"] for each in answer["history"]}
+def _current(answer: Json) -> Json:
+    """Those of the next minute, or else the first."""
+    begun = [
+        each for each in answer["history"] if parse_minute(each["from"] or 0) <= parse_minute(answer["next_minute"])
+    ]
+    return dict((begun or answer["history"][:1])[-1]["rates"])
 
 
 def author(change: Json) -> str:

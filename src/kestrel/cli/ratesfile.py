@@ -15,16 +15,17 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from kestrel.billing.money import Rates, check_price
+from kestrel.billing.edits import RatesEdit
+from kestrel.billing.money import PRICES, Rates, check_price
 from kestrel.cli.documents import read_document
 from kestrel.errors import Invalid
 from kestrel.http.tokens import check_name
 from kestrel.loading.rows import column_key
 from kestrel.names import clean_name
+from kestrel.serving.calendar import zone_named
 
 EXAMPLE = '{"currency": "USD", "cpm": "2.50", "campaigns": {"c1": {"cpc": "0.55"}}}'
 MANY_EXAMPLE = '{"acme": {"currency": "USD", "cpm": "2.50"}, "globex": {"currency": "EUR", "cpc": "0.40"}}'
-PRICES = ("cpm", "cpc")
 COLUMNS = ("advertiser", "campaign", "from", "currency", "tz", *PRICES)
 _REMARKS = ("note", "notes", "comment", "comments", "remark", "remarks")
 """Columns that are ignored. Any other might be a price or a date under a wrong name."""
@@ -56,44 +57,22 @@ class Edit(Struct):
     def named(self) -> Json:
         return merge(self.values, self.flags)
 
-    def applied_to(self, before: Json, zone: str) -> Json:
-        """Raises `Invalid` unless the result is a valid set of rates."""
+    def checked(self) -> RatesEdit:
+        """Without its date and zone. Raises `Invalid` for whatever is wrong regardless of the stored rates."""
         try:
-            if "currency" not in ({} if self.replaces else before) | self.values | self.flags:
-                raise Invalid(f"{self.advertiser} needs a currency, such as --currency USD")
-            msgspec.convert({"currency": ""} | self.values, Rates)
-            rates = merge({} if self.replaces else before, self.named) | {"tz": zone}
-            msgspec.convert(rates, Rates).check()
             check_name(self.advertiser, "the advertiser")
-            self._check_currency(before, rates["currency"])
+            msgspec.convert({"currency": ""} | self.values, Rates)
+            named = self.named
+            if "tz" in named:
+                zone_named(named.pop("tz"))
+            (edit := msgspec.convert(named | {"replaces": self.replaces}, RatesEdit)).check()
+            if (written := self.values.get("currency", edit.currency)) != edit.currency:
+                raise Invalid(f"its prices are in {written}, so --currency {edit.currency} can't apply to them")
+            if self.replaces and edit.currency is None:
+                raise Invalid(f"{self.advertiser} needs a currency, such as --currency USD")
         except (Invalid, msgspec.ValidationError, UnicodeEncodeError) as error:
             raise Invalid(f"{self.source}: {error}") from None
-        for name in sorted(self.blank.keys() - rates.keys()):
-            raise Invalid(
-                f"{self.blank[name]}: {name} is empty, and {self.advertiser} has none yet; write 0 if that is free"
-            )
-        return rates
-
-    def _check_currency(self, before: Json, currency: str) -> None:
-        """A price of 0.55 dollars must not become one of 0.55 yen. Only a default price of zero is the same in both."""
-        if (written := self.values.get("currency", currency)) != currency:
-            raise Invalid(f"its prices are in {written}, so --currency {currency} can't apply to them")
-        if before.get("currency", currency) == currency:
-            return
-        named, own = self.named, self.named["campaigns"]
-        lacking = [f"the {name}" for name in PRICES if Decimal(before.get(name, 0)) and name not in named]
-        lacking += [
-            f"the {name} of campaign {campaign!r}"
-            for campaign, prices in before["campaigns"].items()
-            for name in prices
-            if name not in own.get(campaign, ()) and not (self.replaces and campaign in own)
-        ]
-        if lacking:
-            more = f" and {len(lacking) - _NAMED:,} more" if len(lacking) > _NAMED else ""
-            raise Invalid(
-                f"{self.advertiser} changes from {before['currency']} to {currency}, but {', '.join(lacking[:_NAMED])}"
-                f"{more} would have no price in {currency}; give every price again, in one command or one --file"
-            )
+        return edit
 
 
 def merge(rates: Json, changes: Json) -> Json:

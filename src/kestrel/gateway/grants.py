@@ -4,8 +4,9 @@ from kestrel.http.tokens import Kind
 
 _COUNTS = ("GET /v1/counts", "GET /v1/advertisers", "GET /v1/epoch-notes", "POST /v1/audit")
 _FRAUD = ("GET /v1/log", "GET /v1/breakdown", "GET /v1/epochs", "POST /v1/epochs")
+_RATES = ("PUT /v1/advertisers/{advertiser}/rates", "PATCH /v1/advertisers/{advertiser}/rates")
 GRANTS = {
     Kind.ANALYST: (*_COUNTS, *_FRAUD, "GET /v1/changes", "GET /v1/spend", "GET /v1/status"),
-    Kind.FINANCE: (*_COUNTS, "PUT /v1/advertisers/{advertiser}/rates", "GET /v1/invoices", "POST /v1/invoices"),
+    Kind.FINANCE: (*_COUNTS, *_RATES, "GET /v1/invoices", "POST /v1/invoices"),
     Kind.PACING: ("GET /v1/spend",),
 }

@@ -156,6 +156,11 @@ OPERATIONS = {
     ),
     "GET /v1/advertisers/{advertiser}/rates": Operation("Read rates", ref("Rates")),
     "PUT /v1/advertisers/{advertiser}/rates": Operation("Set rates", ref("RatesSet"), body=ref("NewRates")),
+    "PATCH /v1/advertisers/{advertiser}/rates": Operation(
+        "Change some prices",
+        record(notes=said(array(TEXT), "Where the changes begin and end.")),
+        body=ref("RatesEdits"),
+    ),
     "GET /v1/advertisers/{advertiser}/rates/history": Operation(
         "Read the history of rates",
         ref("RateHistory"),
@@ -207,6 +212,7 @@ OPERATIONS = {
         record(
             lateness=TEXT,
             retention=TEXT,
+            version=COUNT,
             changes=array(record(at=TIME, by=nullable(AUTHOR), before=mapping(TEXT), after=mapping(TEXT))),
         ),
     ),
@@ -218,6 +224,7 @@ OPERATIONS = {
             floor=TIME,
             loss=nullable(record(files=COUNT, bytes=COUNT, events=COUNT, unbilled=array(TEXT))),
             held_back=array(COUNT),
+            version=nullable(COUNT),
             by=nullable(AUTHOR),
         ),
         body=record({}, {"lateness": TEXT, "retention": TEXT, "dry_run": FLAG, "cut": FLAG, "accept_loss": FLAG}),

@@ -6,6 +6,7 @@ import msgspec
 
 from kestrel import limits
 from kestrel.billing.books import Cause
+from kestrel.billing.edits import RatesEdits
 from kestrel.billing.money import NewRates, Rates
 from kestrel.breakdown.messages import FIELDS
 from kestrel.control.status import Status
@@ -73,7 +74,7 @@ _CUT_SHORT = said(FLAG, "It expires with the token that issued it, sooner than w
 _LISTED_TOKEN = record(
     _CLAIMS | dict.fromkeys(("name", "issued", "issued_by", "secret", "state"), TEXT), cut_short=_CUT_SHORT
 )
-_DERIVED = [Rates, NewRates, Status, NewEpoch, Activation, Tally]
+_DERIVED = [Rates, NewRates, RatesEdits, Status, NewEpoch, Activation, Tally]
 
 SCHEMAS: dict[str, Schema] = {
     **msgspec.json.schema_components(_DERIVED, ref_template="#/components/schemas/{name}")[1],
@@ -197,6 +198,7 @@ SCHEMAS: dict[str, Schema] = {
     "RateHistory": record(
         advertiser=TEXT,
         next_minute=said(TIME, "Where rates without a date would begin."),
+        version=said(COUNT, "For the header If-Version."),
         history=array(
             record(dict.fromkeys(("from", "to", "set_at"), nullable(TIME)), _BY, minor_unit=COUNT, rates=ref("Rates"))
         ),

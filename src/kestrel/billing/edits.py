@@ -1,0 +1,201 @@
+"""Turns edits of some prices into revisions of the rates. Pure.
+
+A price holds from its edit until the next change of that same price, or of the currency. A whole set of rates holds
+until the next change of any price.
+"""
+
+from bisect import bisect_left, insort
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from decimal import Decimal
+from functools import lru_cache
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from kestrel.billing.money import PRICES, CampaignRates, Rates, check_terms
+from kestrel.billing.tariff import Revision, Tariff
+from kestrel.errors import Invalid
+from kestrel.times import format_minute
+
+_NAMED = 5
+_Field = tuple[str | None, str]
+"""A campaign or None for the default, and `cpm` or `cpc`."""
+_CURRENCY: _Field = None, "currency"
+_DEFAULTS: frozenset[_Field] = frozenset((None, name) for name in PRICES)
+
+
+class RatesEdit(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """What it leaves out stays, unless it `replaces` the rates. Without `from` it begins in the next priced minute."""
+
+    start: str | int | None = field(default=None, name="from")
+    currency: str | None = None
+    cpm: str | None = None
+    cpc: str | None = None
+    campaigns: dict[str, CampaignRates] = {}
+    replaces: bool = False
+
+    def check(self) -> None:
+        check_terms(self.currency, CampaignRates(self.cpm, self.cpc), self.campaigns)
+
+
+class RatesEdits(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """All take effect, or none."""
+
+    edits: list[RatesEdit] = []
+    tz: str | None = None
+    dry_run: bool = False
+
+
+class Editor:
+    """`notes` says how far the edits reach, once `revisions` has ended."""
+
+    def __init__(self, tariff: Tariff | None, tz: str) -> None:
+        self.notes: list[str] = []
+        self._tariff, self._tz = tariff, tz
+        self._read_table: Callable[[str], dict[str, CampaignRates]]
+        self._read_table = lru_cache(4)(tariff.read_table) if tariff else lambda _: {}
+        self._written = _with_predecessors(tariff.revisions if tariff else ())
+        self._whole: Rates | None = None
+        self._held: dict[_Field, str] = {}
+        self._currency = ""
+        """Of `_held`."""
+        self._since = 0
+
+    def revisions(self, edits: Mapping[int, RatesEdit]) -> Iterator[tuple[int, Rates]]:
+        """The rates to store, by first minute and in order. An edit that changes no price has none."""
+        first, last = min(edits), max(edits)
+        starts = {start for start in self._written if start >= first}
+        rates, carried = self._stored(first), []
+        for minute in sorted(starts | edits.keys()):
+            if not (self._whole or self._held) and minute > last:
+                break
+            before = rates
+            if minute in starts:
+                before = self._stored(minute)
+                rates = self._pass(minute, before, rates, is_edited=minute in edits) if before and rates else before
+            if minute in edits:
+                rates, self._since = self._apply(edits[minute], rates, minute), minute
+            elif rates != before:
+                carried.append(format_minute(minute))
+            if rates and rates != before:
+                yield minute, rates
+        if carried:
+            more = f" and {len(carried) - _NAMED:,} more dates" if len(carried) > _NAMED else ""
+            dates = ", ".join(carried[:_NAMED]) + more
+            self.notes.insert(0, f"the change also holds after {dates}, where these prices did not change")
+
+    def _pass(self, minute: int, stored: Rates, until_now: Rates, is_edited: bool) -> Rates:
+        """What applies from a stored change on."""
+        if not (self._whole or self._held):
+            return stored
+        changed = self._changed_at(minute)
+        if self._whole and changed:
+            self._whole, lapses = None, bool(_differences(until_now, _with(stored, self._lasting(changed, stored))))
+        else:
+            ended = self._held.keys() - self._lasting(changed, self._whole or stored).keys()
+            differences = _differences(until_now, stored) if ended else set()
+            lapses = bool(differences & (ended | {_CURRENCY}))
+        self._held = self._lasting(changed, self._whole or stored)
+        if lapses and not is_edited:
+            since, end = format_minute(self._since), format_minute(minute)
+            self.notes.append(f"the change from {since} ends at {end}, where a later change sets other prices")
+        return _with(self._whole or stored, self._held)
+
+    def _lasting(self, changed: set[_Field], rates: Rates) -> dict[_Field, str]:
+        if _CURRENCY in changed or rates.currency != self._currency:
+            return {}
+        return {each: text for each, text in self._held.items() if each not in changed}
+
+    def _apply(self, edit: RatesEdit, before: Rates | None, minute: int) -> Rates | None:
+        """Minutes without rates get only the prices that are named."""
+        named = _prices(edit)
+        known = before.currency if before else self._tariff and self._tariff.at(minute).rates.currency
+        if not (currency := edit.currency or (not edit.replaces and known)):
+            raise Invalid("the rates need a currency, such as --currency USD")
+        free = Rates(currency, self._tz)
+        if before and before.currency != currency:
+            _require_every_price(edit, before, currency)
+        if edit.replaces or (before and before.currency != currency):
+            self._whole, self._held = _with(replace(free, campaigns=edit.campaigns), named), {}
+            return self._whole
+        if before is None and self._tariff and not named:
+            return None
+        self._held, self._currency = self._held | named, currency
+        return _with(before or free, named)
+
+    def _changed_at(self, start: int) -> set[_Field]:
+        """What changes there, or did when it was set: a price that was dated back to meet it doesn't void it."""
+        if self._tariff is None:
+            return set()
+        changed: set[_Field] = set()
+        for before, after in [*self._written[start], (self._tariff.at(start - 1), self._tariff.at(start))]:
+            if after.number == 1:
+                changed |= _DEFAULTS
+            own = self._rates(after)
+            changed |= _differences(self._rates(before) if before and before.has_prices else Rates(own.currency), own)
+        return changed
+
+    def _stored(self, minute: int) -> Rates | None:
+        revision = self._tariff and self._tariff.at(minute)
+        return self._rates(revision) if revision and revision.has_prices else None
+
+    def _rates(self, revision: Revision) -> Rates:
+        campaigns = self._read_table(revision.table) if revision.table else revision.rates.campaigns
+        return replace(revision.rates, tz=self._tz, campaigns=campaigns)
+
+
+def _with_predecessors(revisions: Sequence[Revision]) -> dict[int, list[tuple[Revision | None, Revision]]]:
+    """By start, each revision after the one that had the minute before when it was set."""
+    written: dict[int, list[tuple[Revision | None, Revision]]] = defaultdict(list)
+    starts: list[int] = []
+    for revision in revisions:
+        at = bisect_left(starts, revision.start)
+        if revision.start not in written:
+            insort(starts, revision.start)
+        written[revision.start].append((written[starts[at - 1]][-1][1] if at else None, revision))
+    return written
+
+
+def _require_every_price(edit: RatesEdit, before: Rates, currency: str) -> None:
+    """A price of 0.55 dollars must not become one of 0.55 yen. Only a default price of zero is the same in both."""
+    named = _prices(edit)
+    lacking = [
+        f"the {name}" if campaign is None else f"the {name} of campaign {campaign!r}"
+        for (campaign, name), text in _prices(before).items()
+        if (campaign, name) not in named
+        and (Decimal(text) if campaign is None else not (edit.replaces and campaign in edit.campaigns))
+    ]
+    if lacking:
+        more = f" and {len(lacking) - _NAMED:,} more" if len(lacking) > _NAMED else ""
+        raise Invalid(
+            f"the currency changes from {before.currency} to {currency}, but {', '.join(lacking[:_NAMED])}{more} "
+            f"would have no price in {currency}; give every price again, in one command or one --file"
+        )
+
+
+def _prices(rates: Rates | RatesEdit) -> dict[_Field, str]:
+    owners = [(None, rates), *rates.campaigns.items()]
+    return {(owner, name): text for owner, own in owners for name in PRICES if (text := getattr(own, name)) is not None}
+
+
+def _with(rates: Rates, prices: Mapping[_Field, str]) -> Rates:
+    campaigns, defaults = dict(rates.campaigns), {}
+    for (campaign, name), text in prices.items():
+        if campaign is None:
+            defaults[name] = text
+        else:
+            campaigns[campaign] = replace(campaigns.get(campaign, CampaignRates()), **{name: text})
+    return replace(rates, campaigns=campaigns, **defaults)
+
+
+def _differences(one: Rates, other: Rates) -> set[_Field]:
+    if one.campaigns == other.campaigns:
+        one, other = replace(one, campaigns={}), replace(other, campaigns={})
+    first, second = _prices(one), _prices(other)
+    differences = {
+        each
+        for each, _ in first.items() ^ second.items()
+        if each not in first or each not in second or Decimal(first[each]) != Decimal(second[each])
+    }
+    return differences | ({_CURRENCY} if one.currency != other.currency else set())
