@@ -70,13 +70,13 @@ def with_startup_code(folder, source):
     return {"PYTHONPATH": str(folder)}
 
 
-def secure(cluster, folder):
+def secure(cluster, folder, env=None):
     """Restarts the nodes under TLS, after which the cluster's own requests fail. Returns a context for clients."""
     files = make_certificates(folder)
     context = ssl.create_default_context(cafile=files["ca"])
     for node in cluster.nodes:
         node["command"] += [f"--tls-{name}={path}" for name, path in files.items()]
-    cluster.restart(*range(len(cluster.nodes)))
+    cluster.restart(*range(len(cluster.nodes)), env=env)
 
     def is_healthy(port):
         with contextlib.closing(Client(port, context)) as client:

@@ -1,0 +1,42 @@
+"""Disks that all go back to a time when etcd was down look sound."""
+
+import shutil
+import time
+
+from tests.cluster import Etcd, event, wait_until
+from tests.known_bugs.clusters import polls
+from tests.known_bugs.expecting import known_bug, require, within
+from tests.serving.reading import impressions, ok, this_minute
+
+
+@known_bug("only etcd witnesses how far a log has come")
+def test_a_gateway_that_saw_the_lost_events_exposes_their_loss(start_cluster, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        cluster, minute = start_cluster("--partitions", "1", "--etcd", etcd.location), this_minute()
+        gateway = cluster.add_node("--roles", "gateway")
+        cluster.wait_healthy()
+
+        def send(name):
+            wait_until(lambda: cluster.send([event(name, time=minute)], node=gateway).status == 200, name)
+
+        send("first")
+        etcd.kill(0)
+        cluster.pause(0, 1, 2)
+        for node in range(3):
+            shutil.copytree(cluster.node_dir(node), tmp_path / f"n{node}")
+        cluster.resume(0, 1, 2)
+        send("second")
+        time.sleep(2)
+        cluster.kill(0, 1, 2)
+        for node in range(3):
+            shutil.rmtree(cluster.node_dir(node))
+            (tmp_path / f"n{node}").rename(cluster.node_dir(node))
+        etcd.start(0)
+        cluster.restart(0, 1, 2)
+
+        def is_lost():
+            return impressions(ok(polls(cluster, minute, node=gateway))["windows"][0]) < 2
+
+        require(
+            not within(20, is_lost), "a saved event is gone, and the gateway that saved it serves counts without it"
+        )
