@@ -1,7 +1,6 @@
 """The documents contradict each other."""
 
 from tests.known_bugs.documents import says
-
 from tests.known_bugs.expecting import known_bug, require
 
 CONTRADICTIONS = [

@@ -1,7 +1,6 @@
 """The documents promise less than the product should."""
 
 from tests.known_bugs.documents import says
-
 from tests.known_bugs.expecting import known_bug, require
 
 CAVEATS = [

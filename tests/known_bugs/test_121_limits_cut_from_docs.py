@@ -3,7 +3,6 @@
 import re
 
 from tests.known_bugs.documents import sentences
-
 from tests.known_bugs.expecting import known_bug, require
 
 LIMITS = [
