@@ -56,6 +56,23 @@ def live(cluster):
     return check
 
 
+def test_mirrors_that_missed_a_takeover_need_no_consent_to_a_loss(start_cluster):
+    cluster, start = start_cluster(*FLAGS), story.days_ago(3)
+    cluster.wait_healthy()
+    drafts = [cluster.node_dir(node) / ".metadata.new" for node in range(3)]
+    for draft in drafts:
+        wait_until(lambda draft=draft: draft.mkdir() is None, "a folder in the way of each new mirror")
+    cluster.kill(cluster.leader(0))
+    wait_until(lambda: save(cluster, story.history(start)) or True, "the takeover")
+    cluster.kill(*filter(cluster.running, range(3)))
+    cluster.stop()
+    for draft in drafts:
+        draft.rmdir()
+    lose_store(cluster)
+    cluster.start(FLAG)
+    assert story.total(story.counts(cluster, start, start + 2 * DAY)) == 240
+
+
 def test_an_older_and_then_a_damaged_store_are_rebuilt(start_cluster, tmp_path):
     cluster = start_cluster(*FLAGS)
     copy_store(cluster, tmp_path / "older")
