@@ -140,7 +140,7 @@ def test_compaction_replaces_objects_and_leaves_all_others_alone(start_cluster, 
         wanted = {
             key_of(file).removesuffix("parquet") + end for file in offload(cluster) for end in ("parquet", "index")
         }
-        return s3.sizes().keys() == wanted | foreign.keys() | {f"{own}leaders/0"}
+        return s3.sizes().keys() == wanted | foreign.keys() | {f"{own}leaders/0", f"{own}owners/0"}
 
     wait_until(tidy, "the bucket to hold just the current files")
     assert len(story.raw_log(cluster, START, END)) == 9
@@ -161,6 +161,36 @@ def test_a_copy_of_a_running_cluster_deletes_none_of_its_objects(start_cluster, 
         wait_until(lambda: all("a copy of this cluster" in problems(each) for each in (cluster, copy)), "both alarms")
     assert len(story.raw_log(cluster, START, END)) == 1
     wait_until(lambda: cluster.status()["state"] == "healthy", "the alarm to end")
+
+
+def test_a_copy_deletes_nothing_of_a_stopped_original_until_it_is_given_the_objects(start_cluster, s3: S3, tmp_path):
+    cluster = start_cluster(*QUICK, "--archive", s3.url)
+    save(cluster, [event("e", "a0", time=START)])
+    (file,) = offload(cluster)
+    cluster.stop()
+    shutil.copytree(cluster.dir, tmp_path / "copy")
+    with Cluster(tmp_path / "copy", *QUICK) as copy:
+        assert copy.cli("cluster", "set", "--retention", "2d", "--yes").returncode == 0
+        wait_until(lambda: not old_files(copy), "the copy to drop its history")
+        time.sleep(8)
+        assert key_of(file) in s3.sizes()
+        wait_until(lambda: "a copy of the cluster that owns" in problems(copy), "the alarm")
+        s3.server.client.delete_object(Bucket=s3.name, Key=next(key for key in s3.sizes() if key.endswith("owners/0")))
+        wait_until(lambda: key_of(file) not in s3.sizes(), "the deletion")
+        wait_until(lambda: copy.status()["state"] == "healthy", "the alarm to end")
+
+
+def test_a_cluster_whose_disks_were_all_replaced_still_deletes(start_cluster, s3: S3):
+    cluster = start_cluster(*QUICK, "--archive", s3.url)
+    save(cluster, [event("e", "a0", time=START)])
+    (file,) = offload(cluster)
+    for node in range(3):
+        cluster.kill(node)
+        cluster.node_dir(node).rename(cluster.dir / f"former{node}")
+        cluster.restart(node)
+        assert cluster.cli("cluster", "wait").returncode == 0
+    assert cluster.cli("cluster", "set", "--retention", "2d", "--yes").returncode == 0
+    wait_until(lambda: key_of(file) not in s3.sizes(), "the deletion")
 
 
 def test_a_copy_with_another_archive_outlives_the_originals_objects(start_cluster, s3: S3, tmp_path):

@@ -46,7 +46,7 @@ async def nothing(*_):
 
 def leader():
     partition = SimpleNamespace(number=0, timeline=SimpleNamespace(unheld=[DROPPED]), confirm=nothing, propose=nothing)
-    return Objects(partition, URL, nothing, nothing)
+    return Objects(partition, URL, nothing, nothing, SimpleNamespace(owned=True))
 
 
 async def alarms(each):

@@ -60,6 +60,12 @@ class Led(Protocol):
     async def propose(self, record: Record) -> bool: ...
 
 
+class Claim(Protocol):
+    owned: bool
+
+    async def review(self) -> None: ...
+
+
 def _objects_among(files: Iterable[FileRef]) -> dict[str, tuple[int, int]]:
     """Their number and size, in each bucket."""
     found: dict[str, tuple[int, int]] = {}
@@ -82,6 +88,7 @@ class Objects:
         url: str,
         upload: Callable[[FileRef, str], Awaitable[None]],
         pace: Callable[[int], Awaitable[None]],
+        ownership: Claim,
     ) -> None:
         """`url` is where new objects go, or empty. `upload(ref, url)` has a node with a copy store and verify it."""
         self.lost: set[str] = set()
@@ -90,6 +97,7 @@ class Objects:
         self.uploads_fail = False
         self.offload = Offload()
         self._partition, self._upload, self._pace = partition, upload, pace
+        self._ownership = ownership
         self._earlier: set[str] = set()
         """The other buckets that still hold objects: an earlier --archive, perhaps that of this cluster's original."""
         self._versioned = False
@@ -106,6 +114,7 @@ class Objects:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._repeat("claiming the bucket's objects", self._ownership.review))
             tasks.create_task(self._repeat("uploading to the bucket", self._upload_waiting))
             tasks.create_task(self._repeat("copying from an earlier --archive", self._copy_earlier))
             tasks.create_task(self._repeat("keeping an earlier --archive from deleting", self._sign_earlier))
@@ -259,7 +268,7 @@ class Objects:
                 f"a copy of this cluster is using {self.url} too; give the copy another --archive, "
                 "and let it run until it has copied the objects"
             )
-        if not self._partition.timeline.unheld:
+        if not (self._partition.timeline.unheld and self._ownership.owned):
             return
         dropped = offloading.deletable(self._partition.timeline, self.lost, _DELETES_IN_ROUND)
         self._rounds = {ref.name: self._rounds.get(ref.name, 0) + 1 for ref in dropped}

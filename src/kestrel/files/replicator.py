@@ -24,6 +24,7 @@ from kestrel.files.garbage import Verdicts
 from kestrel.files.holdings import Assigned
 from kestrel.files.host import Host
 from kestrel.files.objects import Objects
+from kestrel.files.ownership import Ownership
 from kestrel.files.slices import in_slices, summaries
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
@@ -98,7 +99,8 @@ class FileReplicator:
         """Those whose last attempt failed."""
         self._calling: set[str] = set()
         archive = node.config.archive and f"{node.config.archive}/{node.view.cluster.id}"
-        self.objects = Objects(partition, archive, self._upload, partial(node.files.transfers.pace, Urgency.REPAIR))
+        pace = partial(node.files.transfers.pace, Urgency.REPAIR)
+        self.objects = Objects(partition, archive, self._upload, pace, Ownership(partition, node.network, archive))
         self.shortfall = Shortfall(unconfirmed=len(partition.timeline.files))
 
     async def run(self) -> None:

@@ -40,6 +40,7 @@ from kestrel.counting.lists import read_lists_with
 from kestrel.epochs import endpoints as epochs
 from kestrel.epochs import recounting, staging
 from kestrel.errors import NotLeader, Unavailable
+from kestrel.files import ownership
 from kestrel.files.files import Files
 from kestrel.gateway import service
 from kestrel.http.api import Api
@@ -106,6 +107,7 @@ class Node:
         self.leaders = Leaders(view, self.network)
         self.pacer = Pacer(self, config.pacing)
         self.files = Files(self)
+        ownership.install(self.network, config)
         read_lists_with(partial(read_list, self.files.store))
         self.workers = Workers(self)
         self.control = Control(self)

@@ -1,0 +1,27 @@
+# A copy of a cluster deleted the stopped original's objects
+
+**Found by** the model that built the bucket, and scripted by one that tested operations.
+
+**Cause.** A copy has the same cluster id, log and object names. The two noticed each other only by signatures that each
+renews while it runs.
+
+**Fix.** The bucket's `owners/PARTITION` lists the replicas' folders, by a hash of host, path and inode. A leader deletes only
+if a running node of its own cluster has one of those folders, and then keeps the list current (`files/ownership.py`).
+Otherwise it raises an alarm. The first leader to find no list writes one.
+
+| Option | Why not |
+|---|---|
+| A token on the disks, or in the metadata store | It is copied too. |
+| Each node notices that its own folder was copied | One folder moved to a larger disk would disown the cluster, and an empty node added to the copy would look like an original. |
+| Fingerprints in the nodes' records | The copy's store has the original's records for every node that it has not started. So nodes are asked directly, and the handshake keeps strangers out. |
+| The copy deletes what it uploaded itself | It needs a lasting record of what was inherited, and both may upload the same name. |
+
+**Cost.** One read at each takeover, and one write when a replica's folder changes. A cluster whose folders or addresses all
+change at once looks like a copy, and deletes nothing until the list is removed.
+
+**What can't be fixed.** The original deletes objects that a *stopped* copy needs. Copying folders changes neither them nor
+the bucket, so the original can't tell whether a copy exists, and it must delete for retention. A clone with the same host
+name, path and inodes is not told apart either. If a copy was made before 0.4.0, whichever runs first becomes the owner.
+
+**Tests.** `test_a_copy_deletes_nothing_of_a_stopped_original_until_it_is_given_the_objects` and
+`test_a_cluster_whose_disks_were_all_replaced_still_deletes` in `tests/bucket/test_archive.py`.

@@ -1,0 +1,99 @@
+"""Which cluster may delete a partition's objects. A copy of a cluster's folders has the same id, log and objects.
+
+Only the folders themselves differ, so the bucket lists those of the owner's replicas. A leader owns the objects if one
+of those folders is a running node's in its own cluster, and then keeps the list current as replicas move.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from typing import TYPE_CHECKING
+
+import xxhash
+from msgspec import Struct
+
+from kestrel.cluster.config import NodeConfig
+from kestrel.errors import KestrelError, NotFound, Unavailable
+from kestrel.log.route import Voter
+from kestrel.meta import codec
+from kestrel.net.rpc import Network
+from kestrel.storage.bucket import Bucket
+
+if TYPE_CHECKING:
+    from kestrel.partition.partition import Partition
+
+_ASK_S = 2.0
+
+
+class AskFolder(Struct, frozen=True):
+    """Answered with the node's `fingerprint`."""
+
+
+class _Owners(Struct, frozen=True):
+    folders: dict[str, str]
+    """Fingerprints, by node."""
+
+
+def fingerprint(config: NodeConfig) -> str:
+    """Copied files get new inodes. A cloned disk keeps them, but lies at another path or on another host."""
+    return xxhash.xxh3_64_hexdigest(
+        f"{config.advertise} {config.dir} {config.dir.stat().st_ino}".encode(errors="replace")
+    )
+
+
+def install(network: Network, config: NodeConfig) -> None:
+    network.handle(AskFolder, lambda _: asyncio.to_thread(fingerprint, config))
+
+
+class Ownership:
+    """It lasts while this node leads the partition."""
+
+    def __init__(self, partition: Partition, network: Network, url: str) -> None:
+        self.owned = False
+        self._partition, self._network, self._url = partition, network, url
+        self._name = f"owners/{partition.number}"
+        self._listed: dict[str, str] = {}
+        self._voters: tuple[Voter, ...] = ()
+        """Those whose folders were last listed. A restart changes a voter, and may have changed its folder."""
+
+    async def review(self) -> None:
+        """Raises unless this cluster is the owner. It makes no request while the replicas stay as they are."""
+        route = self._partition.replica.route
+        if not self._url or route.voters == self._voters:
+            return
+        if not self.owned:
+            await self._check_claim()
+        answered = await self._ask(route.nodes)
+        folders = {name: self._listed[name] for name in route.nodes if name in self._listed} | answered
+        if folders != self._listed:
+            await self._partition.confirm()
+            await Bucket(self._url).set(self._name, codec.encode(_Owners(folders)))
+        self.owned, self._listed = True, folders
+        if len(answered) == len(route.nodes):
+            self._voters = route.voters
+
+    async def _check_claim(self) -> None:
+        where = f"{self._url}/{self._name}"
+        try:
+            content, _ = await Bucket(self._url).get(self._name)
+        except NotFound:
+            self._listed = {}
+            return
+        self._listed = codec.decode(content, _Owners, where).folders
+        if self._listed.items().isdisjoint((await self._ask(tuple(self._listed))).items()):
+            raise Unavailable(
+                f"this seems to be a copy of the cluster that owns {self._url}, so it deletes nothing there; give it "
+                f"another --archive. If it was only moved, and no original is left, delete the object {where}"
+            )
+
+    async def _ask(self, names: tuple[str, ...]) -> dict[str, str]:
+        """Only nodes of this very cluster can answer."""
+        found = {}
+
+        async def ask(name: str) -> None:
+            with contextlib.suppress(KestrelError):
+                found[name] = await self._network.call(name, AskFolder(), str, _ASK_S)
+
+        await asyncio.gather(*map(ask, names))
+        return found
