@@ -65,7 +65,9 @@ async def _get_outline(node: Host, request: Request) -> Response:
     shared = Shared(await stored_orders(node), revoked, view.cluster.definition)
     await changes.read(view)
     await view.meta.check()
-    return json_response(Outline(view.cluster.id, changes.in_force(view), began, positions, shared))
+    return json_response(
+        Outline(view.cluster.id, changes.in_force(view), began, positions, shared, node.config.namespace)
+    )
 
 
 async def _get_timeline(node: Host, request: Request) -> Response:

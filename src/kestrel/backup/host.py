@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import TYPE_CHECKING, Protocol
 
 if TYPE_CHECKING:
+    from kestrel.cluster.config import NodeConfig
     from kestrel.cluster.leaders import Leaders
     from kestrel.cluster.restore import RestoreLock
     from kestrel.cluster.view import ClusterView
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
 
 class Host(Protocol):
     name: str
+    config: NodeConfig
     view: ClusterView
     network: Network
     leaders: Leaders

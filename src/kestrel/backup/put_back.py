@@ -53,7 +53,7 @@ class Restoration:
         shared = self.manifest.shared
         for start in range(0, len(shared.revoked) or 1, REVOCATIONS_AT_ONCE):
             revoked = shared.revoked[start : start + REVOCATIONS_AT_ONCE]
-            begin = Begin(self.id, self.manifest.settings, revoked, self.manifest.cluster)
+            begin = Begin(self.id, self.manifest.settings, revoked, self.manifest.cluster, self.manifest.namespace)
             if (await client.call("POST", "/v1/restore", begin, silence=4 * ANSWER_S))["done"]:
                 return False
         await for_each(self._partitions, restore, PARTITIONS_AT_ONCE)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import logging
 import re
 from collections.abc import Sequence
 from functools import partial
@@ -14,17 +15,20 @@ from kestrel.backup.adoption import Adopt, AskCondition, Condition, Upload
 from kestrel.backup.export import stored_orders
 from kestrel.backup.host import Host
 from kestrel.backup.wire import Begin, Finish, flags_of, parse_file, parse_number
-from kestrel.cluster.records import CLUSTER
+from kestrel.cluster import identity, revocations
+from kestrel.cluster.records import CLUSTER, REVOKED
 from kestrel.cluster.restore import Restore
 from kestrel.cluster.view import ClusterView
 from kestrel.epochs import orders
-from kestrel.errors import Conflict, Invalid, Unavailable
+from kestrel.errors import Conflict, Damaged, Invalid, Unavailable
 from kestrel.files.slices import in_slices
 from kestrel.http.messages import Request, Response, decode_json, json_response
 from kestrel.http.tokens import Unauthorized
 from kestrel.limits import MIB
 from kestrel.meta import codec
 from kestrel.timeline.files import FileRef
+
+log = logging.getLogger(__name__)
 
 LONGEST_CALL_S = 1800.0
 """A file's last chunk is answered only when the whole file has been copied to a second machine."""
@@ -55,7 +59,7 @@ async def _begin(node: Host, request: Request) -> Response:
             "the backup was counted under other settings than this cluster's; "
             f"start a new cluster with {flags_of(begin.settings)}, or with the same under [counting] in machine.toml"
         )
-    barred = await _barred(node.view, begin.revoked)
+    barred = await _barred(node.view, [*begin.revoked, *await _still_on_record(node, begin)])
     if request.token and request.token.is_among(barred):
         raise Unauthorized(f"the backup says that token {request.token.id} was revoked; use another admin token")
     current, revision = await node.restore_lock.read()
@@ -80,6 +84,24 @@ async def _begin(node: Host, request: Request) -> Response:
     if not new:
         raise Conflict(_NOT_NEW)
     return json_response({"done": False})
+
+
+async def _still_on_record(node: Host, begin: Begin) -> list[str]:
+    """The revocations of the backed-up cluster, later ones too, if its namespace has survived in this etcd."""
+    if begin.namespace == node.config.namespace:
+        return []
+    store = replace(node.config, namespace=begin.namespace).open_meta()
+    try:
+        if (former := await identity.read_cluster(store)) and former.id == begin.cluster:
+            return [each for item in await store.list(REVOKED) for each in revocations.ids_in(item)]
+    except (Damaged, Unavailable) as error:
+        # An outage passes, and the command tries again. A role that is confined to this namespace doesn't.
+        if isinstance(error, Unavailable) and "permission denied" not in str(error):
+            raise
+        log.warning("can't read the revocations in the namespace %s: %s", begin.namespace, error)
+    finally:
+        await store.close()
+    return []
 
 
 async def _barred(view: ClusterView, revoked: Sequence[str]) -> set[str]:

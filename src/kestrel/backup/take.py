@@ -62,7 +62,16 @@ class Backup:
         shared = replace(latest.shared, orders=[self._as_of_timelines(order) for order in latest.shared.orders])
         timelines = [self._timelines[partition] for partition in sorted(self._timelines)]
         began, lacking = format_time(outline.time), sorted(self.lacking)
-        manifest = Manifest(outline.cluster, began, outline.settings, timelines, shared, lacking, marked=True)
+        manifest = Manifest(
+            outline.cluster,
+            began,
+            outline.settings,
+            timelines,
+            shared,
+            lacking,
+            marked=True,
+            namespace=outline.namespace,
+        )
         await asyncio.to_thread(self._destination.commit, manifest, self.files)
         return manifest
 
@@ -95,7 +104,8 @@ class Backup:
             old = Timeline(last.settings, archived=ref.last)
         self._refuse(subject, succession.shortfall(old, timeline, now_ms(), set(last.lacking)))
         if not succession.descends(ref, timeline) if last.marked else succession.diverges(old, timeline):
-            self._refuse(subject, "has no trace of this backup in its log, and may have gone back to before it")
+            doubt = "its log has no trace of the backup, and may have gone back"
+            self._refuse(subject, f"has lost records that the backup holds, as far as can be told ({doubt})")
 
     def _as_of_timelines(self, order: Order) -> Order:
         finished = all(each.has_finished(order.epoch.number, order.replay_from is not None) for each in self._progress)

@@ -13,6 +13,7 @@ from kestrel.timeline.files import FileRef
 from kestrel.times import format_duration
 
 BINARY = "application/octet-stream"
+DEFAULT_NAMESPACE = "kestrel"
 BackupId = Annotated[str, Meta(pattern="^[0-9a-f]{32}$")]
 
 
@@ -33,6 +34,7 @@ class Outline(Struct, frozen=True):
     positions: list[int]
     """For each partition, a position that covers everything acknowledged before `time`."""
     shared: Shared
+    namespace: str = DEFAULT_NAMESPACE
 
 
 class Begin(Struct, frozen=True):
@@ -40,6 +42,8 @@ class Begin(Struct, frozen=True):
     settings: Settings
     revoked: list[str] = []
     cluster: Annotated[str, Meta(max_length=64)] = ""
+    namespace: Annotated[str, Meta(pattern="^[A-Za-z0-9._-]{1,100}$")] = DEFAULT_NAMESPACE
+    """Where that cluster kept its metadata, if it used etcd."""
 
 
 class Finish(Struct, frozen=True):
