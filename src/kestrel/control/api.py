@@ -19,7 +19,7 @@ from kestrel.control.census import find_obstacles
 from kestrel.control.host import Host
 from kestrel.control.messages import AskHoldings
 from kestrel.control.status import Problem, Status
-from kestrel.errors import Conflict, NotFound, Unavailable
+from kestrel.errors import Conflict, NotFound, NotLeader, Unavailable
 from kestrel.files.slices import in_slices
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.limits import KIB
@@ -94,7 +94,7 @@ async def _check_drain(node: "Host", request: Request) -> Response:
 
 
 async def _emptied(node: "Host", names: Sequence[str]) -> set[str]:
-    """Those that hold no replica and, by the word of every leader, no file."""
+    """Those that hold no replica and, by the word of every leader, no file, and will be given none."""
     not_voting = set(names) - node.view.voting()
     return not_voting - (await _held_by(node, not_voting)).keys()
 
@@ -110,8 +110,12 @@ async def _held_by(node: "Host", names: Collection[str]) -> Counter[str]:
 
 
 async def _holdings(node: "Host", request: AskHoldings) -> dict[str, int]:
-    held: Counter[str] = Counter()
-    async for files in in_slices(list(node.leading(request.partition).timeline.files.values())):
+    partition = node.leading(request.partition)
+    await partition.confirm()
+    if (replicator := node.files.replicators.get(request.partition)) is None:
+        raise NotLeader(f"{node.config.name} has only just begun to lead partition {request.partition}")
+    held = Counter(dict.fromkeys(filter(replicator.may_place_on, request.names), 0))
+    async for files in in_slices(list(partition.timeline.files.values())):
         for file in files:
             for holder in file.holders:
                 held[holder] += file.size
