@@ -34,7 +34,8 @@ def test_other_partitions_save_beside_an_event_that_hangs(start_cluster, tmp_pat
     save(cluster, others)
     try:
         with contextlib.suppress(TimeoutError):
-            cluster.send([event("e1", "acme", publisher="odd")], timeout=3)
+            while cluster.send([event("e1", "acme", publisher="odd")], timeout=3).status == 429:
+                time.sleep(0.1)
         time.sleep(2)  # The standby comes to the event too.
         saves = within(8, lambda: any(cluster.send(others, node=node, timeout=2).status == 200 for node in range(3)))
     finally:

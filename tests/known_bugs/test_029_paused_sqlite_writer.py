@@ -18,7 +18,7 @@ signal.signal(signal.SIGUSR2, pause)
 """
 
 
-@known_bug("the paused node keeps SQLite's write lock")
+@known_bug("the paused node keeps SQLite's write lock", strict=False)  # The lead may move just before.
 def test_a_leader_that_is_paused_in_a_write_is_taken_over(start_cluster, tmp_path, monkeypatch):
     store = tmp_path / "data" / "meta.sqlite"
     for name, value in (with_startup_code(tmp_path, PAUSES_IN_A_WRITE) | {"STORE": str(store)}).items():

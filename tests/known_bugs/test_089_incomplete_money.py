@@ -16,8 +16,6 @@ def test_the_charts_csv_adds_up_to_what_is_owed(start_cluster, dashboard):
     save(cluster, large + [each for n in range(60) for each in clicks(1, start, f"small{n}")])
     board = dashboard(cluster, "a1", range="24h")
     expect(board.tile("spend")).to_contain_text("$")
-
-    def total():
-        return sum(float(row["estimated_spend"] or 0) for row in board.csv("chart"))
-
-    require(within(3, lambda: total() == 1200), f"it adds up to {total()}, where 1200 is owed")
+    within(3, lambda: board.tile("spend").inner_text() == "$1,200.00")
+    total = sum(float(row["estimated_spend"] or 0) for row in board.csv("chart"))
+    require(total == 1200, f"it adds up to {total}, where 1200 is owed")

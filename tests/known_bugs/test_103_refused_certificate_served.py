@@ -6,7 +6,7 @@ import ssl
 from tests.cluster import wait_until
 from tests.gateway.harness import Client
 from tests.known_bugs.clusters import children, secure
-from tests.known_bugs.expecting import Broken, known_bug
+from tests.known_bugs.expecting import known_bug, require, within
 from tests.launch.certificates import issue
 
 
@@ -22,11 +22,12 @@ def test_a_new_relay_keeps_the_certificate_that_the_node_kept(start_cluster, tmp
     def is_refused():
         return any("machine.pem" in each["what"] for each in get("/v1/status").json["problems"])
 
-    def is_served():
+    def is_presented():
         try:
-            return get("/readyz").status == 200
-        except ssl.SSLCertVerificationError as error:
-            raise Broken(error.verify_message) from None
+            get("/readyz")
+        except ssl.SSLCertVerificationError:
+            return True
+        return False
 
     issue(tmp_path, names="DNS:typo.example")
     wait_until(is_refused, "status to name the certificate")
@@ -35,5 +36,5 @@ def test_a_new_relay_keeps_the_certificate_that_the_node_kept(start_cluster, tmp
     for relay in relays:
         relay.kill()
     wait_until(lambda: set(children(cluster, 0, "relay")) - set(relays), "a new relay")
-    for _ in range(10):
-        wait_until(is_served, "an answer")
+    require(not within(30, is_presented), "clients are shown the unusable certificate")
+    wait_until(lambda: get("/readyz").status == 200, "an answer")
