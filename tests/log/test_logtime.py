@@ -1,6 +1,6 @@
 import pytest
 
-from kestrel.log.logtime import HALTING, Doubt, Sample, Watch, read_clocks
+from kestrel.log.logtime import HALTING, Doubt, Face, Sample, Watch, read_clocks
 from kestrel.log.timing import Now
 
 TRUE = 1_800_000_000_000
@@ -141,3 +141,44 @@ def test_an_operators_word_does_not_cover_a_later_jump():
     trio.run(1)
     trio.wall = trio.monotonic = [365 * DAY] * 3
     assert trio.run(60) == {Doubt.LONG_GAP}
+
+
+@pytest.mark.parametrize("down_ms", [0, 60_000, 2 * HOUR])
+@pytest.mark.parametrize("behind", [3 * HOUR, 50 * 365 * DAY])
+def test_clocks_that_booted_behind_the_log_can_be_set_right(down_ms, behind):
+    trio = Trio(down_ms)
+    trio.wall = [-behind] * 3
+    trio.watches = [Watch(trio.now(index)) for index in range(3)]
+    assert trio.run(100) == {Doubt.BEHIND}
+    trio.wall = [0, 0, 0]
+    assert trio.run(11) <= {Doubt.LEAP, None}
+    assert trio.log_time == trio.true
+    trio.wall = [HOUR] * 3
+    assert trio.run(30) == {Doubt.STEPPED}
+
+
+def test_clocks_that_went_back_while_running_are_still_doubted_if_they_overshoot():
+    trio = Trio()
+    trio.wall = [-DAY] * 3
+    trio.run(30)
+    trio.wall = [HOUR] * 3
+    assert trio.run(30) == {Doubt.STEPPED}
+
+
+@pytest.mark.parametrize(("own", "other"), [(-30 * DAY, 0), (0, -30 * DAY), (0, 30 * DAY)])
+def test_a_log_takes_no_first_time_from_two_clocks_that_are_far_apart(own, other):
+    watch = Watch(now := Now(0, TRUE + own))
+    first, second = ((Sample(TRUE + offset, 0, 0), Face(TRUE + offset)) for offset in (other, 0))
+    assert watch.date(now, 0, [first]) == (0, TRUE + max(own, other), Doubt.SPLIT)
+    assert watch.date(now, 0, [first, second]) == (TRUE, TRUE, None)
+
+
+@pytest.mark.parametrize("index", range(3))
+@pytest.mark.parametrize(("at_boot", "then"), [(-3 * HOUR, 0), (0, 365 * DAY)])
+def test_one_clock_that_steps_just_after_real_downtime_holds_nothing_up(index, at_boot, then):
+    trio = Trio(5 * HOUR)
+    trio.wall[index] = at_boot
+    trio.watches = [Watch(trio.now(each)) for each in range(3)]
+    trio.run(2)
+    trio.wall[index] = then
+    assert trio.run(10) == {Doubt.LEAP, None}

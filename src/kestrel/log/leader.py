@@ -173,6 +173,7 @@ class Leader:
                         standbys=self.standbys,
                         clear_damage=peer.clear_damage(self.log),
                         seen_synced=peer.synced,
+                        clock_warning_ms=replica.watch.warning_ms,
                     ),
                 )
 
@@ -180,6 +181,7 @@ class Leader:
         replica = self.replica
         self._reviewed, self._reviewed_as = now.monotonic, replica.fitness
         self.peers = {node: self.peers.get(node) or Peer(node) for node in replica.others()}
+        self.clocks(now)  # So that heartbeats carry a warning of a step before a newcomer is promoted.
         heard = self._second(replica.route, ALWAYS, lambda peer: peer.heard, NEVER)
         self.stalled = now.monotonic - max(heard, self._began) > timing.STALL
         up = {node: peer for node, peer in self.peers.items() if now.monotonic - peer.heard <= timing.STALL}

@@ -52,6 +52,12 @@ class Face(NamedTuple):
     stepped_ms: int = 0
     """How far it has jumped ahead of the same machine's monotonic clock."""
     trusted_ms: int = 0
+    since_ms: int = 0
+    """What it showed when the replica began to watch it. Of an earlier jump, the replica knows nothing."""
+
+    @property
+    def unstepped_ms(self) -> int:
+        return self.wall_ms - self.stepped_ms
 
 
 class Sample(NamedTuple):
@@ -121,8 +127,11 @@ class Watch:
         self._seen = now.uptime
         self._booted_ms = now.wall_ms - now.uptime * 1000
         """What the wall clock would show at an uptime of 0, had it never jumped."""
+        self._since_ms = now.wall_ms
         self._probation: float | None = None
         """For how long the clocks have shown the same leap."""
+        self.warning_ms = 0
+        """Set by `date` while it doubts a step: the time without it, for replicas that began too late to see it."""
 
     def face(self, now: Now, log_time: int) -> Face:
         """A step is forgiven as fast as time passes, so waiting never costs more than following it wrongly would."""
@@ -130,19 +139,31 @@ class Watch:
         if self._probation is not None:
             self._probation += elapsed
         stepped = now.wall_ms - now.uptime * 1000 - self._booted_ms
+        if stepped > STEP_MS and now.wall_ms - stepped < log_time - AGREEMENT_MS:
+            # It was behind the log, and so known to be wrong. Setting it is no jump: it begins anew, as at a boot.
+            self._booted_ms, self._since_ms, stepped = self._booted_ms + stepped, now.wall_ms, 0
         forgiven = stepped if abs(now.wall_ms - log_time) <= AGREEMENT_MS else min(max(0.0, stepped), elapsed * 1000)
         self._booted_ms += forgiven
-        return Face(now.wall_ms, max(0, int(stepped - forgiven)), now.trusted_ms)
+        return Face(now.wall_ms, max(0, int(stepped - forgiven)), now.trusted_ms, self._since_ms)
+
+    def heed(self, warning_ms: int, now: Now, log_time: int) -> None:
+        """Takes over the memory of a step, so that it outlasts moves, and restarts of some of the replicas."""
+        if warning_ms and self.face(now, log_time).unstepped_ms > warning_ms + STEP_MS:
+            self._booted_ms, self._since_ms = warning_ms - now.uptime * 1000, 0
 
     def date(self, now: Now, log_time: int, peers: list[tuple[Sample, Face]]) -> Dating:
         own, reading = self.face(now, log_time), read_clocks(now, (sample for sample, _ in peers))
-        doubt = None
+        doubt, self.warning_ms = None, 0
+        if not log_time and reading.latest - reading.earliest > LEAP_MS:
+            # A first time from one slow clock would make the right ones look like a leap.
+            return Dating(0, reading.latest, Doubt.SPLIT)
         if log_time and reading.earliest - log_time > STEP_MS:
             faces = [own, *(face for sample, face in peers if _is_recent(sample, now))]
             doubt = self._question(log_time, reading.earliest, faces)
         else:
             self._probation = None
         if doubt:
+            self.heed(self.warning_ms, now, log_time)
             return Dating(log_time, reading.latest, doubt)
         if log_time - reading.latest > AGREEMENT_MS:
             doubt = Doubt.BEHIND
@@ -155,10 +176,15 @@ class Watch:
         known = max([log_time, *(face.trusted_ms for face in faces if face.trusted_ms <= claimed + STEP_MS)])
         if known > log_time and claimed - known <= LEAP_MS:
             return None
-        jumped = [face.stepped_ms > STEP_MS for face in faces if face.wall_ms > log_time + STEP_MS]
-        unbroken = sum(face.wall_ms - face.stepped_ms >= claimed - STEP_MS for face in faces)
-        if any(jumped) and unbroken < 2:
+        jumped = [face for face in faces if face.wall_ms > log_time + STEP_MS and face.stepped_ms > STEP_MS]
+        unbroken = [face for face in faces if face.unstepped_ms >= claimed - STEP_MS]
+        # A replica that began after the jump looks unbroken, so alone it can't outvote one that has watched throughout.
+        watchers = [face for face in faces if face.since_ms <= log_time + STEP_MS]
+        seen_to_jump = any(face in jumped for face in watchers) and not any(face in unbroken for face in watchers)
+        if seen_to_jump or (jumped and len(unbroken) < 2):
             self._probation = None
+            if seen_to_jump:
+                self.warning_ms = max(log_time, *(face.unstepped_ms for face in jumped))
             return Doubt.STEPPED
         if claimed - known > DOWNTIME_MS:
             self._probation = None

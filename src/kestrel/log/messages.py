@@ -44,6 +44,8 @@ class Append(_Message, frozen=True):
     """This run of the receiver may clear its disk's mark of damage, once it holds the log up to this position."""
     seen_synced: int = 0
     """How far the leader has heard that the receiver has synced."""
+    clock_warning_ms: int = 0
+    """The leader's `Watch.warning_ms`."""
 
     @property
     def reach(self) -> int:

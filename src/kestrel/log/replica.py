@@ -272,6 +272,7 @@ class Replica:
         elif not message.stalled:
             self._heard, self._standbys, self._leader_commit = now.monotonic, message.standbys, message.commit
             self._note_seen(message.seen_synced, now)
+            self.watch.heed(message.clock_warning_ms, now, log.last_time)
             if self.candidate and self.candidate.phase is Phase.PRE_VOTE:
                 self.candidate = None
         before = log.last

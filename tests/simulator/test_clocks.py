@@ -1,0 +1,91 @@
+"""Wrong clocks, beside moves and restarts. The oracle checks that log time never runs ahead of the true time."""
+
+import asyncio
+
+import pytest
+
+from kestrel.log.logtime import Doubt
+from kestrel.log.route import Plan
+from tests.simulator.faults import DAY_MS
+from tests.simulator.run import simulate
+from tests.simulator.test_hard_times import leading, soon
+from tests.simulator.test_named_failures import SEED, Scene
+from tests.simulator.test_witness import settled
+
+FIVE_NODES = 6
+"""A seed whose world has that many."""
+
+
+def doubt(world, number):
+    partition = leading(world, number)
+    return partition and partition.replica.leader.clocks(partition.node.now()).doubt
+
+
+async def jumped(world, jump_ms):
+    scene = await settled(world)
+    world.skew_ms = dict.fromkeys(world.names, jump_ms)
+    await soon(lambda: doubt(world, scene.number) is Doubt.STEPPED)
+    return scene
+
+
+async def stays_doubted_until_put_back(world, scene):
+    await asyncio.sleep(15)
+    assert doubt(world, scene.number) is Doubt.STEPPED
+    world.skew_ms.clear()
+    async with asyncio.timeout(5):
+        await scene.send("b")
+
+
+@pytest.mark.parametrize("jump_ms", [400_000, DAY_MS])
+def test_a_jump_stays_doubted_when_every_replica_has_moved(jump_ms):
+    async def story(world):
+        scene = await jumped(world, jump_ms)
+        nodes = world.routes[scene.number].nodes
+        spare = [name for name in world.names if name not in nodes]
+        for plan in (*spare, nodes[0]), (*spare, nodes[1]):
+            world.plans[scene.number] = Plan(scene.number, plan)
+            world.announce()
+            await soon(lambda plan=plan: set(world.routes[scene.number].nodes) == set(plan), 60)
+            await asyncio.sleep(35)
+        await stays_doubted_until_put_back(world, scene)
+
+    simulate(FIVE_NODES, story)
+
+
+@pytest.mark.parametrize("at_once", [1, 2])
+def test_a_jump_stays_doubted_through_restarts_that_leave_one_replica_running(at_once):
+    async def story(world):
+        scene = await jumped(world, DAY_MS)
+        nodes = world.routes[scene.number].nodes * 2
+        for first in range(3):
+            for name in nodes[first : first + at_once]:
+                world.processes[name].stop()
+                world.start(name)
+            await asyncio.sleep(4)
+        await stays_doubted_until_put_back(world, scene)
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_one_slow_clock_at_the_creation_stops_nothing(seed):
+    async def story(world):
+        scene = Scene(world)
+        world.skew_ms[world.plans[scene.number].nodes[seed % 3]] = -30 * DAY_MS
+        async with asyncio.timeout(10):
+            await scene.send("a")
+
+    simulate(seed, story)
+
+
+def test_late_events_are_counted_while_the_clocks_are_behind():
+    async def story(world):
+        scene = await settled(world)
+        await scene.watch_until_exact()
+        world.skew_ms = dict.fromkeys(world.names, -1_800_000)
+        await soon(lambda: doubt(world, scene.number) is Doubt.BEHIND)
+        for name in "b", "c":
+            async with asyncio.timeout(15):
+                await scene.send(name)
+
+    simulate(SEED, story)
