@@ -14,6 +14,7 @@ from kestrel.cluster.records import CLUSTER, OUTDATED, RECOVERIES, SHARED, Clust
 from kestrel.errors import Conflict, Damaged, Unavailable, Unconfirmed
 from kestrel.meta import codec
 from kestrel.meta.store import ABSENT, Attempt, Changes, Item, MetaStore, Quorum, T
+from kestrel.storage import disk
 
 log = logging.getLogger(__name__)
 
@@ -58,7 +59,12 @@ class CheckedStore(MetaStore):
         """Goes on from what earlier runs saw, and keeps the mirror in `folder`."""
         self._mirror, self._path = seen, folder / mirror.FILE_NAME
         await self.check()
-        await self._save()
+        try:
+            await self._save()
+        except OSError as error:
+            if not disk.is_full(error):
+                raise
+            self._note(True)  # Takeovers may need this node's answer, which takes no room.
 
     async def run(self) -> None:
         """Ends with an error when the store has been rebuilt, since every revision that the node knows is then void."""

@@ -14,6 +14,7 @@ from kestrel.storage import disk
 log = logging.getLogger(__name__)
 
 BALLAST_BYTES = 32 * limits.MIB
+_BALLAST_NAME = "ballast"
 SHORTEST_PAUSE_S, LONGEST_PAUSE_S = 0.25, 2.0
 FASTEST_FILL_PER_S = 4 << 30
 """Between those pauses, free space is checked again when it could have run low at this rate."""
@@ -21,11 +22,17 @@ READER_GRACE_S = 5.0
 """An obsolete file stays this long for readers that located entries in it, unless the disk is full."""
 
 
+def make_room(directory: Path) -> None:
+    """Before a start, which writes a little."""
+    if disk.free_bytes(directory) < BALLAST_BYTES:
+        (directory / _BALLAST_NAME).unlink(missing_ok=True)
+
+
 class Space:
     def __init__(self, directory: Path) -> None:
         self.free_bytes = disk.free_bytes(directory)
         self._directory = directory
-        self._ballast = directory / "ballast"
+        self._ballast = directory / _BALLAST_NAME
         self._obsolete: deque[tuple[float, Path]] = deque()
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._run, name="wal-space", daemon=True)

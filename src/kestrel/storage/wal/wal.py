@@ -13,7 +13,7 @@ from kestrel.storage import disk
 from kestrel.storage.wal.format import TORN_NAME, Head, Manifest, Segment
 from kestrel.storage.wal.log import PartitionLog
 from kestrel.storage.wal.recovery import recover
-from kestrel.storage.wal.space import Space
+from kestrel.storage.wal.space import Space, make_room
 from kestrel.storage.wal.tail import GroupCommit, Tail
 from kestrel.storage.wal.writer import Writer
 
@@ -40,6 +40,7 @@ class Wal:
             raise Conflict(f"another process is using {self.directory}; stop it, or choose another folder")
         self._lock = lock
         try:
+            make_room(self.directory)
             recovered = recover(self.directory)
             self._space = Space(self.directory)
         except BaseException:
