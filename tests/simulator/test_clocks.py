@@ -1,4 +1,4 @@
-"""Wrong clocks, beside moves and restarts. The oracle checks that log time never runs ahead of the true time."""
+"""Wrong clocks, and windows that stay open. The oracle checks that log time never runs ahead of the true time."""
 
 import asyncio
 
@@ -8,6 +8,7 @@ from kestrel.log.logtime import Doubt
 from kestrel.log.route import Plan
 from tests.simulator.faults import DAY_MS
 from tests.simulator.run import simulate
+from tests.simulator.settings import order
 from tests.simulator.test_hard_times import leading, soon
 from tests.simulator.test_named_failures import SEED, Scene
 from tests.simulator.test_witness import settled
@@ -87,5 +88,18 @@ def test_late_events_are_counted_while_the_clocks_are_behind():
         for name in "b", "c":
             async with asyncio.timeout(15):
                 await scene.send(name)
+
+    simulate(SEED, story)
+
+
+def test_an_idle_partition_lets_go_of_its_log_although_no_window_closes():
+    async def story(world):
+        scene = await settled(world)
+        order(world, 7_200_000, world.settings.retention_ms)
+        await asyncio.sleep(40)
+        log, closed_until = leading(world, scene.number).log, leading(world, scene.number).timeline.closed_until
+        for _ in range(3):
+            await soon(lambda last=log.last: log.base >= last, 160)
+        assert leading(world, scene.number).timeline.closed_until == closed_until
 
     simulate(SEED, story)

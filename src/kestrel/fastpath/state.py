@@ -38,6 +38,8 @@ from kestrel.timeline.timeline import Timeline
 STEP_BYTES = 96 << 20
 """The most log that one step of the slow path takes on."""
 STEP_EVERY_MS = 30_000
+TICKS_EVERY_MS = 75_000
+"""Clock ticks alone get a step too, or they would keep every file of the node's log. Closings usually come sooner."""
 CLEAR_AHEAD_MS = 1500
 CLEARED_BYTES = STEP_BYTES // 3
 """This long before a closing, that much log gets a step of its own, so that windows wait only for a short one."""
@@ -373,8 +375,11 @@ class State:
                 self._trickle.clear()
             self._trickle.append(entry.time)
 
-    def next_step(self) -> Bounds | None:
-        """What the slow path should do now, if anything. A step never crosses a closing."""
+    def next_step(self, waited_ms: float = 0) -> Bounds | None:
+        """What the slow path should do now, if anything. A step never crosses a closing.
+
+        `waited_ms` is the real time since the last step, which passes even while log time stands still.
+        """
         timeline, marks = self.timeline, self._marks
         if len(marks) == 1:
             return None
@@ -383,7 +388,8 @@ class State:
             closing = timeline.closings[0]
             through = marks[bisect_left(marks, closing.through, key=lambda mark: mark.position)]
             return Bounds(timeline.archived, through.position, through.time, closing.until)
-        due = self.unarchived_events and through.time - marks[0].time >= self._step_interval()
+        interval_ms = self._step_interval() if self.unarchived_events else TICKS_EVERY_MS
+        due = max(through.time - marks[0].time, waited_ms) >= interval_ms
         if due or timeline.deferred or through != marks[-1] or timeline.archived < timeline.configured:
             return Bounds(timeline.archived, through.position, through.time, timeline.exact_until)
         return None

@@ -28,7 +28,7 @@ from kestrel.files.host import Host
 from kestrel.limits import FREE_DISK_BYTES, MIB
 from kestrel.storage.bucket import PART_BYTES, Bucket, BucketTrouble
 from kestrel.storage.copies import CHUNK_BYTES, Copies
-from kestrel.storage.store import Unfetchable, UnreadableFile
+from kestrel.storage.store import Unfetchable, UnreadableFile, partition_of_file
 from kestrel.timeline.files import FileRef
 
 log = logging.getLogger(__name__)
@@ -134,7 +134,9 @@ class Transfers:
         await asyncio.wait([download.task])
         if download.task.cancelled():
             raise Unavailable(f"the transfer of {ref.name} was interrupted; try again")
-        if error := download.task.result():
+        if isinstance(getattr(error := download.task.result(), "__cause__", None), OSError):
+            await self._give_way_unless_found(ref)
+        if error:
             raise error
 
     async def ensure(self, ref: FileRef, urgency: Urgency, source: str = "") -> bool:
@@ -179,6 +181,16 @@ class Transfers:
     def cancel(self) -> None:
         for download in self._downloads.values():
             download.task.cancel()
+
+    async def _give_way_unless_found(self, ref: FileRef) -> None:
+        """A name with a bad inode can be neither read, replaced nor deleted. Only another node can serve that file."""
+        try:
+            await self._copies.run(self._copies.store.has, ref)
+        except UnreadableFile as error:
+            if partition := self._node.partitions.get(partition_of_file(ref.name)):
+                partition.give_way(
+                    f"{error}, or replaced. Check the file system of {self._node.name}, or empty its disk"
+                )
 
     def _start(self, ref: FileRef, urgency: Urgency) -> _Download:
         if len(self._downloads) >= _MOST_WAITING:

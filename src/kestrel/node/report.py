@@ -23,6 +23,8 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload) -> Pa
     alarms = partition.trouble.describe()
     if state.able and not state.able_to_replay:
         alarms.append(UNABLE)
+    if partition.defect:
+        alarms.append(partition.defect)
     if state.differences:
         alarms.append(f"fast and exact counts differed {state.differences} times; exact counts stand. This is a bug")
     report = PartitionReport(

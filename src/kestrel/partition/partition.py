@@ -14,7 +14,7 @@ from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun, Lookup
 from kestrel.errors import Damaged, NotLeader, Unavailable, Unconfirmed, Unreadable
 from kestrel.fastpath.runs import read_runs
-from kestrel.fastpath.state import State
+from kestrel.fastpath.state import Bounds, State
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
 from kestrel.log.logtime import Doubt
@@ -56,6 +56,7 @@ SMALL_CHECKPOINT_BYTES = 1 << 20
 STUCK_S = 180.0
 SHUNNED_S = 1800.0
 """A leader whose closings have made no progress for `STUCK_S` gives way for this long: its node may be the cause."""
+DEFECT_S = 120.0
 
 
 class Partition:
@@ -80,6 +81,8 @@ class Partition:
         self.screen = Screen()
         self.expired_at = node.now().monotonic
         """When the retention floor last rose, or this run began."""
+        self._archived_at = self.expired_at
+        self._defect = "", 0.0
         self.rate = Rate(self.node.now().monotonic)
         self.seen_synced = -1
         """How far the log was synced at the last poll."""
@@ -125,6 +128,19 @@ class Partition:
         """An upper bound on the age of `timeline.time` that no single wrong clock can lower, if the clocks give one."""
         clocks = self._leader().clocks(self.node.now())
         return None if clocks.doubt is Doubt.BEHIND else max(0, clocks.latest - self.timeline.time)
+
+    @property
+    def defect(self) -> str:
+        """What lately made this replica give way."""
+        cause, until = self._defect
+        return cause if self.node.now().monotonic < until else ""
+
+    def give_way(self, cause: str) -> None:
+        """Lets a fitter replica lead, for as long as this is called again and again."""
+        self._defect = cause, self.node.now().monotonic + DEFECT_S
+
+    def next_step(self) -> Bounds | None:
+        return self.state.next_step(1000 * (self.node.now().monotonic - self._archived_at))
 
     def tail(self, after: int) -> Located:
         """The whole entries that hold the unarchived positions after this one."""
@@ -310,7 +326,7 @@ class Partition:
             for observer in list(self.observers):
                 observer(outcome)
             if isinstance(outcome, Cutover):
-                self._stepped = self.node.now().monotonic
+                self._stepped = self._archived_at = self.node.now().monotonic
             elif isinstance(outcome, Expire):
                 self.expired_at = self.node.now().monotonic
             elif isinstance(outcome, Restore):
@@ -376,7 +392,8 @@ class Partition:
             self._stepped = now.monotonic
         elif now.monotonic - self._stepped > STUCK_S:
             self._shunned_until = now.monotonic + SHUNNED_S
-        ailing = now.monotonic < self._shunned_until or not (self.state.able_to_replay and self.state.able_to_recount)
+        shunned = now.monotonic < max(self._shunned_until, self._defect[1])
+        ailing = shunned or not (self.state.able_to_replay and self.state.able_to_recount)
         return max(self.node.fitness, Fitness.AILING if ailing else Fitness.FIT)
 
     def _restart_from_snapshot(self) -> None:

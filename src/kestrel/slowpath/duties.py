@@ -33,7 +33,7 @@ COMPACTION_MARGIN_BYTES = 4096 * MIB
 async def step(node: Host, partition: Partition, patience: Patience) -> bool:
     """Archive and recount the next stretch of the log, copy the files to the replicas, and only then cut over."""
     async with partition.stepping:
-        bounds, timeline = partition.state.next_step(), partition.timeline
+        bounds, timeline = partition.next_step(), partition.timeline
         if bounds is None:
             return False
         job = Step(

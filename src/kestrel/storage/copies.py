@@ -13,7 +13,7 @@ from kestrel.limits import MIB
 from kestrel.python import Threads
 from kestrel.storage import disk
 from kestrel.storage.direct import read_direct, write_direct
-from kestrel.storage.store import Checksum, DamagedFile, FileStore, UnreadableFile, reading
+from kestrel.storage.store import Checksum, DamagedFile, FileStore, UnreadableFile, look_up, reading
 from kestrel.timeline.files import RUN_SUFFIX, FileRef
 
 T = TypeVar("T")
@@ -191,11 +191,11 @@ class Copies:
         return True
 
     def stamp(self, name: str) -> int | None:
-        """Blocks. It changes whenever the file is written, used or claimed."""
-        try:
-            return self.store.path(name).stat().st_mtime_ns
-        except FileNotFoundError:
-            return None
+        """Blocks. It changes whenever the file is written, used or claimed. Without one, a file is left as it is."""
+        with contextlib.suppress(UnreadableFile):
+            if found := look_up(self.store.path(name), name):
+                return found.st_mtime_ns
+        return None
 
     def delete(self, name: str, stamp: int) -> bool:
         """Blocks. Deletes the file unless it was touched since `stamp`."""

@@ -61,6 +61,18 @@ def reading(name: str) -> Iterator[None]:
         raise UnreadableFile(name, str(error.strerror)) from error
 
 
+def look_up(path: str | Path, name: str) -> os.stat_result | None:
+    """None if there is no such file. Raises `UnreadableFile` if its folder is in order, and its own inode is not."""
+    try:
+        return os.stat(path)
+    except FileNotFoundError:
+        return None
+    except OSError:
+        os.stat(os.path.join(os.path.dirname(path), os.curdir))
+        with reading(name):
+            raise
+
+
 def new_name(partition: int, suffix: str) -> str:
     return f"{partition}/{int(time.time()):x}-{secrets.token_hex(10)}{suffix}"
 
@@ -88,17 +100,19 @@ class FileStore:
         return _path(self.root, name)
 
     def has(self, ref: FileRef) -> bool:
-        try:
-            return self.path(ref.name).stat().st_size == ref.size
-        except FileNotFoundError:
-            return False
+        found = look_up(self.path(ref.name), ref.name)
+        return found is not None and found.st_size == ref.size
 
     def lacking(self, refs: Iterable[FileRef]) -> list[str]:
-        """`has` for a long list, whose paths would only push the useful ones out of their cache."""
+        """`has` for a long list, whose paths would only push the useful ones out of their cache.
+
+        A copy that can't be looked up is listed too, since it must be replaced.
+        """
         root, found = str(self.root), []
         for ref in refs:
-            with contextlib.suppress(FileNotFoundError):
-                if _NAME.fullmatch(ref.name) and os.stat(f"{root}/{ref.name}").st_size == ref.size:
+            with contextlib.suppress(UnreadableFile):
+                here = _NAME.fullmatch(ref.name) and look_up(f"{root}/{ref.name}", ref.name)
+                if here and here.st_size == ref.size:
                     continue
             found.append(ref.name)
         return found
