@@ -188,9 +188,8 @@ class Transfers:
             await self._copies.run(self._copies.store.has, ref)
         except UnreadableFile as error:
             if partition := self._node.partitions.get(partition_of_file(ref.name)):
-                partition.give_way(
-                    f"{error}, or replaced. Check the file system of {self._node.name}, or empty its disk"
-                )
+                cure = f"Check the file system of {self._node.name}, or give it a new disk"
+                partition.give_way(f"{error}. It can't be replaced either. {cure}")
 
     def _start(self, ref: FileRef, urgency: Urgency) -> _Download:
         if len(self._downloads) >= _MOST_WAITING:
