@@ -27,12 +27,14 @@ def restart_on(world, number, images):
 async def harm(world, number, choose, seconds):
     """`choose` makes harmed images from the true ones. Those that have not been repaired by then are put back."""
     kill_all(world)
-    true = images_of(world, number)
+    true, term = images_of(world, number), world.routes[number].term
     restart_on(world, number, choose({name: image.copy() for name, image in true.items()}))
     await asyncio.sleep(seconds)
     now = images_of(world, number)
     behind = [name for name in true if (now[name].term, now[name].last) < (true[name].term, true[name].last)]
-    restart_on(world, number, {name: true[name] for name in world.names if name in behind or now[name].damaged})
+    # Damage in a later term is another fault's. Putting those disks back would take that term's commits from all.
+    damaged = [name for name in true if now[name].damaged and now[name].term <= term]
+    restart_on(world, number, {name: true[name] for name in world.names if name in behind + damaged})
 
 
 def witnessed_beyond(world, number, images):
