@@ -1,9 +1,14 @@
-# `/readyz` stays 200 on a gateway that can connect to no node
+# `/readyz` stayed 200 on a gateway that could connect to no node
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "core".
-- **How it shows:** `/readyz` stays 200 on a gateway that other nodes can reach but that can connect to none of them, so
-  balancers keep sending it events that it refuses.
-- **Suspected cause:** a replica that is caught up counts as proof of reaching a quorum (`gateway/service.py`).
-- **Test:** `tests/known_bugs/test_022_readyz_one_way_cut.py`, expected to fail. It needs root, for a network namespace
-  and a firewall rule in it.
+**Found by** a model that tested the log. With a wrong outbound firewall rule, a node refused every event for 30 s, and
+`/readyz` gave 200 throughout, so a load balancer kept sending to it.
+
+**Cause.** `/readyz` skips its calls to other nodes while any local replica is in step. A follower was in step as long as it
+heard its leader, and that connection is the leader's.
+
+**Fix.** It came with [the fix of the other gates](bug-016-gates-took-a-followers-word.md). A replica is now in step only while the
+leader sees it sync, which takes the follower's own connection. After 3 s `/readyz` falls back to calling the other nodes, and fails.
+
+**Test.** `test_a_gateway_that_can_connect_to_nobody_is_not_ready` in `tests/gateway/test_cut_links.py`. It needs root.
+
+**What remains.** In a cluster of one partition a gateway with a replica stays ready, as before, since it can serve stale reads.

@@ -1,10 +1,16 @@
-# One slow clock at a cluster's creation stops partitions
+# One slow clock at a cluster's creation stopped partitions
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "ageing".
-- **How it shows:** If one machine's clock is days behind when a cluster is created, partitions can refuse events, also
-  after it has been set right.
-- **Suspected cause:** a new log takes its first time from two clocks, and the right time then looks like a long gap
-  (`learn` in `log/replica.py`).
-- **Test:** `tests/known_bugs/test_024_slow_clock_at_creation.py`, expected to fail. It depends on which follower
-  answers first, so it tries several seeds of the simulator.
+**Found by** a model that tested ageing clusters. With one of three clocks 30 days behind, some partitions refused all events,
+also after it was set right.
+
+**Cause.** A first term opens as soon as one follower has answered. Of two clocks, log time takes the earlier, which is
+harmless while the log has a time to stand on. An empty log began 30 days ago, and the two right clocks then looked like a long gap.
+
+**Fix.** An empty log takes no time while its clocks are over 10 minutes apart, which is the gap that is followed without question.
+The third replica's answer settles it. Demanding agreement within a second was rejected on paper: a cluster whose clocks all
+differ a little works today, and would never have started.
+
+A partition that is already stuck needs `--trust-clocks` once, as its status says.
+
+**Tests.** `test_one_slow_clock_at_the_creation_stops_nothing` in `tests/simulator/test_clocks.py`, where 11 of 12 seeds failed
+before, and one in `tests/log/test_logtime.py`.

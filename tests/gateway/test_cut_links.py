@@ -1,4 +1,4 @@
-"""`/readyz` stays 200 on a gateway that can connect to no node."""
+"""Gateways behind wrong firewall rules. These tests need root."""
 
 import ctypes
 import shutil
@@ -7,7 +7,6 @@ import subprocess
 import pytest
 
 from tests.cluster import event, wait_until
-from tests.known_bugs.expecting import known_bug, require, within
 
 CLONE_NEWNET = 0x40000000
 GROUP = 42000
@@ -28,7 +27,6 @@ def own_network():
             assert libc.setns(original.fileno(), CLONE_NEWNET) == 0
 
 
-@known_bug("a follower that is caught up calls itself ready")
 def test_a_gateway_that_can_connect_to_nobody_is_not_ready(own_network, start_cluster):
     cluster = start_cluster()
     cluster.nodes[0]["command"][:0] = "setpriv", "--regid", str(GROUP), "--clear-groups"
@@ -40,5 +38,4 @@ def test_a_gateway_that_can_connect_to_nobody_is_not_ready(own_network, start_cl
     events = [event("e1", f"a{n}") for n in range(60)]
     wait_until(lambda: cluster.send(events, node=0).json().get("saved") == 0, "the gateway to save nothing")
     wait_until(lambda: cluster.send(events, node=1).status == 200, "the others to go on")
-    stays_unready = within(8, lambda: all(cluster.get("/readyz", node=0).status == 503 for _ in range(3)))
-    require(stays_unready, "/readyz gives 200 while the gateway saves nothing")
+    wait_until(lambda: all(cluster.get("/readyz", node=0).status == 503 for _ in range(3)), "/readyz to fail", 8)
