@@ -10,6 +10,6 @@ ballast, and it opens later.
 node's answer. The log also gives up its ballast before it recovers, since recovery writes a little. Only freeing the ballast
 earlier would not do, as the other program may have taken that room too.
 
-**Tests.** The first two in `tests/storage/test_starting_on_bad_disks.py`.
+**Tests.** The first three in `tests/storage/test_starting_on_bad_disks.py`.
 
 **What remains.** A new folder, or one that an upgrade must mark, still needs room for its `identity` file.

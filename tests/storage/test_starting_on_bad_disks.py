@@ -26,6 +26,13 @@ def test_a_node_with_no_room_for_its_copy_of_the_metadata_starts_and_answers_a_t
     wait_until(lambda: (cluster.node_dir(2) / "metadata").read_bytes() != before, "the copy to be saved after all")
 
 
+def test_a_node_whose_disk_is_full_until_the_ballast_goes_starts(start_cluster):
+    cluster = start_cluster("--partitions", "1")
+    wait_until((ballast := cluster.node_dir(2) / "log/ballast").exists, "the ballast")
+    cluster.restart(2, env={"PYTHONPATH": str(Path(__file__).parent / "full_disk"), "FULL_DISK_FLAG": str(ballast)})
+    wait_until(lambda: cluster.get("/healthz", node=2).status == 200, "the node to rejoin")
+
+
 def test_the_ballast_makes_room_for_recovery(tmp_path, monkeypatch):
     (ballast := tmp_path / "ballast").touch()
     found, sync = [], disk.sync_path

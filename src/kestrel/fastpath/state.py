@@ -38,8 +38,8 @@ from kestrel.timeline.timeline import Timeline
 STEP_BYTES = 96 << 20
 """The most log that one step of the slow path takes on."""
 STEP_EVERY_MS = 30_000
-TICKS_EVERY_MS = 75_000
-"""Clock ticks alone get a step too, or they would keep every file of the node's log. Closings usually come sooner."""
+OVERDUE_CLOSING_MS = 75_000
+"""An idle partition leaves its step to the next closing, unless log time stands still for this long."""
 CLEAR_AHEAD_MS = 1500
 CLEARED_BYTES = STEP_BYTES // 3
 """This long before a closing, that much log gets a step of its own, so that windows wait only for a short one."""
@@ -388,13 +388,14 @@ class State:
             closing = timeline.closings[0]
             through = marks[bisect_left(marks, closing.through, key=lambda mark: mark.position)]
             return Bounds(timeline.archived, through.position, through.time, closing.until)
-        interval_ms = self._step_interval() if self.unarchived_events else TICKS_EVERY_MS
-        due = max(through.time - marks[0].time, waited_ms) >= interval_ms
+        due = max(through.time - marks[0].time, waited_ms) >= self._step_interval()
         if due or timeline.deferred or through != marks[-1] or timeline.archived < timeline.configured:
             return Bounds(timeline.archived, through.position, through.time, timeline.exact_until)
         return None
 
     def _step_interval(self) -> int:
+        if not self.unarchived_events:  # Clock ticks alone would keep every file of the node's log.
+            return OVERDUE_CLOSING_MS if self._closes_within(MINUTE_MS) else STEP_EVERY_MS
         if self.timeline.archived < self.hurry_until <= self.position:
             return 0
         if self._closes_within(CLEAR_AHEAD_MS) and self.unarchived_bytes >= CLEARED_BYTES:
