@@ -8,7 +8,9 @@ from itertools import pairwise
 
 import pytest
 
+from kestrel.cli.main import main
 from kestrel.cli.pages import Pages
+from kestrel.client import AsyncClient
 from kestrel.errors import Conflict
 from kestrel.serving import calendar
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
@@ -87,3 +89,35 @@ def test_standard_output_by_name_is_written_where_it_stands(tmp_path, name):
         subprocess.run([sys.executable, "-c", program], stdout=file, check=True)
     assert (path.read_bytes(), os.listdir(tmp_path)) == (b"old new", ["rows"])
     assert subprocess.run([sys.executable, "-c", program], stdout=subprocess.PIPE, check=True).stdout == b"new"
+
+
+@pytest.fixture
+def export_changes(tmp_path, monkeypatch):
+    """Runs the command with `during()` as the cluster's part, which returns the unavailable partitions."""
+
+    def run(during):
+        async def changes(*_):
+            return {"windows": [], "cursor": "c", "more": False, "unavailable": await asyncio.to_thread(during)}
+
+        monkeypatch.setattr(AsyncClient, "changes", changes)
+        return main(["export", "--changes", "--state", str(tmp_path / "state"), "-o", str(tmp_path / "changes.csv")])
+
+    monkeypatch.setenv("KESTREL_URL", "http://127.0.0.1:1")
+    monkeypatch.setenv("KESTREL_TOKEN", "token")
+    return run
+
+
+def test_a_second_run_of_one_feed_is_refused_while_the_first_lasts(export_changes, tmp_path):
+    def run_again():
+        flags = "--changes", "--state", tmp_path / "state", "-o", tmp_path / "changes.csv"
+        command = sys.executable, "-m", "kestrel", "export", *flags
+        second = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        assert (second.returncode, "another export is using" in second.stderr) == (1, True)
+        return []
+
+    assert export_changes(run_again) == 0
+
+
+def test_a_feed_that_lacks_a_partition_keeps_what_it_got_and_fails(export_changes, tmp_path):
+    assert export_changes(lambda: [{"partition": 3, "reason": "no leader"}]) == 1
+    assert (tmp_path / "changes.csv").exists() and b'"c"' in (tmp_path / "state").read_bytes()

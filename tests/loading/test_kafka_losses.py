@@ -141,3 +141,17 @@ async def test_a_message_is_kept_once_however_many_of_its_events_are_rejected(br
         await until(lambda: run.relay.totals.rejected == 300)
     contents = [json.loads(line)["content"] for line in (tmp_path / "rejects").read_text().splitlines()]
     assert (len(contents), [*filter(None, contents)]) == (300, [json.dumps(value)])
+
+
+def test_names_are_cleaned_however_many_events_one_poll_brings(monkeypatch):
+    monkeypatch.setattr("kestrel.limits.EVENTS_IN_BODY", 10)
+    value = json.dumps([event("e", " acme\xa0inc"), {"id": "lacks all else"}] * 4).encode()
+    events = messages.to_events([value] * 5, Mapping())
+    assert {json.loads(line).get("advertiser") for line in events.json.to_pylist()} == {"acme inc", None}
+    assert [*events.decoded().reasons] == [*range(1, 40, 2)]
+
+
+async def test_it_starts_with_the_group_protocol_of_kafka_4():
+    topic = Topic("events", {"bootstrap.servers": "127.0.0.1:1", "group.id": "g", "group.protocol": "consumer"})
+    assert await topic.poll(False) == {}
+    await topic.close()

@@ -137,3 +137,45 @@ def test_prose_with_as_many_commas_as_a_row_stays_a_cell(read):
     prose = "Dear all,\n" + ", ".join(HEADER)
     result = read(table(event(1, title=f'"{prose}"'), event(2)))
     assert (result.status, result.message, values(result, "title")) == (0, "", [prose, None])
+
+
+def test_a_comma_too_many_is_rejected_also_if_the_last_cell_is_empty(read):
+    rows = [f"{n},click,{NOON},{name},c,,\n" for n, name in enumerate(["a", "Acme, Inc", "a"])]
+    result = read("id,type,time,advertiser,campaign,title,note\n" + "".join(rows))
+    assert (values(result, "advertiser"), "put quotes around" in result.rejects[3]) == (["a", "a"], True)
+
+
+def test_a_delimiter_that_ends_every_row_is_no_column(read):
+    header, *rows = table(event(1), event(2, title="t")).splitlines()
+    assert values(read("\n".join([header, *(row + "," for row in rows)])), "title") == [None, "t"]
+
+
+def test_a_rounded_number_is_rejected_in_any_part_of_a_joined_id(read):
+    result = read(table(event("1.00002E+19", title="top"), event("7", title="top")), "--map", "id=id+title")
+    assert (values(result, "id"), "spreadsheet" in result.rejects[2]) == (["7:top"], True)
+
+
+@pytest.mark.parametrize("flag", [("--set", "advertiser=a,campaign=c"), ("--value", "type:1=impression,2=click")])
+def test_a_list_in_a_flag_that_takes_one_value_is_refused(read, flag):
+    result = read(table(event()), *flag)
+    assert (result.status, result.events, f"repeat {flag[0]}" in result.message) == (1, [], True)
+    assert values(read(table(event()), "--set", "advertiser=Acme, Inc"), "advertiser") == ["Acme, Inc"]
+
+
+def test_a_run_replaces_only_the_rejects_that_it_can_make_again(tmp_path):
+    def rejected(name, row):
+        (tmp_path / "e.csv").write_text(text := table(event(), event(row, type="view")))
+        command = sys.executable, "-m", "kestrel", "import", name, "--dry-run", "--rejects", "rejects"
+        assert subprocess.run(command, input=text, text=True, cwd=tmp_path, capture_output=True).returncode == 1
+        return [json.loads(json.loads(line)["content"])["id"] for line in (tmp_path / "rejects").open()]
+
+    runs = [rejected(name, row) for name, row in zip(["e.csv", "e.csv", "-", "-", "e.csv"], "abcde", strict=True)]
+    assert ["".join(each) for each in runs] == ["a", "b", "bc", "bcd", "bcde"]
+
+
+@pytest.mark.parametrize("write", [table, ndjson])
+def test_no_id_is_made_from_bytes_that_another_encoding_would_read_otherwise(read, write):
+    content = write(event(title="M?nchen"), event()).encode().replace(b"?", b"\xfc")
+    result = read(content, "--make-ids", name="e")
+    assert (result.status, result.events, "--encoding" in result.message) == (1, [], True)
+    assert values(read(content, "--make-ids", "--replace-bad-bytes", name="e"), "title")[0] == "M\ufffdnchen"

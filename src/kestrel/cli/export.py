@@ -11,6 +11,7 @@ examples:
 import argparse
 import asyncio
 import codecs
+import fcntl
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -24,7 +25,7 @@ from kestrel.cli.pages import Pages
 from kestrel.cli.progress import Progress
 from kestrel.cli.writers import COLUMNS, WINDOW_COLUMNS, WRITERS, Columns, Write, rows_of
 from kestrel.client import AsyncClient
-from kestrel.errors import Expired, Invalid
+from kestrel.errors import Conflict, Expired, Invalid, Unavailable
 from kestrel.settings import MINUTE_MS
 from kestrel.storage import disk
 
@@ -62,8 +63,26 @@ def run(args: argparse.Namespace) -> int:
         raise Invalid("only CSV can have a byte-order mark; leave out --bom")
     if args.changes != bool(args.state):
         raise Invalid("--changes and --state FILE go together")
-    asyncio.run(_export_changes(args) if args.changes else _export_range(args))
+    if args.changes:
+        with _alone_with(args.state):
+            asyncio.run(_export_changes(args))
+    else:
+        asyncio.run(_export_range(args))
     return 0
+
+
+@contextmanager
+def _alone_with(state: Path) -> Iterator[None]:
+    """Of two runs, the slower would replace the other's file while that is loaded, and move the state past it."""
+    path = state.resolve()
+    if not path.parent.is_dir():
+        raise Invalid(f"the folder {path.parent} does not exist")
+    with path.with_name(f".{path.name}.lock").open("ab") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise Conflict(f"another export is using {state}; wait until it has ended") from None
+        yield
 
 
 @contextmanager
@@ -134,6 +153,8 @@ async def _export_changes(args: argparse.Namespace) -> None:
         note(f"Wrote {plural(written, 'row')} to {args.output}.")
     for each in changes["unavailable"]:
         note(f"Partition {each['partition']} is unavailable, so a later run will have its changes: {each['reason']}")
+    if changes["unavailable"]:
+        raise Unavailable("only the other partitions' changes were written; load them as usual, and run this again")
 
 
 def _read_state(path: Path) -> str | None:

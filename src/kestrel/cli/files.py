@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import re
 import shlex
 import sys
 import time
@@ -17,7 +18,7 @@ from kestrel.errors import Invalid, KestrelError
 from kestrel.loading.duplicates import REMEMBERED_IDS, Duplicates
 from kestrel.loading.loader import BODY_BYTES, Loader, usable_parts
 from kestrel.loading.mapping import FIELDS, Mapping
-from kestrel.loading.rejects import Rejects
+from kestrel.loading.rejects import Rejects, are_all_from
 from kestrel.loading.rows import Events, column_key, shown
 from kestrel.loading.source import FORMATS, Layout, Source
 from kestrel.loading.timeformat import TimeFormat
@@ -69,7 +70,9 @@ def run(args: argparse.Namespace, wait: bool) -> int:
     path = Path(args.rejects or f"{stem}.rejects.ndjson")
     if path.exists() and any(name != "-" and path.samefile(name) for name in args.files):
         raise Invalid(f"{path} is an input file; name another with --rejects")
-    rejects = Rejects(path, append=args.from_line > 1)
+    # Earlier rejects make way only if this run reads their rows again. A pipe's have no other copy.
+    reread = {source.name for source in sources if source.size is not None and args.from_line == 1}
+    rejects = Rejects(path, append=not are_all_from(path, reread))
     duplicates = Duplicates()
     try:
         if args.dry_run:
@@ -122,6 +125,8 @@ def mapping_of(args: argparse.Namespace) -> Mapping:
     for flag, given in ("--map", pairs), ("--set", constants):
         meanings: dict[str, str] = {}
         for name, meaning in given:
+            if any(column_key(other) in FIELDS for other in re.findall(r",([^,=]+)=", meaning)):
+                raise Invalid(f"{flag} {name}={meaning} would be one value; repeat {flag} for each field")
             if meanings.setdefault(_field(name), meaning) != meaning:
                 raise Invalid(f"{flag} names {_field(name)} twice; keep one")
     values: dict[str, dict[str, str]] = {}
@@ -130,6 +135,8 @@ def mapping_of(args: argparse.Namespace) -> Mapping:
         old, equals, new = change.rpartition("=")
         if not (colon and equals):
             raise Invalid(f"--value {item!r} should look like --value type:1=impression")
+        if re.search(r"=[^,]*,", old):
+            raise Invalid(f"--value {item} would be one replacement; repeat --value for each")
         values.setdefault(_field(name), {})[old] = new
     return Mapping(
         columns={_field(name): tuple(columns.split("+")) for name, columns in pairs},

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from kestrel import limits
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import Router
 from kestrel.errors import Invalid
@@ -19,11 +20,15 @@ class Decoded(NamedTuple):
     """By place, why the cluster will reject the others."""
 
 
-def decode(ndjson: memoryview, count: int) -> Decoded:
-    router = Router(1)
-    try:
-        reasons = dict(router.add(ndjson, array=False)[1])
-    except Invalid as error:
-        reasons = dict.fromkeys(range(count), str(error))
+def decode(text: memoryview, offsets: NDArray[np.int32]) -> Decoded:
+    """Each event is the line of `text` between two offsets. There may be more than one request could hold."""
+    router, reasons, places = Router(1), dict[int, str](), np.arange(len(offsets) - 1)
+    for first in range(0, len(places), limits.EVENTS_IN_BODY):
+        end = min(first + limits.EVENTS_IN_BODY, len(places))
+        try:
+            reasons |= {first + at: why for at, why in router.add(text[offsets[first] : offsets[end]], array=False)[1]}
+        except Invalid as error:
+            reasons |= dict.fromkeys(range(first, end), str(error))
+            places[first:end] = -1
     columns, ordinals = router.drain_columns()
-    return Decoded(columns, ordinals.astype(np.int64), reasons)
+    return Decoded(columns, places[places >= 0][ordinals], reasons)

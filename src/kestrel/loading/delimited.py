@@ -9,6 +9,7 @@ from collections import Counter, deque
 from collections.abc import Iterator
 from dataclasses import replace
 from itertools import islice
+from statistics import median_low
 
 import numpy as np
 import pyarrow as pa
@@ -42,7 +43,7 @@ def read_delimited(text: Text, mapping: Mapping, delimiter: str | None, has_head
         names = [str(number + 1) for number in range(width)]
         mapping.check_columns(names, "in a file without a header")
     text.give_back(head.split("\n", skipped)[-1])
-    table = _Table(text, delimiter, names, mapping)
+    table = _Table(text, delimiter, names, mapping, _usual_width(lines[skipped:], delimiter))
     # A title is skipped, but a row above the header that has every needed cell is probably data.
     needed = [index for index, name in enumerate(names) if column_key(name) in mapping.needed_keys]
     above = [
@@ -106,12 +107,19 @@ def _steadiest(lines: list[str], delimiters: tuple[str, ...]) -> tuple[str, int]
     return max(shapes, key=lambda shape: (shape[1] > 1, shapes[shape], shape[1]))
 
 
+def _usual_width(lines: list[str], delimiter: str) -> int:
+    """The number of cells that over half of the lines have at least."""
+    return median_low([len(_cells(line, delimiter)) for line in lines if line.strip()] or [0])
+
+
 class _Table:
-    def __init__(self, text: Text, delimiter: str, names: list[str], mapping: Mapping) -> None:
+    def __init__(self, text: Text, delimiter: str, names: list[str], mapping: Mapping, usual_width: int) -> None:
         self._text = text
         self._mapping = mapping
         self._delimiter = delimiter
         self._least_width = max((index + 1 for index, name in enumerate(names) if name), default=0)
+        self._most_width = max(len(names), usual_width)
+        """Empty cells past the header's are harmless only if most rows have them. Else a comma has moved the rest."""
         self._names = distinct_keys(names)
         self._quotes = Quotes(delimiter)
 
@@ -205,7 +213,9 @@ class _Table:
         return bool(len(self._mapping.convert(rows).lines))
 
     def _fits(self, cells: list[str]) -> bool:
-        return len(cells) >= self._least_width and not any(map(str.strip, cells[len(self._names) :]))
+        return self._least_width <= len(cells) <= self._most_width and not any(
+            map(str.strip, cells[len(self._names) :])
+        )
 
     def _quoted(self, waiting: deque[str]) -> tuple[list[str] | None, int]:
         """The row that starts on the first waiting line, and how many lines it takes."""

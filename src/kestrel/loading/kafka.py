@@ -30,7 +30,6 @@ _BROKER_S = 5.0
 _DEFAULTS = {
     "auto.offset.reset": "earliest",
     "fetch.queue.backoff.ms": "20",
-    "session.timeout.ms": "10000",
     "topic.metadata.refresh.interval.ms": "3000",  # This is how new partitions and topics are found.
     "metadata.max.age.ms": "900000",  # It would follow the interval down.
     "log_level": "2",  # It would log 20 failed connections a second. Each report names the last error instead.
@@ -88,6 +87,10 @@ class Topic:
         """Kafka's id for itself, once `learn_cluster` has succeeded."""
         self._reading, self._asking = ThreadPoolExecutor(1, "kestrel-kafka"), ThreadPoolExecutor(1, "kestrel-offsets")
         settings = {**_DEFAULTS, **settings, **_FIXED}
+        if (
+            settings.get("group.protocol", "classic").lower() == "classic"
+        ):  # Under the other, it is the brokers' to set.
+            settings.setdefault("session.timeout.ms", "10000")
         try:
             self._consumer = Consumer({**settings, "error_cb": self._note})
             self._consumer.subscribe([name], on_assign=self._reassigned, on_revoke=self._reassigned)

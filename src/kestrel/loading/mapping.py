@@ -149,6 +149,8 @@ class Mapping:
             return columns[0]
         parts = [self._spelled(name, values.as_text(name, column, faults)) for column in columns]
         text = parts[0] if len(parts) == 1 else pc.binary_join_element_wise(*parts, " " if name == "time" else ":")
+        for part in parts if name in NAMES and len(parts) > 1 and not self.verbatim else ():
+            values.refuse_rewritten_numbers(name, part, faults, whole_too=False)
         if name == "id" and len(parts) > 1:
             text = values.shortened(text)
         if replacements := self.values.get(name):

@@ -1,7 +1,8 @@
 """Keeps the rows that were not loaded."""
 
+import io
 import os
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import BinaryIO
 
@@ -12,6 +13,19 @@ from kestrel.storage import disk
 from kestrel.storage.descriptors import open_descriptor
 
 EXAMPLES = 5
+
+
+class _Origin(msgspec.Struct):
+    file: str
+
+
+def are_all_from(path: Path, names: Collection[str]) -> bool:
+    """Whether the rejects in `path`, if any, all came from these files."""
+    try:
+        with path.open("rb") if path.is_file() else io.BytesIO() as lines:
+            return all(msgspec.json.decode(line, type=_Origin).file in names for line in lines)
+    except msgspec.DecodeError:
+        return False
 
 
 class Rejects:

@@ -54,7 +54,8 @@ class Events:
     _decoded: Decoded | None = field(default=None, init=False)
 
     def decoded(self) -> Decoded:
-        self._decoded = self._decoded or decode(self.ndjson, len(self.lines))
+        offsets, text = layout_of(self.json)
+        self._decoded = self._decoded or decode(text.data, offsets)
         return self._decoded
 
     def without(self, reasons: dict[int, str]) -> "Events":

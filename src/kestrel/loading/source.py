@@ -109,6 +109,8 @@ class Source:
                 for batch in self._batches(file, stack):
                     if self.size is not None:
                         self.bytes_read = int(self._parquet.fraction_read * self.size) if self._parquet else file.tell()
+                    if row_ids and self._text and self._bad_line:  # The right encoding would give other ids.
+                        raise Invalid(misencoded(self._bad_line, self._layout.encoding))
                     if row_ids:
                         batch.ids = row_ids.next(batch)
                     lines = [*batch.lines[-1:].tolist(), *(reject.line for reject in batch.rejects[-1:])]
