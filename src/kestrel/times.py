@@ -25,6 +25,11 @@ def now_ms() -> int:
     return time.time_ns() // 1_000_000
 
 
+def uptime() -> float:
+    """In seconds, for measuring how old an answer is. `time.monotonic` stands still while the machine is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
 def until_next(every_s: float, offset_s: float = 0.0, wall_s: float | None = None) -> float:
     """Seconds until the wall clock is next `offset_s` past a multiple of the period. A timer may fire early."""
     return (offset_s - (time.time() if wall_s is None else wall_s) - _TIMER_ERROR_S) % every_s + _TIMER_ERROR_S

@@ -1,10 +1,12 @@
 """A request means the same whatever came before it on its connection, and whatever waits behind it."""
 
+import socket
 import time
 
 import pytest
 
-from kestrel import times
+from kestrel import limits, times
+from kestrel.http.messages import Response
 from kestrel.http.tokens import Kind
 from tests.gateway.harness import TOKENS, eventually, request
 
@@ -71,3 +73,18 @@ def test_a_probe_with_a_late_body_is_not_remembered_without_it(web, site):
     time.sleep(0.05)
     remembered = web.server.probes = type("Kept", (dict,), {"clear": lambda _: None})()
     assert (client.send(b"{}").read().body, remembered) == (b"hello", {})
+
+
+def test_a_slow_but_steady_reader_is_not_taken_for_a_stalled_one(web, site, monkeypatch):
+    async def large(_):
+        return Response(bytes(20 << 20))
+
+    monkeypatch.setattr(limits, "STALLED_READER_S", 3)
+    site.api.route("GET", "/v1/large", large)
+    client = web.connect()
+    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+    assert client.send(request("GET", "/v1/large")).read_head().status == 200
+    for _ in range(100):
+        client.input.read(10_000)
+        time.sleep(0.05)
+    assert len(client.input.read((20 << 20) - 1_000_000)) == (20 << 20) - 1_000_000

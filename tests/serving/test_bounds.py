@@ -149,3 +149,19 @@ def test_merging_a_difference_never_keeps_a_campaign_that_has_gone(after: str) -
 
     changed = difference(window("ab"), window(after))
     assert changed is None or json.loads(window("ab")) | json.loads(changed) == json.loads(window(after))
+
+
+async def test_slow_readers_hold_up_no_open_stream_of_their_advertiser(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(streaming, "UNSENT_BYTES", 1_000_000)
+    site.send("wide", campaigns=4000)
+    await site.open_stream()
+    for _ in range(5):
+        slow = await site.open_stream(reader=(reader := Reader()))
+        await site.until(reader.messages)
+        slow.congested = True
+        if sum(each.sent_bytes for each in slow.view.streams if each.congested) > streaming.UNSENT_BYTES:
+            break
+    site.send("second")
+    await site.until(lambda: 3 in map(clicks, site.messages()))

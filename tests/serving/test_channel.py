@@ -180,10 +180,10 @@ async def test_a_top_stream_never_sends_an_expired_minute(tmp_path: Path, monkey
 
 
 async def test_messages_that_follow_a_pause_state_their_own_age(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
-    readers, clock, pauses = [Reader() for _ in range(3)], time.monotonic, []
+    readers, clock, pauses = [Reader() for _ in range(3)], time.clock_gettime, []
     for reader, advertiser in zip(readers, ("a1", "a1", "a2"), strict=True):
         await site.open_stream(advertiser, reader)
-    monkeypatch.setattr(time, "monotonic", lambda: clock() + 5 * any(pauses))
+    monkeypatch.setattr(time, "clock_gettime", lambda kind: clock(kind) + 5 * any(pauses))
     readers[0].push = lambda data: pauses.append(b'"c1"' in data)
     for advertiser in "a1", "a2":
         site.send("second", advertiser)

@@ -18,6 +18,8 @@ _SLICE_S = TARGET_S / 2
 """More would spend a slow core on refusals. What it can't accept waits in the kernel, at no cost."""
 _LINGERING = 32
 """Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
+_UNSENT_BYTES = 128 * limits.KIB
+"""The kernel would take megabytes, and say nothing until a third had gone. A slow reader would look stalled."""
 
 
 def usable_descriptors() -> int:
@@ -45,6 +47,7 @@ class Listener:
             each.setblocking(False)
             each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Its connections inherit that.
             each.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)  # Most then come with their request.
+            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
             each.listen(_BACKLOG)
             self._watch(each)
         return int(self._sockets[0].getsockname()[1])

@@ -1,7 +1,7 @@
 """Ends TLS, and relays each connection's bytes to a plain local socket, which can move between processes.
 
 A session's state can't move, and nothing shows before the handshake whether a client will send events or read. So one
-relay carries both. Senders come first: it turns to them again after every few reads or handshakes.
+relay carries both. Senders come first, but the others get as much time, since their answers age while they wait.
 """
 
 import asyncio
@@ -144,14 +144,20 @@ class Relay:
 
     def _turn(self) -> bool:
         """Returns whether work may be left."""
-        left = False
-        for rank, most in _IN_TURN.items():
-            ready = self._pollers[rank].poll(0, most)
-            left, self._served = left or len(ready) == most, self._served + len(ready)
-            for descriptor, events in ready:
-                if session := self._by_descriptor.get(descriptor):
-                    self._try(session, descriptor, events)
-        return left
+        began = time.monotonic()
+        senders_left = self._serve_some(Rank.SENDER)
+        until = 2 * time.monotonic() - began
+        while (others_left := self._serve_some(Rank.OTHER)) and time.monotonic() < until:
+            pass
+        return senders_left or others_left
+
+    def _serve_some(self, rank: Rank) -> bool:
+        ready = self._pollers[rank].poll(0, _IN_TURN[rank])
+        self._served += len(ready)
+        for descriptor, events in ready:
+            if session := self._by_descriptor.get(descriptor):
+                self._try(session, descriptor, events)
+        return len(ready) == _IN_TURN[rank]
 
     def _try(self, session: _Session, descriptor: int, events: int) -> None:
         try:

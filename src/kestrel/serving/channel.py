@@ -48,7 +48,7 @@ class Channel(ABC):
         """It wants a fetch although no reader has come, as when a load has shown that the cache lacks a record."""
 
     def take(self, fetch: Fetch, update: Update, sent: float) -> None:
-        """`sent` is a time before the update's snapshot."""
+        """`sent` is an `uptime` before the update's snapshot."""
         cache, self._behind = self._cache, False
         if cache is not None and not cache.continues_with(update.watermark):
             self._start_over(cache.mark.position)

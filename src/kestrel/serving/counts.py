@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import time
 from collections.abc import AsyncIterator
 from functools import lru_cache
 from zoneinfo import ZoneInfo
@@ -18,7 +17,7 @@ from kestrel.serving import calendar, render, source
 from kestrel.serving.host import Asker
 from kestrel.serving.render import Watermark
 from kestrel.serving.windows import Query, Top
-from kestrel.times import format_time
+from kestrel.times import format_time, uptime
 
 FEW_WINDOWS = 200
 """A range with more is cut into its windows by a worker."""
@@ -96,7 +95,7 @@ async def get(node: Asker, request: Request, after: int | None) -> Response | Do
     counts, began = await source.ask(node, read, Counts, after)
     mark = counts.watermark
     source.check_cursor(read.partition, after, mark)
-    age_ms = mark.age_after(max(0.0, time.monotonic() - began - counts.waited_s))
+    age_ms = mark.age_after(max(0.0, uptime() - began - counts.waited_s))
     if stale := render.is_stale(age_ms):
         metrics.STALE_ANSWERS.inc()
     if read.csv:

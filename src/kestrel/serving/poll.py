@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import re
-import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
@@ -19,6 +18,7 @@ from kestrel.serving.cache import KEPT_ANSWER_BYTES, Cache
 from kestrel.serving.messages import Subject
 from kestrel.serving.render import Moment
 from kestrel.serving.windows import check_kept
+from kestrel.times import uptime
 
 if TYPE_CHECKING:
     from kestrel.serving.polling import PollChannel
@@ -89,7 +89,7 @@ class Poll(Struct, eq=False):
         except KeyError:
             return False
         question.cost = 1 + windows.size // UNIT_BYTES
-        lines, fields = windows.lines, moment.fields(time.monotonic())
+        lines, fields = windows.lines, moment.fields(uptime())
         if question.known_tags and windows.tag in question.known_tags and not moment.stale:
             response = Response(status=304, lines=lines + moment.lines())
         elif question.gzip and _PLAIN_BYTES < windows.size <= KEPT_ANSWER_BYTES:

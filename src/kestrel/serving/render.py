@@ -139,7 +139,7 @@ class Moment:
         )
 
     def fields(self, now: float) -> bytes:
-        """Read the clock for each answer, just before writing it: the process may be paused between any two."""
+        """Read `uptime` for each answer, just before writing it: the process may be paused between any two."""
         if now > self._valid_until:
             self._valid_until = now + AGE_STEP_S  # The age is rounded up, so that one text serves many answers.
             age_ms = self.mark.age_after(self._valid_until - self._began)

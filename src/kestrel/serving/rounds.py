@@ -18,7 +18,7 @@ from kestrel.serving import source
 from kestrel.serving.channel import Channel
 from kestrel.serving.host import Asker
 from kestrel.serving.messages import Fetch, Fetched, Fetches, Update
-from kestrel.times import AFTER_TURN_S, TICK_S, until_next
+from kestrel.times import AFTER_TURN_S, TICK_S, until_next, uptime
 
 CROWD = 8
 """With so many readers in a round, the next comes after the gateways' turn in the next tick. Then all processes'
@@ -43,6 +43,8 @@ class _Asked(NamedTuple):
     fetch: Fetch
     session: Session
     sent: float
+    began: float
+    """The same moment as an `uptime`."""
 
 
 class Rounds:
@@ -107,7 +109,7 @@ class Rounds:
                 self._asked.pop(channel, None)
                 fetch = channel.request()
                 if fetch and leader and (session := self._host.network.session_with(leader, bool(fetch.large))):
-                    asked = self._asked[channel] = _Asked(next(self._numbers), fetch, session, now)
+                    asked = self._asked[channel] = _Asked(next(self._numbers), fetch, session, now, uptime())
                     batches[session][asked.number] = fetch
             if fetch is None:
                 self._stop_waiting(channel)
@@ -144,7 +146,7 @@ class Rounds:
         asked, answered = self._asked.pop(channel), time.monotonic()
         if isinstance(reply.outcome, Update):
             self._stop_waiting(channel)
-            channel.take(asked.fetch, reply.outcome, asked.sent)
+            channel.take(asked.fetch, reply.outcome, asked.began)
         else:
             if reply.outcome is not None:
                 channel.refuse(Unavailable(reply.outcome))
@@ -158,5 +160,5 @@ class Rounds:
         with contextlib.suppress(KestrelError):
             update = await source.ask_replicas(self._host, fetch, Update, max(cursor, fetch.since))
             self._asked.pop(channel, None)
-            channel.take(fetch, update, time.monotonic())
+            channel.take(fetch, update, uptime())
         del self._stand_ins[channel]

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -17,6 +16,7 @@ from kestrel.errors import Invalid, KestrelError, NotLeader, Unavailable
 from kestrel.serving.host import Asker, Host
 from kestrel.serving.render import Watermark
 from kestrel.serving.windows import counting
+from kestrel.times import uptime
 
 if TYPE_CHECKING:
     from kestrel.counting.fold import Fold
@@ -131,7 +131,7 @@ def watermark(partition: Partition, read: Read | None = None) -> Watermark:
 
 
 async def ask(node: Asker, read: Read, reply_type: type[T], after: int | None) -> tuple[T, float]:
-    """Returns the reply, and a monotonic time that lies before its snapshot."""
+    """Returns the reply, and an `uptime` that lies before its snapshot."""
 
     async def instead() -> T:
         """The call to the leader goes on meanwhile, or a busy leader would be given the same work twice."""
@@ -145,12 +145,12 @@ async def ask(node: Asker, read: Read, reply_type: type[T], after: int | None) -
         finally:
             leaderless.cancel()
 
-    leader, began = node.leaders.leader_of(read.partition), time.monotonic()
+    leader, began = node.leaders.leader_of(read.partition), uptime()
     call = partial(node.leaders.call, read.partition, read, reply_type, READ_TIMEOUT_S, bulk=True)
     reply = await _hedged(call(), instead)
-    if node.leaders.leader_of(read.partition) != leader and time.monotonic() - began > 1:
+    if node.leaders.leader_of(read.partition) != leader and uptime() - began > 1:
         # The wait for the takeover would count towards the age of an answer that is in fact fresh.
-        began, reply = time.monotonic(), await _hedged(call(), instead)
+        began, reply = uptime(), await _hedged(call(), instead)
     return reply, began
 
 

@@ -18,6 +18,7 @@ from kestrel.serving.messages import LARGE_BYTES, Subject
 from kestrel.serving.render import EMPTY, MESSAGE_END, Moment
 from kestrel.serving.windows import check_kept
 from kestrel.settings import END_OF_TIME, MINUTE_MS
+from kestrel.times import uptime
 
 LAST_HOUR = -1
 """A `Stream.start` that log time resolves, because the gateway's clock may be wrong."""
@@ -164,8 +165,8 @@ class Stream(Feed):
             self.close()
 
     def _send(self, moment: Moment, windows: list[bytes]) -> None:
-        self.sent_at = now = time.monotonic()
-        pieces = [moment.event, self.view.opening, moment.fields(now), *windows, MESSAGE_END]
+        self.sent_at = time.monotonic()
+        pieces = [moment.event, self.view.opening, moment.fields(uptime()), *windows, MESSAGE_END]
         self.send_pieces(pieces) if self.sent_bytes > LARGE_BYTES and windows else self.send(b"".join(pieces))
 
 

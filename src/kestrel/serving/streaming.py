@@ -7,6 +7,7 @@ that it is owed. So one whose reader is slow is left out, and later gets each ch
 from __future__ import annotations
 
 import asyncio
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -32,6 +33,7 @@ from kestrel.serving.messages import (
 from kestrel.serving.render import MESSAGE_END
 from kestrel.serving.stream import HEARTBEAT_S, Stream, difference, first_minute
 from kestrel.settings import END_OF_TIME
+from kestrel.times import uptime
 
 Pool = dict[Stream, None]
 """A set that keeps its order."""
@@ -44,6 +46,8 @@ _OPENING_BYTES = TURN_BYTES // 32
 """Each step towards a first message counts as this much at least, so that a crowd can't hold up open streams."""
 UNSENT_BYTES = 128 * limits.MIB
 """No more large messages are begun for a subject while its readers have this much left to read."""
+_SLOW_READER_S = 0.5
+"""One that takes longer for a message holds up only first messages. Open streams would else wait for the slowest."""
 _FEW = 128
 """Every fetch updates all streams. New ones cause one early, unless the last had this many more subjects to send."""
 _FUTILE_FETCHES = 8
@@ -228,10 +232,10 @@ class StreamChannel(Channel):
                 else:
                     for minute in minutes:
                         self._note((stream,), range(minute, minute + 1), effects)
-        event, fields, clock = cache.moment.event, cache.moment.fields, time.monotonic
+        event, fields, now = cache.moment.event, cache.moment.fields, time.monotonic()
         for stream, opening, windows in due:
-            stream.sent_at = now = clock()
-            stream.send(b"".join((event, opening, fields(now), windows, MESSAGE_END)))
+            stream.sent_at = now
+            stream.send(b"".join((event, opening, fields(uptime()), windows, MESSAGE_END)))
 
     def _note(self, streams: Iterable[Stream], minutes: range, effects: Effects) -> None:
         for stream in streams:
@@ -239,14 +243,17 @@ class StreamChannel(Channel):
             self._owing[stream] = None
 
     def _deliver(self, streams: Iterable[Stream]) -> None:
-        is_scheduled, room, unsent = bool(self._postponed), TURN_BYTES, dict[View, int]()
+        is_scheduled, room, unsent = bool(self._postponed), TURN_BYTES, dict[tuple[View, bool], int]()
         for stream in streams:
             if stream.closed or stream.congested or stream.awaits_load or (cache := self._cache) is None:
                 continue
             if (view := stream.view).large and (not stream.started or stream.sent_bytes > LARGE_BYTES):
-                if view not in unsent:
-                    unsent[view] = sum(each.sent_bytes for each in view.streams if each.congested)
-                if unsent[view] > UNSENT_BYTES and stream.attached:
+                if (key := (view, stream.started)) not in unsent:
+                    since = time.monotonic() - _SLOW_READER_S if stream.started else -math.inf
+                    unsent[key] = sum(
+                        each.sent_bytes for each in view.streams if each.congested and each.sent_at > since
+                    )
+                if unsent[key] > UNSENT_BYTES and stream.attached:
                     continue
             if room <= 0 and (view.large or not stream.started):
                 self._postponed[stream] = None
