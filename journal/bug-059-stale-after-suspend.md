@@ -1,9 +1,31 @@
-# After a suspend, streams call old counts fresh
+# Bug 59: after a suspend, streams call old counts fresh
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "ageing".
-- **How it shows:** When a machine wakes from suspend, its streams call the counts from before it fresh, until it hears
-  from its peers.
-- **Suspected cause:** ages are measured by a monotonic clock, which stands still in a suspend (`serving/render.py`).
-- **Test:** `tests/known_bugs/test_059_stale_after_suspend.py`, expected to fail. The node is paused, and its
-  `time.monotonic` leaves that time out, as Linux's does.
+## Who found it
+
+A model that tested disks, clocks and old clusters.
+
+## How it showed
+
+After 13 s of suspend, a stream's messages said `stale: false`.
+
+## Cause
+
+A gateway aged its snapshot by `time.monotonic`, which stands still in a suspend. The log already allowed for that.
+
+## Fix
+
+Ages of streams, polls and long reads are measured by `CLOCK_BOOTTIME`, from before the request to just before the write. Timers
+keep the monotonic clock.
+
+## Test
+
+`tests/serving/test_suspend.py`; all three cases failed before. `test_messages_that_follow_a_pause_state_their_own_age` now moves
+the new clock, with the same assertion.
+
+## Options and wrong guesses
+
+The wall clock would do too, but it can be set back.
+
+## Cost
+
+One more reading of a clock for each round of fetches.

@@ -19,8 +19,6 @@ Kestrel can't tell that gap from a transaction's marker.
 The lowest allowed version is 2.13.2. An upgrade of Kestrel alone doesn't enforce an extra's versions, so `consume` also refuses
 an older library at its start. CI runs the Kafka tests with the lowest version too.
 
-Batches that librdkafka reports as corrupt, or can't unpack, leave the same kind of gap. They now stop `consume`, uncommitted.
-
 ## Test
 
 `tests/loading/test_kafka_losses.py::test_a_partition_that_was_paused_at_its_end_resumes_with_its_next_message` fails with 2.13.0

@@ -1,4 +1,4 @@
-# Bug 152: consume commits past a batch that its client can't read
+# Bug 152: consume stalls without a clear reason at a batch that its client can't read
 
 ## Who found it
 
@@ -6,11 +6,13 @@ A model that tested the clients and connectors.
 
 ## How it showed
 
-One flipped bit in the middle of three batches: 100 events were named nowhere, and committed.
+The lead was that `consume` commits past a corrupt batch. That did not repeat on the mock brokers. With `check.crcs=true` and one
+flipped bit, it stalled and resent earlier messages, so `saved` kept rising, and only some reports named the cause.
 
 ## Cause
 
-librdkafka reports such a batch and goes on. The report was kept as a passing trouble, and the gap taken for transaction markers.
+librdkafka reports such a batch as an error among the messages. That was kept as a passing trouble, and cleared by the next
+message. If a broker or client did go on after it, the gap would pass for transaction markers.
 
 ## Fix
 
@@ -18,12 +20,13 @@ Those errors stop `consume`, which names the offset and commits nothing of that 
 
 ## Test
 
-`tests/loading/test_kafka_losses.py::test_a_batch_that_the_library_could_not_read_stops_it`, which failed before. The tester's
-script held in its one run on the fix.
+`tests/loading/test_kafka_losses.py::test_a_batch_that_the_library_could_not_read_stops_it`, which failed before. It feeds the
+error in by hand. No real broker was available.
 
 ## Options and wrong guesses
 
-Counting the gap as `skipped` would keep it running, but another replica or another client may well be able to read the batch.
+I first believed the lead, and wrote this down as lost data. Counting the gap as `skipped` would keep it running, but another
+replica or client may well be able to read the batch.
 
 ## Cost
 

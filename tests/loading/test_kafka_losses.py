@@ -155,3 +155,24 @@ async def test_it_starts_with_the_group_protocol_of_kafka_4():
     topic = Topic("events", {"bootstrap.servers": "127.0.0.1:1", "group.id": "g", "group.protocol": "consumer"})
     assert await topic.poll(False) == {}
     await topic.close()
+
+
+@pytest.mark.parametrize("lead", ["\ufeff\ufeff", "\n\ufeff"])
+def test_a_second_byte_order_mark_crashes_nothing(lead):
+    events = messages.to_events([(lead + json.dumps(event("e", " padded "))).encode()], Mapping())
+    assert [json.loads(line)["advertiser"] for line in events.json.to_pylist()] == ["padded"]
+
+
+async def test_a_topic_that_was_deleted_holds_up_no_commit(brokers):  # noqa: F811
+    brokers.produce([b"{}"])
+    topic = Topic("events", {"bootstrap.servers": brokers.address, "group.id": "g"})
+    async with contextlib.aclosing(SimpleNamespace(aclose=topic.close)):
+        edges, gone = topic._edges, kafka.Partition("deleted", 0)
+
+        def edges_of_living(partitions, edge):
+            if gone in (partitions := [*partitions]):
+                raise confluent_kafka.KafkaException(KafkaError(KafkaError._UNKNOWN_PARTITION))
+            return edges(partitions, edge)
+
+        topic._edges, topic._gaps = edges_of_living, [kafka.Gap(gone, 3, 4)]
+        assert [await topic.find_deleted() for _ in range(2)][-1] == []

@@ -179,3 +179,24 @@ def test_no_id_is_made_from_bytes_that_another_encoding_would_read_otherwise(rea
     result = read(content, "--make-ids", name="e")
     assert (result.status, result.events, "--encoding" in result.message) == (1, [], True)
     assert values(read(content, "--make-ids", "--replace-bad-bytes", name="e"), "title")[0] == "M\ufffdnchen"
+
+
+def test_a_second_header_with_other_columns_stops_it(read):
+    swapped = table(event(2)).replace("advertiser,campaign", "Campaign,Advertiser")
+    result = read(table(event(1)) + swapped)
+    assert (result.status, "line 3 is a header with other columns" in result.message) == (1, True)
+    assert "2" not in values(result, "id")
+    assert values(read(table(event(1)) + table(event(2))), "id") == ["1", "2"]
+
+
+@pytest.mark.parametrize("flags", [(), ("--verbatim",), ("--tz", "UTC")])
+def test_a_json_key_matches_its_field_in_any_case(read, flags):
+    spelled = {"Publisher": "p", "IP": "::1", "User-Agent": "u", "Server Name": "kept", "nested": {"USER": "kept"}}
+    (found,) = read(ndjson(event(**spelled)), *flags, name="e.ndjson").events
+    assert [found.get(name) for name in ("publisher", "ip", "user_agent", "user")] == ["p", "::1", "u", None]
+    assert (found["Server Name"], found["nested"]) == ("kept", {"USER": "kept"})
+
+
+def test_without_flags_a_json_key_that_cannot_be_the_field_stays_as_it_is(read):
+    given = event(ip="::1", IP="::2", User={"name": "x"})
+    assert read(ndjson(given), name="e.ndjson").events == [given]

@@ -56,8 +56,26 @@ def read_delimited(text: Text, mapping: Mapping, delimiter: str | None, has_head
         if not piece:
             return
         rows = table.parse(piece, first)
+        for number in _other_headers(piece, first, delimiter, names, mapping.needed_keys) if has_header else ():
+            if number in rows.lines or any(number == each.line for each in rows.rejects):  # Not within quotes.
+                raise Invalid(
+                    f"line {number:,} is a header with other columns than the first; name each file by itself"
+                )
         rows.rejects[:0], above = above, []
         yield rows
+
+
+def _other_headers(piece: str, first: int, delimiter: str, names: list[str], needed: set[str]) -> Iterator[int]:
+    """Files that were joined may have their columns in different orders."""
+    lines = lines_of(piece.encode())
+    numbers = np.arange(first, first + len(lines))
+    for key in sorted(needed, key=len, reverse=True):
+        has_word = mask_of(pc.match_substring(lines, key.partition("_")[0], ignore_case=True))
+        lines, numbers = lines.filter(has_word), numbers[has_word]
+    for number, line in zip(numbers.tolist(), lines.to_pylist(), strict=True) if needed else ():
+        keys = [*map(column_key, _cells(line.lstrip("\ufeff"), delimiter))]
+        if needed.issubset(keys) and "\n".join(keys).rstrip() != "\n".join(map(column_key, names)).rstrip():
+            yield number
 
 
 def _looks_like_data(cells: list[str], needed: list[int], width: int) -> bool:

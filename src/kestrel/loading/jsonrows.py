@@ -1,11 +1,13 @@
 """What an import does to JSON events: takes them apart for mapping or, without flags, only cleans their fields."""
 
 import json
+import re
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -16,9 +18,10 @@ from kestrel.loading import jsontext, values
 from kestrel.loading.mapping import FIELDS, Mapping, advice_on
 from kestrel.loading.members import to_rows
 from kestrel.loading.paths import Ambiguous, in_json, name_for
-from kestrel.loading.rows import Events, Faults, mask_of, shown
+from kestrel.loading.rows import Events, Faults, column_key, mask_of, shown
 
 SEARCHED_BYTES = 128 * MIB
+_PLAIN = re.compile(rb'".*|-?\d+')
 _members = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
@@ -70,7 +73,37 @@ def with_needed_keys(batches: Iterator[Events], mapping: Mapping) -> Iterator[Ev
 def mapped(events: Events, mapping: Mapping) -> Events:
     if not mapping.is_identity:
         return mapping.convert(to_rows(events, mapping))
+    events = _with_field_names(events)
     return events if mapping.verbatim else cleaned(events)
+
+
+def _other_spellings(field: str) -> str:
+    """A pattern for the keys that differ from a field's name only in case, spaces and hyphens."""
+    loose = [f"[{each}{each.upper()}]" if each != "_" else "[_ -]" for each in field]
+    others = [each.upper() if each != "_" else "[ -]" for each in field]
+    return "|".join(field[:at] + other + "".join(loose[at + 1 :]) for at, other in enumerate(others))
+
+
+_OTHER_SPELLING = rf'"(?:{"|".join(map(_other_spellings, FIELDS))})"\s*:'
+
+
+def _with_field_names(events: Events) -> Events:
+    """Renames a key such as `IP`, unless the event has `ip` too, or its value could not be that field's."""
+    if not len(indexes := np.flatnonzero(mask_of(pc.match_substring_regex(events.json, _OTHER_SPELLING)))):
+        return events
+    lines = events.json.to_pylist()
+    for index in indexes.tolist():
+        with suppress(msgspec.DecodeError, RecursionError):  # The cluster says what is wrong with it.
+            members = _members_of(lines[index])
+            renamed = [key for key, raw in members.items() if column_key(key) in FIELDS and _PLAIN.fullmatch(raw)]
+            if names := {column_key(key): key for key in renamed if column_key(key) not in members}:
+                members |= {name: members.pop(key) for name, key in names.items()}
+                lines[index] = jsontext.dumps(members) + "\n"
+    return Events(events.lines, pa.array(lines, pa.string()), events.rejects)
+
+
+def _members_of(line: str) -> dict[str, msgspec.Raw]:
+    return _members(without_half_pairs(line.lstrip("\ufeff")))
 
 
 def garbled(events: Events, names: tuple[str, ...], advice: str) -> dict[int, str]:
@@ -100,6 +133,6 @@ def cleaned(events: Events) -> Events:
     if changes:
         lines = events.json.to_pylist()
         for index, change in changes.items():
-            lines[index] = jsontext.dumps({**_members(without_half_pairs(lines[index])), **change}) + "\n"
+            lines[index] = jsontext.dumps({**_members_of(lines[index]), **change}) + "\n"
         events = Events(events.lines, pa.array(lines, pa.string()), events.rejects)
     return events.without({int(indexes[row]): reason for row, reason in faults.reasons.items()})

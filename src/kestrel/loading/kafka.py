@@ -41,7 +41,7 @@ _FIXED = {
 }
 _HOPELESS = (KafkaError.TOPIC_AUTHORIZATION_FAILED, KafkaError.GROUP_AUTHORIZATION_FAILED)
 _UNREADABLE = (KafkaError._BAD_MSG, KafkaError._BAD_COMPRESSION, KafkaError._NOT_IMPLEMENTED)
-"""librdkafka goes on after such a batch, and its offsets would pass for transaction markers."""
+"""A batch is damaged, or packed in an unknown way. Asking again won't help, and its offsets must not be passed."""
 OLDEST_LIBRARY = 0x020D0200
 """librdkafka 2.13.2. From 2.2 until then, a partition that is paused at its end resumes one message too far."""
 
@@ -129,6 +129,9 @@ class Topic:
             deleted = await _call(self._asking, self._deleted, gaps) if gaps or self._origins is None else []
             del self._gaps[: len(gaps)]
             return deleted
+        with suppress(KafkaException):  # They never will of a topic that is gone.
+            living = (await _call(self._asking, self._observer.list_topics, None, _BROKER_S)).topics
+            self._gaps = [gap for gap in self._gaps if gap.partition.topic in living]
         return None
 
     async def learn_cluster(self, topic: str) -> None:
