@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Protocol, TypeVar
 
 from msgspec import Struct
 
+from kestrel.cluster.unreached import complain
 from kestrel.errors import KestrelError, NotLeader, Unavailable, Unconfirmed, Unreachable
 from kestrel.log.route import Route
 from kestrel.settings import Settings
@@ -49,6 +49,7 @@ class Leaders:
         self._network = network
         self._asked_at: dict[int, float] = {}
         self._asking: set[asyncio.Task[None]] = set()
+        self._unreached: set[tuple[int, str]] = set()
         network.handle(AskRoute, self._tell_route)
 
     def leader_of(self, partition: int) -> str:
@@ -145,10 +146,24 @@ class Leaders:
             ended = True
 
     async def _ask(self, node: str, partition: int) -> None:
-        with contextlib.suppress(KestrelError):
+        try:
             known = await self._network.call(node, AskRoute(partition), KnownRoute, _ASK_TIMEOUT_S)
+        except KestrelError as error:
+            if isinstance(error, Unreachable) and node == self.leader_of(partition):
+                await self._complain(node, partition)
+        else:
             if known.route is not None:
                 self._view.learn(known.route)
+
+    async def _complain(self, node: str, partition: int) -> None:
+        if (partition, node) not in self._unreached:
+            self._unreached.add((partition, node))
+            try:
+                await asyncio.sleep(_ASK_TIMEOUT_S)  # A leader that has died is replaced meanwhile.
+                if node == self.leader_of(partition):
+                    await complain(self._network, lambda: self._view.routes[partition], node)
+            finally:
+                self._unreached.discard((partition, node))
 
     async def _tell_route(self, request: AskRoute) -> KnownRoute:
         return KnownRoute(self._view.routes.get(request.partition))

@@ -135,9 +135,9 @@ class Partition:
         cause, until = self._defect
         return cause if self.node.now().monotonic < until else ""
 
-    def give_way(self, cause: str) -> None:
+    def give_way(self, cause: str, seconds: float = DEFECT_S) -> None:
         """Lets a fitter replica lead, for as long as this is called again and again."""
-        self._defect = cause, self.node.now().monotonic + DEFECT_S
+        self._defect = cause, max(self._defect[1], self.node.now().monotonic + seconds)
 
     def next_step(self) -> Bounds | None:
         return self.state.next_step(1000 * (self.node.now().monotonic - self._archived_at))

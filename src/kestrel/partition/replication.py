@@ -10,6 +10,7 @@ from collections import defaultdict
 from msgspec import Struct
 
 from kestrel import metrics
+from kestrel.cluster import unreached
 from kestrel.errors import Conflict, Damaged, KestrelError
 from kestrel.log.messages import Append, Fence, Message, MetaRequest, PreVote, SwapRoute
 from kestrel.log.route import Route
@@ -69,6 +70,7 @@ class Replication:
         node.network.converse(Submit, self._submit)
         node.network.handle(Archived, self._archived)
         node.network.handle(AskLogEnd, self._log_end)
+        node.network.handle(unreached.Knock, self._knocked)
         SavingCheck(node)
 
     async def run(self) -> None:
@@ -205,6 +207,14 @@ class Replication:
         if lost := [each for each in holding if each.frozen]:
             raise Conflict(f"some of this receipt's events were never counted: {lost[0]}. Send them all again")
         return 0 if holding else partition.timeline.archived
+
+    async def _knocked(self, knock: unreached.Knock) -> bool:
+        if knock.node != self.node.name:
+            return await self.node.network.call(knock.node, knock, bool, unreached.ASK_S)
+        if knock.complainant and (partition := self.partitions.get(knock.partition)):
+            cause = f"{knock.complainant} can't connect to {knock.node}, though other nodes can. Check the firewall"
+            partition.give_way(cause, unreached.HEEDED_S)
+        return True
 
     async def _log_end(self, request: AskLogEnd) -> LogEnd:
         partition = self.partitions.get(request.partition)
