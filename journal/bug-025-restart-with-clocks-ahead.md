@@ -1,9 +1,33 @@
-# A restart with all clocks hours ahead makes future minutes exact
+# A restart with all clocks hours ahead made future minutes exact
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "ageing".
-- **How it shows:** If all nodes restart with clocks that are hours or up to seven days ahead, those future minutes turn
-  exact for good, and new events wait as late ones.
-- **Suspected cause:** the gap looks like downtime, and no clock but the nodes' is asked (`log/logtime.py`).
-- **Test:** `tests/known_bugs/test_025_restart_with_clocks_ahead.py`, expected to fail. The clocks of etcd and of a
-  sender stay right, so there is evidence against the gap.
+**Status:** fixed for a partition that gets live events. Open for one that gets none.
+
+**Found by** a model that tested ageing clusters, from a caveat in `docs/guarantees.md`. All nodes restarted three hours ahead. After
+10 s log time followed, and those hours became exact zeros for good.
+
+**Cause.** To the nodes' own clocks that is exactly real downtime, and no other clock was asked.
+
+## Fix
+
+While a leader waits out a long gap, it watches the times of the events that it refuses. If the newest keeps pace with real time for
+3 s, and is over 10 minutes behind the nodes' clocks, the partition goes on waiting, and status says why. A backlog after real downtime
+is no such clock: a resent batch stands still, and a sender that moves on races. One event of the present ends the wait, as does a
+minute without newer events, an hour in all, or `--trust-clocks`.
+
+| Other evidence, weighed on paper | Why it is not used |
+|---|---|
+| etcd's `Date` header | The manual runs etcd on the nodes' own machines, so it would seldom differ. A node hears one member at a time, so one wrong clock could hold up real downtime. |
+| The kernel's boot id, with the offset between its two clocks | It would catch a restart of processes during a jump, though not a reboot. It would also stop every cluster whose clocks were set right while its nodes were stopped. |
+| Waiting for a sender to confirm the time | An idle partition would never close its windows after downtime. |
+
+With SQLite, rebooted machines and no sender, both cases leave the same bytes on every disk and the same readings on every clock.
+No rule can then wait in one, and go on by itself in the other.
+
+## Tests
+
+`tests/simulator/test_clocks.py` has live events against wrong clocks, and three kinds of backlog after real downtime.
+`tests/log/test_logtime.py` has the ways out. `tests/known_bugs/test_025_restart_with_clocks_ahead.py` is expected to fail: it sends nothing.
+
+## Cost
+
+After real downtime, a partition whose only senders are over 10 minutes slow waits for up to an hour.

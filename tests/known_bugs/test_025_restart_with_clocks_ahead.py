@@ -1,6 +1,5 @@
-"""A restart with all clocks hours ahead makes future minutes exact."""
+"""A restart with all clocks hours ahead makes future minutes exact, in a partition that gets no live events."""
 
-from kestrel.times import now_ms
 from tests.backup.story import HOUR
 from tests.cluster import Etcd, event, wait_until
 from tests.known_bugs.clusters import polls
@@ -9,8 +8,8 @@ from tests.node.test_wrong_clocks import Clock
 from tests.serving.reading import ok, save, this_minute
 
 
-@known_bug("only the nodes' own clocks are asked")
-def test_clocks_that_etcd_and_senders_contradict_close_no_future_minute(start_cluster, tmp_path):
+@known_bug("only the clocks of the nodes and of senders are asked")
+def test_clocks_that_etcd_contradicts_close_no_future_minute(start_cluster, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:
         cluster, future = start_cluster("--partitions", "1", "--etcd", etcd.location), this_minute() + HOUR
         save(cluster, [event("first")])
@@ -19,7 +18,6 @@ def test_clocks_that_etcd_and_senders_contradict_close_no_future_minute(start_cl
         wait_until(lambda: polls(cluster, future).status == 200, "a leader", 120)
 
         def is_exact():
-            cluster.send([event(f"e{now_ms()}")])
             return ok(polls(cluster, future))["windows"][0]["kind"] == "exact"
 
         require(not within(60, is_exact), "a minute that is an hour ahead is exact")

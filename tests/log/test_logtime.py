@@ -182,3 +182,24 @@ def test_one_clock_that_steps_just_after_real_downtime_holds_nothing_up(index, a
     trio.run(2)
     trio.wall[index] = then
     assert trio.run(10) == {Doubt.LEAP, None}
+
+
+@pytest.mark.parametrize("way_out", ["an hour", "a sender that agrees", "an operator's word"])
+def test_a_sender_with_a_slow_clock_holds_up_real_downtime_only_so_long(way_out):
+    trio = Trio(3 * HOUR)
+
+    def send(seconds, behind=2 * HOUR):
+        for _ in range(seconds):
+            doubts = trio.run(1)
+            if senders := trio.watches[0].senders:
+                senders.hear(trio.true - behind, trio.now(0))
+        return doubts
+
+    assert send(100) == {Doubt.SENDERS_DIFFER}
+    if way_out == "an hour":
+        send(3500)
+    elif way_out == "a sender that agrees":
+        send(1, behind=0)
+    else:
+        trio.trusted[1] = trio.true
+    assert send(2) == {None}

@@ -9,6 +9,11 @@ from tests.simulator import disasters, lost_store
 DAY_MS = 86_400_000
 
 
+def starts_skewed(seed):
+    """Whether one clock is a month wrong while the logs are empty. The lower seeds are those that other tests name."""
+    return seed >= 1000 and seed % 5 == 2
+
+
 class Faults:
     def __init__(self, world):
         self.world, self.random = world, world.random
@@ -30,6 +35,8 @@ class Faults:
             chosen = [kind for kind in chosen if kind not in (self.skew, self.jump_one_machine)]
         gap = random.choice([1.0, 2.5, 6.0])
         async with asyncio.TaskGroup() as tasks:
+            if world.starts_skewed and self.jump_most_clocks not in chosen:
+                tasks.create_task(self.skew(None, [-30 * DAY_MS, 30 * DAY_MS]))
             while world.loop.time() < until:
                 await asyncio.sleep(random.expovariate(1 / gap))
                 if self._lost_disk and world.recovered(self._lost_disk):
@@ -190,8 +197,8 @@ class Faults:
         self.world.meta_down = False
         self.world.announce()
 
-    async def skew(self, _):
-        self.world.skew_ms[self._wrong_clock] = self.random.choice([-300_000, -2000, 2000, 300_000])
+    async def skew(self, _, offsets_ms=(-300_000, -2000, 2000, 300_000)):
+        self.world.skew_ms[self._wrong_clock] = self.random.choice(offsets_ms)
         await self._a_while()
         await self._a_while()
         self.world.skew_ms.clear()

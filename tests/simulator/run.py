@@ -15,7 +15,7 @@ from tests.simulator import custom_rule, deferring, failing_calls, lasting_fault
 from tests.simulator import serving as dashboards
 from tests.simulator.billing import Biller
 from tests.simulator.clients import ADVERTISERS, Reader, Sender, operate
-from tests.simulator.faults import Faults
+from tests.simulator.faults import Faults, starts_skewed
 from tests.simulator.loop import VirtualLoop
 from tests.simulator.oracle import Broken, require
 from tests.simulator.process import keep
@@ -89,6 +89,7 @@ async def _supervise(seed, folder, tell, serving):
     world.changes_settings = tell is _story and settings.is_injected(seed)
     world.defers = tell is _story and deferring.is_injected(seed)
     world.calls_fail = tell is _story and failing_calls.is_injected(seed)
+    world.starts_skewed = starts_skewed(seed)
     loop.set_exception_handler(lambda _, report: "handle" in report and world.fail(report["exception"]))
     story = asyncio.create_task(_beside_dashboards(world, tell) if serving else tell(world))
     try:

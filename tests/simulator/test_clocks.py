@@ -6,6 +6,7 @@ import pytest
 
 from kestrel.log.logtime import Doubt
 from kestrel.log.route import Plan
+from tests.simulator.disasters import kill_all, restart_on
 from tests.simulator.faults import DAY_MS
 from tests.simulator.run import simulate
 from tests.simulator.settings import order
@@ -103,3 +104,52 @@ def test_an_idle_partition_lets_go_of_its_log_although_no_window_closes():
         assert leading(world, scene.number).timeline.closed_until == closed_until
 
     simulate(SEED, story)
+
+
+async def restarted_ahead(world):
+    scene = await settled(world)
+    kill_all(world)
+    world.skew_ms = dict.fromkeys(world.names, 3 * 3_600_000)
+    restart_on(world, scene.number, {})
+    return scene
+
+
+def test_a_restart_with_all_clocks_ahead_is_doubted_while_live_events_contradict_it():
+    async def story(world):
+        scene = await restarted_ahead(world)
+        for turn in range(200):
+            await scene.sender.offer(scene.event(f"live{turn}", world.true_ms()))
+            await asyncio.sleep(0.5)
+        assert doubt(world, scene.number) is Doubt.SENDERS_DIFFER
+        world.skew_ms.clear()
+        async with asyncio.timeout(5):
+            await scene.send("b")
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("speed", [0, 0.2, 30], ids=["resent", "crawling", "racing"])
+@pytest.mark.parametrize("lives", [False, True])
+def test_real_downtime_ends_by_itself_under_a_backlog(speed, lives):
+    async def story(world):
+        scene = await settled(world)
+        kill_all(world)
+        stopped_ms, world.start_ms = world.true_ms(), world.start_ms + 3 * 3_600_000
+        restart_on(world, scene.number, {})
+        await soon(lambda: doubt(world, scene.number) is Doubt.LEAP)
+        began = world.loop.time()
+        while doubt(world, scene.number):
+            await scene.sender.offer(
+                scene.event("old", stopped_ms + int(1000 + speed * 1000 * (world.loop.time() - began)))
+            )
+            if lives:
+                await scene.sender.offer(scene.event("live", world.true_ms()))
+            await asyncio.sleep(0.3)
+            assert world.loop.time() < began + 12
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("seed", [1002, 1007, 1012])
+def test_the_promises_hold_with_one_clock_a_month_wrong_from_the_start(seed):
+    assert simulate(seed).oracle.seen["provisional"]

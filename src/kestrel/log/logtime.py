@@ -20,6 +20,10 @@ LEAP_MS = 600_000
 PROBATION_S = 10.0
 """A gap of over `LEAP_MS` that looks like downtime is believed once the clocks have kept to it for this long."""
 DOWNTIME_MS = 7 * 86_400_000
+SENDERS_WATCHED_S, SENDERS_SILENT_S = 3.0, 60.0
+"""Events' times count as a clock once they have kept pace for the first, and until they stand still for the second."""
+SENDERS_HEEDED_S = 3600.0
+"""A sender's clock can be wrong too, so senders hold a partition up no longer than this."""
 
 
 class Doubt(StrEnum):
@@ -39,9 +43,13 @@ class Doubt(StrEnum):
         "marked stale. If the clocks are wrong, set them right; if they are right, restart with --trust-clocks"
     )
     LEAP = "clocks: they show a long pause, and events are refused until they have kept to that for a while"
+    SENDERS_DIFFER = (
+        "clocks: they show a long pause, but live events are dated far earlier, so events are refused and answers are "
+        "marked stale. If the nodes' clocks are wrong, set them right; if they are right, restart with --trust-clocks"
+    )
 
 
-HALTING = frozenset({Doubt.STEPPED, Doubt.LONG_GAP, Doubt.LEAP})
+HALTING = frozenset({Doubt.STEPPED, Doubt.LONG_GAP, Doubt.LEAP, Doubt.SENDERS_DIFFER})
 """While one of these lasts, log time stands still."""
 
 
@@ -120,6 +128,30 @@ def _is_recent(sample: Sample, now: Now) -> bool:
     return now.monotonic - sample.answered <= SAMPLE_LIFE_S
 
 
+class Senders:
+    """What the events that are refused after a long gap say of the time. A backlog's times stand still, or race."""
+
+    def __init__(self, now: Now) -> None:
+        self._until = now.monotonic + SENDERS_HEEDED_S
+        self._newest_ms = 0
+        self._pace_since = (0, now.monotonic)
+        """An event's time and its arrival, with which all newer ones have kept pace."""
+        self._kept_pace_at = float("-inf")
+
+    def hear(self, time_ms: int, now: Now) -> None:
+        if time_ms <= self._newest_ms:
+            return
+        self._newest_ms, (first_ms, since) = time_ms, self._pace_since
+        if abs(time_ms - first_ms - 1000 * (now.monotonic - since)) > 500 * SENDERS_WATCHED_S:
+            self._pace_since = time_ms, now.monotonic
+        elif now.monotonic - since >= SENDERS_WATCHED_S:
+            self._kept_pace_at = now.monotonic
+
+    def contradict(self, claimed: int, now: Now) -> bool:
+        is_clock = now.monotonic - self._kept_pace_at <= SENDERS_SILENT_S and now.monotonic < self._until
+        return is_clock and claimed - self._newest_ms > LEAP_MS
+
+
 class Watch:
     """One replica's memory of the time. A follower shows its `face`, and a leader judges by all three."""
 
@@ -130,6 +162,8 @@ class Watch:
         self._since_ms = now.wall_ms
         self._probation: float | None = None
         """For how long the clocks have shown the same leap."""
+        self.senders: Senders | None = None
+        """While a leap is in question. The leader's host tells it the times of the events that it refuses."""
         self.warning_ms = 0
         """Set by `date` while it doubts a step: the time without it, for replicas that began too late to see it."""
 
@@ -160,8 +194,12 @@ class Watch:
         if log_time and reading.earliest - log_time > STEP_MS:
             faces = [own, *(face for sample, face in peers if _is_recent(sample, now))]
             doubt = self._question(log_time, reading.earliest, faces)
+            if self._probation is not None:
+                self.senders = self.senders or Senders(now)
+                if self.senders.contradict(reading.earliest, now):
+                    doubt = Doubt.SENDERS_DIFFER
         else:
-            self._probation = None
+            self._probation = self.senders = None
         if doubt:
             self.heed(self.warning_ms, now, log_time)
             return Dating(log_time, reading.latest, doubt)
@@ -175,6 +213,7 @@ class Watch:
         """Why log time should not move on to `claimed`, if it shouldn't."""
         known = max([log_time, *(face.trusted_ms for face in faces if face.trusted_ms <= claimed + STEP_MS)])
         if known > log_time and claimed - known <= LEAP_MS:
+            self._probation = None
             return None
         jumped = [face for face in faces if face.wall_ms > log_time + STEP_MS and face.stepped_ms > STEP_MS]
         unbroken = [face for face in faces if face.unstepped_ms >= claimed - STEP_MS]

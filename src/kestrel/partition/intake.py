@@ -76,7 +76,7 @@ class Intake:
     ) -> Exemptions:
         """Writes all that is queued, or the first parts, one for each item of `screened`. Returns what it exempted."""
         clocks = leader.clocks(now)
-        time = clocks.time
+        time, senders = clocks.time, leader.replica.watch.senders
         group: _Group = []
         size = 0
         screened = screened or [[]] * len(self.queued)
@@ -84,6 +84,8 @@ class Intake:
         exempted: Exemptions = []
         for submission, exemptions in zip(queued, screened, strict=True):
             admitted = admit(part := submission.part, terms, clocks, load)
+            if senders and part.max_time > time:
+                senders.hear(part.max_time, now)
             if not admitted.written:
                 self.bytes -= part.size
                 self.answer(submission, admitted.result(None, 0, time))
