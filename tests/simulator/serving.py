@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 from collections import Counter
+from importlib import import_module
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -83,7 +84,7 @@ def _request(path, query):
 
 @contextlib.contextmanager
 def installed():
-    start, clock = Process.__init__, SimpleNamespace(monotonic=_now)
+    start, stand_ins = Process.__init__, {"time": SimpleNamespace(monotonic=_now), "uptime": _now}
 
     def start_with_serving(node, world, name):
         start(node, world, name)
@@ -96,7 +97,8 @@ def installed():
         stack.enter_context(patch.object(Process, "__init__", start_with_serving))
         stack.enter_context(patch.object(Background, "prepare", lambda *_: None, create=True))
         for module in TIMED:
-            stack.enter_context(patch(f"kestrel.{module}.time", clock))
+            for name in stand_ins.keys() & vars(import_module(f"kestrel.{module}")).keys():
+                stack.enter_context(patch(f"kestrel.{module}.{name}", stand_ins[name]))
         yield
 
 
