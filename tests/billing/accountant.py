@@ -6,6 +6,7 @@ from decimal import Decimal
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from kestrel.billing import charges, documents, ledger
 from kestrel.billing.books import SHARED, Invoice, Period, View, books_of, epoch_key, invoice_id
@@ -46,7 +47,7 @@ class Accountant:
     def draft(self, period: Period | str) -> tuple[Invoice, Book | None]:
         """Of the next invoice to issue, which may not yet be the period's own."""
         timeline = self.world.timeline
-        job = Drafting.of(timeline, 0, self.advertiser, period)
+        job = replace(Drafting.of(timeline, 0, self.advertiser, period), archives=timeline.select("archive"))
         booking = book_invoice(self.world.store, job, dry_run=False, shows_author=False)
         for _, epoch in timeline.schedule:
             if epoch.number in booking.unpinned:

@@ -110,6 +110,32 @@ def test_a_day_is_kept_once_by_campaign_and_price_and_is_billed_whole(tmp_path: 
     assert shop.shown(invoice)["recountable"] is False
 
 
+@pytest.mark.parametrize("first_billed", [0, 1])
+@pytest.mark.parametrize("floor", [START + 8, START + 20])
+def test_a_kept_day_is_cut_where_its_currency_changes(tmp_path: Path, first_billed: int, floor: int) -> None:
+    shop = Shop(tmp_path, Rates("USD", PACIFIC, cpc="1"), retention=40)
+    shop.set_rates(Rates("EUR", PACIFIC, cpc="2"), START + 2)
+    shop.set_rates(Rates("EUR", PACIFIC, cpc="3"), START + 3)
+    for minute in range(START, START + 4):
+        shop.send(1, minute)
+    age(shop, floor)
+    with pytest.raises(Conflict, match="splits"):
+        shop.issue(START + 2, START + 3)
+    periods = [(START, START + 2), (START + 2, shop.world.timeline.exact_until)]
+    shop.issue(*periods.pop(first_billed))
+    age(shop, shop.world.timeline.exact_until)
+    assert find_unbilled(shop.world.store, Search.of(shop.world.timeline, 0, END_OF_TIME)) == ["a1"]
+    shop.issue(*periods.pop())
+    age(shop, shop.world.timeline.exact_until)
+    shop.issue(shop.world.timeline.exact_until - 1, shop.world.timeline.exact_until)
+    assert sorted((each.currency, each.total) for each in shop.issued) == [
+        ("EUR", "0.00"),
+        ("EUR", "5.00"),
+        ("USD", "2.00"),
+    ]
+    assert find_unbilled(shop.world.store, Search.of(shop.world.timeline, 0, END_OF_TIME)) == []
+
+
 def test_a_filing_and_an_invoice_of_the_same_expired_minutes_void_each_other(tmp_path: Path) -> None:
     shop = Shop(tmp_path, retention=40)
     world = shop.world

@@ -230,6 +230,15 @@ def read(name, text, advertiser=None, verbatim=False):
     return msgspec.to_builtins(make_plan(read_edits(name, advertiser, verbatim), None).edits)
 
 
+def test_a_name_from_an_export_loses_the_apostrophe_that_guards_it(cluster):
+    text = "advertiser,currency,campaign,cpc\na,USD,'-20% sale,1\na,,'80s,2\n"
+    assert list(read("a.csv", text)[0]["campaigns"]) == ["-20% sale", "'80s"]
+    assert list(read("a.csv", text, verbatim=True)[0]["campaigns"]) == ["'-20% sale", "'80s"]
+    click_daily(cluster, "guarded", "=sale")
+    words = "--currency", "USD", "--campaign", "'=sale", "--cpc", "1"
+    assert "looks like '=sale'" in fail(cluster.cli("invoice", "rates", "guarded", *words))
+
+
 def test_numbers_are_read_exactly_and_names_are_cleaned():
     text = '{"currency": "USD", "cpm": 0.1, "cpc": 1, "campaigns": {"cafe\\u0301 ": {"cpc": 1234567890.123456789012}}}'
     (rates,) = read("a.json", text, "a")

@@ -1,7 +1,7 @@
 """Prices a period's counts, and works out what is still due for a period that has been billed. Pure."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
 
 from msgspec import Struct
@@ -14,6 +14,8 @@ Traffic = Sequence[tuple[int, int, int]]
 """One campaign's (first minute, impressions, clicks) for each part of a period."""
 Account = Sequence[tuple[Invoice, Charge]]
 """All that was billed for one period, in order: first its own invoice, then each that adjusted it."""
+LateEvents = Callable[[Period, int], Mapping[str, int] | None]
+"""By campaign, the events of a period that came after a position, without repeats. None if its records are gone."""
 
 
 class _Billed(Struct):
@@ -48,7 +50,7 @@ def price(parts: Mapping[int, Billable], tariff: Tariff, digits: int) -> tuple[L
     return tuple(line for campaign, traffic in campaigns for line in _lines(campaign, traffic, tariff, digits))
 
 
-def adjust(count: Count, tariff: Tariff, account: Account, corrects: str) -> Charge:
+def adjust(count: Count, tariff: Tariff, account: Account, corrects: str, late: LateEvents | None = None) -> Charge:
     """Each amount is the campaign's rounded lines less all that was billed for it, so rounding never adds up."""
     digits, traffic, billed = account[0][0].digits, _by_campaign(count.parts), _billed(account)
     due, restated = [], []
@@ -63,7 +65,7 @@ def adjust(count: Count, tariff: Tariff, account: Account, corrects: str) -> Cha
         at_old_prices = amount_of(_lines(campaign, parts, tariff.as_of(before.invoice.revision), digits))
         # Undated adjustments were rounded one by one. What that left over is no reason for a new one.
         recounted = impressions or clicks or (before.invoice.revision and at_old_prices != before.amount)
-        causes = _why_recounted(campaign, impressions + clicks, count, before.charge) if recounted else []
+        causes = _why_recounted(campaign, impressions + clicks, count, before, late) if recounted else []
         if at_old_prices != amount:
             causes.append("rates")
         if causes:
@@ -88,19 +90,25 @@ def undated_lines(invoice: Invoice, parts: Mapping[int, Billable], account: Acco
     return tuple(lines)
 
 
-def _why_recounted(campaign: str, more_valid: int, count: Count, last: Charge) -> list[Cause]:
-    """Only late events change the number of a campaign's events. An epoch only changes which of them are valid."""
-    if count.epochs == last.epochs:
+def _why_recounted(
+    campaign: str, more_valid: int, count: Count, billed: _Billed, late: LateEvents | None
+) -> list[Cause]:
+    """Rules only change which of a campaign's events are valid. Late events change their number, and so does an epoch
+    with another idea of a duplicate."""
+    if count.epochs == (last := billed.charge).epochs:
         return ["amendment"]
     # Epoch 1 has no rules.
     before = {} if all(epoch == 1 for _, _, epoch in last.epochs) else last.invalid
     if before is None or count.invalid is None:
         return ["epoch"]
-    more_invalid = count.invalid.get(campaign, 0) - before.get(campaign, 0)
-    if more_valid + more_invalid == 0:
+    if not (more := more_valid + count.invalid.get(campaign, 0) - before.get(campaign, 0)):
+        return ["epoch"]
+    found = late(last.period, billed.invoice.position) if late else None
+    if not (came := max(0, more) if found is None else found.get(campaign, 0)):
         return ["epoch"]
     # As many invalid events as before may be other ones, so only a campaign with none was surely left alone.
-    return ["amendment", "epoch"] if count.invalid.get(campaign) or before.get(campaign) else ["amendment"]
+    is_left_alone = came == more and not count.invalid.get(campaign) and not before.get(campaign)
+    return ["amendment"] if is_left_alone else ["amendment", "epoch"]
 
 
 def _lines(campaign: str, traffic: Traffic, tariff: Tariff, digits: int) -> list[Line]:

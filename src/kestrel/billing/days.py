@@ -77,7 +77,7 @@ def check_carried(store: FileStore, timeline: Timeline, books: View, tariff: Tar
         )
     until = min(period[1], filed_until(timeline))
     for edge in period if period[0] < until else ():
-        for day in read_days(store, books, edge - REACH, edge):
+        for day in _billable_days(store, books, tariff, edge - REACH, edge):
             if edge < day.end:
                 raise Conflict(
                     f"the period splits {format_minute(day.start)} to {format_minute(day.end)}, which has expired and "
@@ -102,7 +102,8 @@ def count_billed(
         if rest == period:
             counts[period] = counted[rest]
         else:
-            pieces = read_days(store, books, period[0], rest[0]) + ([counted[rest]] if rest in counted else [])
+            pieces = _billable_days(store, books, tariff, period[0], rest[0])
+            pieces += [counted[rest]] if rest in counted else []
             counts[period] = combined(period, pieces, tariff)
     return counts
 
@@ -110,6 +111,21 @@ def count_billed(
 def read_days(store: FileStore, books: View, start: int, end: int) -> list[Count]:
     """Those that begin in [start, end), in order."""
     return [decode(value, Count) for value in books.between(store, _key(max(0, start)), _key(end - 1)).values()]
+
+
+def _billable_days(store: FileStore, books: View, tariff: Tariff, start: int, end: int) -> list[Count]:
+    """As `read_days`, but a day is cut where its currency changes, since no invoice can span that."""
+    pieces = []
+    for day in read_days(store, books, start - REACH, end):
+        first = day.start
+        while first < day.end:
+            last = tariff.other_currency(first, day.end, tariff.at(first).rates.currency) or day.end
+            epochs = tuple((max(a, first), min(b, last), epoch) for a, b, epoch in day.epochs if a < last and first < b)
+            parts = {minute: part for minute, part in day.parts.items() if first <= minute < last}
+            # Invalid events are known only by day. They can't change any more, so any fixed share will do.
+            pieces.append(Count(first, last, epochs, parts, day.invalid if first == day.start else {}))
+            first = last
+    return [piece for piece in pieces if start <= piece.start < end]
 
 
 def combined(period: Period, pieces: Iterable[Count], tariff: Tariff) -> Count:

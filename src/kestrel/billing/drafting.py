@@ -11,6 +11,7 @@ from kestrel.billing import charges, days, documents, ledger
 from kestrel.billing.books import FINAL, SHARED, Heading, Invoice, Period, View, epoch_key, final_counts_in, invoice_id
 from kestrel.billing.edits import Editor, RatesEdit, RatesEdits
 from kestrel.billing.indexes import indexed
+from kestrel.billing.late import late_events
 from kestrel.billing.money import RATES_KEY, NewRates, Rates
 from kestrel.billing.stored import encode
 from kestrel.billing.tariff import NewPrices, Tariff, next_minute, read_tariff, revise
@@ -27,8 +28,6 @@ from kestrel.timeline.records import Book
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute, parse_minute
 
-INVOICE_BYTES = 32 * limits.MIB
-"""About 800,000 lines."""
 LOGGED_BYTES = 128 * limits.KIB
 """More than this goes straight into a file, since every replica's event loop handles the log and the checkpoint."""
 
@@ -62,6 +61,7 @@ class Drafting(Struct, frozen=True):
     books: View
     shared: View
     by: Author | None
+    archives: list[FileRef] | None = None
 
     @classmethod
     def of(
@@ -148,12 +148,10 @@ def show_issued(
 
 
 def book_invoice(store: FileStore, job: Drafting, dry_run: bool, shows_author: bool) -> Booking:
-    """Of one invoice at most. Those that carry adjustments in other currencies come before the period's own."""
+    """Of one invoice at most. Those that only adjust come before the period's own."""
     drafts, is_issued = draft_invoices(store, job)
     name = [*drafts][-1 if dry_run else 0]
     invoice, is_dry_run = drafts[name], dry_run and not is_issued
-    if len(value := encode(invoice)) > INVOICE_BYTES:
-        raise Invalid(f"the invoice would take over {INVOICE_BYTES // limits.MIB} MiB; bill shorter periods")
     answer = None
     if not invoice.only_adjusts:
         answer = documents.invoice(store, job.books, name, invoice, shows_author, is_dry_run)
@@ -163,7 +161,7 @@ def book_invoice(store: FileStore, job: Drafting, dry_run: bool, shows_author: b
     epochs = sorted({number for charge in verifiable for _, _, number in charge.epochs})
     pinned = job.shared.holding(store, {*map(epoch_key, epochs)})
     settled = job.timeline.settled if invoice.start < job.timeline.floor else None
-    record = _record(store, job.partition, job.books, {name: value}, invoice.start, settled)
+    record = _record(store, job.partition, job.books, {name: encode(invoice)}, invoice.start, settled)
     return Booking(record, answer, unpinned=[each for each in epochs if epoch_key(each) not in pinned])
 
 
@@ -189,7 +187,8 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
     unsettled = {each: until for each, until in unsettled.items() if each not in counts} | {period: carried_until}
     counts |= days.count_billed(store, timeline, job.blocks, books, tariff, unsettled)
     subject = ledger.Subject(job.partition, books.advertiser, period, month, job.by, carried_until)
-    return ledger.draft(timeline, subject, tariff, issued, counts), False
+    late = late_events(store, timeline, job.archives, books.advertiser)
+    return ledger.draft(timeline, subject, tariff, issued, counts, late), False
 
 
 def _record(

@@ -22,6 +22,7 @@ from kestrel.billing.advertisers import with_rates
 from kestrel.billing.books import SHARED, Period, View, books_of, epoch_key, no_such_invoice
 from kestrel.billing.drafting import Booking
 from kestrel.billing.indexes import read_owner
+from kestrel.billing.late import NeedsArchives
 from kestrel.billing.money import RATES_KEY
 from kestrel.billing.relay import Document, Outbox
 from kestrel.billing.spend import leader as spend
@@ -172,7 +173,7 @@ class Clerk:
         """Counts that change meanwhile go on the next invoice."""
         partition = await source.confirmed(self._node, request.partition)
 
-        async def attempt() -> Booking | None:
+        async def attempt(with_archives: bool = False) -> Booking | None:
             # Drafting may take seconds, so it has a worker of its own. A repeated request need not wait for that.
             look = drafting.show_issued, request.partition, request.period, request.shows_author
             if issued := await self._read(partition, request.advertiser, *look):
@@ -181,9 +182,15 @@ class Clerk:
             basis = drafting.Drafting.of(
                 partition.timeline, request.partition, request.advertiser, request.period, request.by
             )
+            if with_archives:
+                basis = replace(basis, archives=partition.timeline.select("archive"))
             epochs = {epoch.number: epoch for _, epoch in partition.timeline.schedule}
             job = drafting.book_invoice, basis, request.dry_run, request.shows_author
-            booking = await read_files(self._node, partition, "books", basis.blocks + basis.books.volumes, *job)
+            files = [*basis.blocks, *basis.books.volumes, *(basis.archives or ())]
+            try:
+                booking = await read_files(self._node, partition, "books", files, *job)
+            except NeedsArchives:
+                return await attempt(with_archives=True)
             await _pin(partition, [epochs[number] for number in booking.unpinned])
             return booking if await self._book(partition, booking) and booking.answer else None
 

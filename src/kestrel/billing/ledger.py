@@ -9,6 +9,7 @@ from itertools import takewhile
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import limits
 from kestrel.billing import charges
 from kestrel.billing.books import (
     Billable,
@@ -21,14 +22,17 @@ from kestrel.billing.books import (
     adjusting_id,
     invoice_id,
 )
+from kestrel.billing.stored import encode
 from kestrel.billing.tariff import Revision, Tariff
-from kestrel.errors import Conflict
+from kestrel.errors import Conflict, Invalid
 from kestrel.http.tokens import Author
 from kestrel.serving.calendar import edges, month_range, zone_named
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
 
+INVOICE_BYTES = 32 * limits.MIB
+"""Of an invoice's own lines, about 800,000. Its adjustments may take as much again."""
 _ZONES_APART = 26 * 60
 """From UTC-12 to UTC+14."""
 
@@ -111,44 +115,74 @@ def check_billable(timeline: Timeline, period: Period, tariff: Tariff, issued: M
 
 
 def draft(
-    timeline: Timeline, subject: Subject, tariff: Tariff, issued: Mapping[str, Invoice], counts: Mapping[Period, Count]
+    timeline: Timeline,
+    subject: Subject,
+    tariff: Tariff,
+    issued: Mapping[str, Invoice],
+    counts: Mapping[Period, Count],
+    late: charges.LateEvents | None = None,
 ) -> dict[str, Invoice]:
-    """The invoices to issue, in order: one for each other currency that has adjustments due, then the period's.
+    """The invoices to issue, in order. The period's own is last, and the others only adjust: in other currencies, or
+    because the adjustments are too many for one invoice.
 
     `counts` holds the exact counts at `timeline` of the order's period and of every issued one.
     """
-    due: dict[str, list[Charge]] = defaultdict(list)
+    start, end = subject.period
+    currency, due = tariff.at(start).rates.currency, defaultdict(list)
+    # Once for each period, or a trickle of late events could put off the period's own invoice for ever.
+    done = {each.period for invoice in _awaiting_a_period(issued).values() for each in invoice.adjustments}
     for period, account in sorted(charges.accounts(issued.values()).items()):
         name = invoice_id(subject.partition, subject.advertiser, *period)
-        if (adjustment := charges.adjust(counts[period], tariff, account, name)).lines:
+        if issued[name].currency != currency and period in done:
+            continue
+        if (adjustment := charges.adjust(counts[period], tariff, account, name, late)).lines:
             due[issued[name].currency].append(adjustment)
+    *batches, own = _batches(due.pop(currency, []))
+    batches += [batch for _, adjustments in sorted(due.items()) for batch in _batches(adjustments)]
     drafts: dict[str, Invoice] = {}
 
-    def compose(charge: Charge, month: str | None, last: Revision, *others: tuple[str, str, str]) -> Invoice:
+    def compose(
+        charge: Charge,
+        adjustments: tuple[Charge, ...],
+        month: str | None,
+        last: Revision,
+        *others: tuple[str, str, str],
+    ) -> Invoice:
         rates, digits = replace(last.rates, tz=tariff.tz), last.digits
-        adjustments = tuple(due.get(rates.currency, ()))
         total = charges.amount_of((line for each in (charge, *adjustments) for line in each.lines), digits)
         heading = len(issued) + len(drafts) + 1, *charge.period, month, timeline.time, rates.currency, f"{total:f}"
         charged = timeline.archived, rates, charge, adjustments, tariff.latest.number, digits, others
         return Invoice(*heading, *charged, last.table, subject.by)
 
-    start, end = subject.period
-    # Once for each currency, or a trickle of late events could put off the period's own invoice for ever.
-    done = {tariff.at(start).rates.currency, *(invoice.currency for invoice in _awaiting_a_period(issued).values())}
-    for currency in sorted(due.keys() - done):
-        newest = due[currency][-1]
+    for batch in batches:
+        newest = batch[-1]
         if not (last := tariff.at(newest.end - 1)).has_prices:  # Earlier rates since then may have another currency.
             last = tariff.as_of(issued[newest.corrects].revision).at(newest.end - 1)
-        invoice = compose(Charge(start, start, (), ()), None, last)
+        invoice = compose(Charge(start, start, (), ()), batch, None, last)
         drafts[adjusting_id(subject.partition, subject.advertiser, invoice.number)] = invoice
     others = [(name, each.currency, each.total) for name, each in (_awaiting_a_period(issued) | drafts).items()]
     count = counts[subject.period]
     charge = Charge(
         start, end, count.epochs, charges.price(count.parts, tariff, tariff.at(end - 1).digits), count.invalid
     )
-    invoice = compose(charge, subject.month or month_of(subject.period, tariff.tz), tariff.at(end - 1), *others)
+    if len(encode(charge)) > INVOICE_BYTES:
+        raise Invalid(f"the invoice's lines would take over {INVOICE_BYTES // limits.MIB} MiB; bill shorter periods")
+    invoice = compose(charge, own, subject.month or month_of(subject.period, tariff.tz), tariff.at(end - 1), *others)
     invoice = replace(invoice, carried_until=subject.carried_until, recountable=start >= timeline.floor)
     return drafts | {invoice_id(subject.partition, subject.advertiser, start, end): invoice}
+
+
+def _batches(adjustments: Iterable[Charge]) -> list[tuple[Charge, ...]]:
+    """At least one. A period's adjustment is checked as a whole, so it is never cut."""
+    batches: list[list[Charge]] = [[]]
+    room = INVOICE_BYTES
+    for adjustment in adjustments:
+        if (size := len(encode(adjustment))) > room and batches[-1]:
+            batches.append([])
+            room = INVOICE_BYTES
+        batches[-1].append(adjustment)
+        room -= size
+    return [*map(tuple, batches)]
 
 
 def _awaiting_a_period(issued: Mapping[str, Invoice]) -> dict[str, Invoice]:

@@ -24,7 +24,8 @@ from kestrel.cli.output import note, plural, print_json, print_table, say
 from kestrel.cli.progress import Progress
 from kestrel.client import AsyncClient
 from kestrel.client.transport import segment
-from kestrel.errors import Invalid
+from kestrel.errors import Conflict, Invalid
+from kestrel.serving.calendar import month_range, zone_named
 from kestrel.times import format_minute
 
 LIST_S = 300.0
@@ -107,10 +108,14 @@ async def _issue_all(client: AsyncClient, args: argparse.Namespace) -> int:
     """Needs no state of its own to resume: asking again for an issued invoice returns it."""
 
     async def bill(advertiser: str) -> list[Json]:
-        invoice = await _issue_one(client, advertiser, args)
+        try:
+            invoice = await _issue_one(client, advertiser, args)
+        except Invalid as error:  # The period has been checked, so this concerns one advertiser.
+            raise Conflict(str(error)) from error
         every = *invoice.get("other_currencies", ()), invoice
         return [{"advertiser": advertiser} | {key: each[key] for key in ("id", "currency", "total")} for each in every]
 
+    month_range(args.month, zone_named("UTC")) if args.month else options.range_of(args)
     known = (await client.call("GET", "/v1/advertisers", silence=LIST_S))["advertisers"]
     billable = [each["advertiser"] for each in known if each["rates"]]
     billed, failed = await batches.for_each("billing", billable, bill, args.concurrency)
@@ -169,7 +174,7 @@ def _print_invoice(invoice: Json, as_json: bool) -> None:
     if invoice.get("recountable") is False:
         say("Raw records of this period had expired when it was issued, so it can't be recounted.")
     for other in invoice.get("other_currencies", ()):
-        say(f"Invoice {other['id']} carries the adjustments in {other['currency']}: {other['total']}.")
+        say(f"Invoice {other['id']} carries further adjustments in {other['currency']}: {other['total']}.")
 
 
 def _why(line: Json) -> str:
