@@ -4,7 +4,7 @@ import itertools
 import json
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from fractions import Fraction
@@ -22,6 +22,7 @@ from kestrel.billing.tariff import read_tariff
 from kestrel.counting.decode import partition_of
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from tests.billing.accountant import Accountant
+from tests.billing.test_dated_rates import FIRST, Shop
 from tests.cluster import event, wait_until
 from tests.serving.reading import MINUTE, ok, save, this_minute
 from tests.serving.world import ADVERTISERS, HISTORY, START, World
@@ -57,7 +58,12 @@ class Poller:
 def figures(written: sheet.Written) -> dict:
     text = b"".join(written.advertisers).replace(FRESHNESS, b'"stale":false')
     return {
-        (each["advertiser"], name): (own["impressions"], own["clicks"], Fraction(own["amount"]))
+        (each["advertiser"], name): (
+            own["impressions"],
+            own["clicks"],
+            Fraction(own["amount"]),
+            *((currency, Fraction(amount)) for currency, amount in own.get("other_currencies", {}).items()),
+        )
         for each in json.loads(b"[%b]" % text)
         for name, own in each["campaigns"].items()
     }
@@ -72,7 +78,7 @@ def expected(world: World) -> dict:
     now, found = world.timeline.time // MINUTE_MS, {}
     for advertiser in world.timeline.books:
         tariff = read_tariff(world.store, View.of(world.timeline, advertiser))
-        current, sums = tariff.at(now), defaultdict(lambda: ZERO)
+        current, sums, others = tariff.at(now), defaultdict(lambda: ZERO), defaultdict(Counter)
         days = {
             minute: datetime.fromtimestamp(minute * 60, ZoneInfo(tariff.tz)).date()
             for minute in range(START - HISTORY, now + 3)
@@ -80,11 +86,16 @@ def expected(world: World) -> dict:
         for minute in (minute for minute, day in days.items() if day == days[now]):
             for campaign, counts in world.expected(advertiser, minute, minute + 1).items():
                 price, amount = tariff.price(minute, campaign), Fraction()
-                if price and tariff.at(minute).rates.currency == current.rates.currency:
+                if price and (counts["impressions"] or counts["clicks"]):
                     amount = counts["impressions"] * Fraction(price.cpm) / 1000 + counts["clicks"] * Fraction(price.cpc)
+                    if (currency := tariff.at(minute).rates.currency) != current.rates.currency:
+                        others[campaign][currency, tariff.at(minute).digits] += amount
+                        amount = Fraction()
                 before = sums[campaign]
                 sums[campaign] = before[0] + counts["impressions"], before[1] + counts["clicks"], before[2] + amount
-        found |= {(advertiser, name): (*own[:2], round(own[2], current.digits)) for name, own in sums.items()}
+        for name, own in sums.items():
+            more = ((currency, round(amount, digits)) for (currency, digits), amount in sorted(others[name].items()))
+            found[advertiser, name] = *own[:2], round(own[2], current.digits), *more
     return nonzero(found)
 
 
@@ -123,6 +134,14 @@ def test_spend_equals_a_naive_count_through_midnights_rates_replays_and_lost_she
         zeroed += sum(changes.get(key) == ZERO for key in before)
         assert poller.poll() == (whole, {})
     assert zeroed
+
+
+def test_what_was_spent_before_a_change_of_currency_keeps_that_currency(tmp_path: Path) -> None:
+    shop = Shop(tmp_path, Rates("USD", cpc="1"))
+    shop.set_rates(Rates("JPY", cpc="150"), FIRST + 1)
+    shop.send(100, FIRST)
+    shop.send(2, FIRST + 1)
+    assert Poller(shop.world).poll()[0] == {("a1", "c1"): (0, 102, 300, ("USD", 100))}
 
 
 def test_an_advertiser_whose_day_has_partly_expired_is_unknown(tmp_path: Path) -> None:

@@ -15,7 +15,8 @@ from msgspec.structs import replace
 
 from kestrel.archive.block import write_block
 from kestrel.archive.query import visible_rows
-from kestrel.archive.series import Sum
+from kestrel.archive.series import Series, Sum
+from kestrel.counting.definition import COUNT_NAMES
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.identities import own_ranges
 from kestrel.counting.schedule import outline
@@ -66,13 +67,22 @@ def days_at_risk(timeline: Timeline, replay: Replay) -> list[tuple[int, int]]:
 def write_emptied(
     store: FileStore, partition: int, blocks: list[FileRef], schedule: Schedule, number: int, start: int, end: int
 ) -> tuple[FileRef, ...]:
-    """A file in the format of a block, with a mark for each window that has served counts and no staged ones."""
-    is_staged = Sum(np.maximum)
+    """A file in the format of a block, with a mark for each window that has served counts and no staged ones.
+
+    Each campaign that loses all its counts has a row of zeros, so that spend can still name it.
+    """
+    is_staged, campaigns = Sum(np.maximum), (set[bytes](), set[bytes]())
     for side, epochs in enumerate((schedule, [(0, Epoch(number))])):
         for rows in filter(len, visible_rows(store, blocks, epochs, "counts", start, end)):
             windows = rows.by_advertiser(minutes=True)
             is_staged.add(dataclasses.replace(windows, values=np.full((2, len(windows)), side)))
+            campaigns[side].update(rows.keys)
     if (windows_of_both := is_staged.result()) is None:
         return ()
     emptied = windows_of_both.take(np.flatnonzero(windows_of_both.values[0] == 0))
-    return tuple(replace(file, kind="emptied") for file in write_block(store, partition, 0, {"marks": [emptied]}))
+    gone = sorted(campaigns[0] - campaigns[1])
+    zeros = Series(
+        gone, np.arange(len(gone)), np.full(len(gone), end - 1), np.zeros((len(COUNT_NAMES), len(gone)), np.int64)
+    )
+    written = write_block(store, partition, 0, {"counts": [zeros], "marks": [emptied]})
+    return tuple(replace(file, kind="emptied") for file in written)

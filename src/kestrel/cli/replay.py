@@ -285,7 +285,7 @@ def _print_changes(preview: dict[str, Any]) -> None:
     money = "".join(f", {amount} {currency}" for currency, amount in total["money"].items())
     say(
         f"Preview: {total['impressions']:+,} impressions, {total['clicks']:+,} clicks{money}; "
-        f"{plural(preview['advertisers_affected'], 'advertiser')} affected. That leaves out the open windows."
+        f"{plural(preview['advertisers_affected'], 'advertiser')} affected."
     )
     if preview["advertisers"]:
         print_table(

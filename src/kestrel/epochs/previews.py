@@ -1,10 +1,11 @@
-"""`GET /v1/epochs/N/preview`: what a staged epoch would change in exact counts and money, and what its rules catch."""
+"""`GET /v1/epochs/N/preview`: what a staged epoch would change in counts and money, and what its rules catch."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
 from collections import defaultdict
+from collections.abc import Callable
 from decimal import Decimal
 from functools import partial
 
@@ -12,7 +13,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel.billing.books import View
-from kestrel.billing.estimates import Change, price_preview
+from kestrel.billing.estimates import Change, Unfinished, price_preview, price_unfinished
 from kestrel.billing.money import add_up
 from kestrel.counting.caught import Caught
 from kestrel.counting.epoch import Epoch
@@ -107,17 +108,31 @@ async def _of_partition(node: Host, request: AskPreview) -> Preview:
     epoch, number = request.epoch.in_partition(request.partition), request.epoch.number
     if not request.replays or (replay is None and number == timeline.last_replay and not timeline.replayed_events):
         # The second is a replay whose minutes a newer epoch had all taken over.
-        return Preview([], await _try_rules(node, partition, epoch, None, {}))
+        changes = await _price(node, partition, epoch, timeline.closed_until, price_unfinished)
+        return Preview(changes, await _try_rules(node, partition, epoch, None, {}))
     if replay is None or replay.epoch.number != number or not (replay.rounds or not replay.gaps()):
         raise Conflict(f"epoch {number} is not staged, so there is nothing to preview")
     # Catching up writes to the log, so only the comparison is stopped if the client leaves.
     catching_up = asyncio.ensure_future(staged_view(node, partition, replay))
     catching_up.add_done_callback(lambda task: task.cancelled() or task.exception())
     staged = await asyncio.shield(catching_up)
-    prices, caught = View.of_all(timeline), replay.caught
-    async with node.workers.turn("audit", "previews"):
-        changes = await node.workers.read("audit", price_preview, *staged, prices)
+    start, end = staged[3:5]
+    caught, unfinished_from = replay.caught, max(end, min(start, timeline.closed_until))
+    changes = await _price(node, partition, replay.epoch, unfinished_from, price_preview, *staged)
     return Preview(changes, await _try_rules(node, partition, replay.epoch, replay.start, caught))
+
+
+async def _price(
+    node: Host, partition: Partition, epoch: Epoch, start: int, job: Callable[..., list[Change]], *staged: object
+) -> list[Change]:
+    """The minutes from `start` on are counted from the archive."""
+
+    async def attempt() -> list[Change]:
+        unfinished, prices = Unfinished.of(partition.timeline, epoch, start), View.of_all(partition.timeline)
+        return await read_files(node, partition, "audit", unfinished.files, job, *staged, prices, unfinished)
+
+    async with node.workers.turn("audit", "previews"):
+        return await with_new_snapshots(attempt)
 
 
 async def _try_rules(

@@ -214,7 +214,11 @@ SCHEMAS: dict[str, Schema] = {
                 dict.fromkeys(("advertiser", "day", "tz", "currency"), TEXT),
                 as_of=TIME,
                 stale=FLAG,
-                campaigns=mapping(record(impressions=COUNT, clicks=COUNT, amount=_MONEY)),
+                campaigns=mapping(
+                    record(
+                        optional={"other_currencies": mapping(_MONEY)}, impressions=COUNT, clicks=COUNT, amount=_MONEY
+                    )
+                ),
             )
         ),
     ),

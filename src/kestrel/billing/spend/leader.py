@@ -27,8 +27,10 @@ from kestrel.billing.spend.messages import (
 )
 from kestrel.billing.spend.sheet import Written, write_spend
 from kestrel.counting.cells import Cells
+from kestrel.counting.definition import pieces_of
 from kestrel.counting.fold import Fold
 from kestrel.errors import Expired, Unavailable
+from kestrel.fastpath.state import State
 from kestrel.serving import source
 from kestrel.serving.direct import REST_AFTER_COPY
 from kestrel.serving.files import read_files, with_new_snapshots
@@ -69,6 +71,7 @@ class Sent(Struct):
     mark: Watermark
     position: int
     """That of the books and blocks, which are taken last."""
+    definition: int
     version: tuple[int, int] = (0, 0)
 
 
@@ -88,7 +91,9 @@ class Tracker:
             await with_rates(self._node, request.partition, request.advertiser)
         async with self._turn:
             sent, written = await with_new_snapshots(lambda: self._write(request, asked))
-        place = Place(*written.version, sent.position, sent.mark.time // MINUTE_MS)
+        place = Place(
+            *written.version, sent.position, sent.mark.time // MINUTE_MS, sent.mark.exact_until, sent.definition
+        )
         if (after := request.after) and (after.position > place.position or source.is_lost(after.position, sent.mark)):
             raise Expired(
                 "the cursor comes from records that this cluster lacks; discard what it showed, and start again"
@@ -105,13 +110,16 @@ class Tracker:
         if (
             sent
             and sent.began > asked
+            and not _is_foreign(request.after, sent)
             and (written := await self._node.workers.run("spend", write_spend, request, sent.version))
         ):
             self._sent = sent
             return sent, written
         for before in sent, None:
             partition, sent, snapshot = await self._take_snapshot(request.partition, before)
-            files = [*snapshot.volumes, *(block for block, _ in snapshot.blocks)]
+            if request.after and _is_foreign(request.after, before if snapshot.follows else None):
+                snapshot = with_shown(snapshot, partition.state, request.after)
+            files = [*snapshot.volumes, *snapshot.archives, *(block for block, _ in snapshot.blocks)]
             if written := await read_files(self._node, partition, "spend", files, write_spend, request, snapshot):
                 sent.version, self._sent = written.version, sent
                 return sent, written
@@ -122,6 +130,7 @@ class Tracker:
         await asyncio.sleep(self._rest_until - time.monotonic())
         began, partition = time.monotonic(), await source.confirmed(self._node, number)
         mark, fold, live, copying_s = source.watermark(partition), source.fold_of(partition), [], 0.0
+        definition = partition.timeline.in_force.definition
         before = before if before and before.mark.lost == mark.lost else None
         changed = partition.state.feed.folded(
             before.mark.position if before else 0, partition.timeline, fold, END_OF_TIME, None
@@ -138,7 +147,22 @@ class Tracker:
         snapshot = snapshot_of(timeline, mark.time // MINUTE_MS, live, *follows)
         if changed is None:  # After a recount or a rebuild, nothing of the fold's last counts need hold.
             snapshot = replace(snapshot, live_from=END_OF_TIME)
-        return partition, Sent(began, mark, timeline.position), snapshot
+        return partition, Sent(began, mark, timeline.position, definition), snapshot
+
+
+def _is_foreign(after: Place | None, sent: Sent | None) -> bool:
+    return after is not None and (sent is None or sent.version[0] != after.sheet)
+
+
+def with_shown(snapshot: Snapshot, state: State, shown: Place) -> Snapshot:
+    """Another idea of a duplicate can take a campaign out of the open windows. Then only its raw records name it."""
+    pieces = pieces_of(state.timeline.schedule, shown.exact_until, END_OF_TIME)
+    if shown.position > state.position or all(each.definition == shown.definition for each in pieces):
+        return snapshot
+    if not state.has_archived(shown.position):
+        state.hurry_until = max(state.hurry_until, shown.position)
+        raise Unavailable("the events that the cursor has seen are being archived; try again shortly")
+    return replace(snapshot, shown=shown, archives=state.timeline.foldable(shown.exact_until))
 
 
 def copy_live(fold: Fold, changed: dict[int, list[str]] | None) -> Iterator[Live]:
@@ -170,4 +194,5 @@ def snapshot_of(
         blocks=[(block, (max(low, block.start), min(high, block.end))) for block, (low, high) in shown],
         live=[each for each in live if each.minute >= end],
         live_from=end,
+        emptied=timeline.select("emptied", start, end) if start < end else [],
     )

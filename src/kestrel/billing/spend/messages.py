@@ -6,6 +6,7 @@ from kestrel.billing.books import View
 from kestrel.billing.relay import Document
 from kestrel.counting.cells import Cells
 from kestrel.serving.render import Watermark
+from kestrel.settings import END_OF_TIME
 from kestrel.timeline.absences import Range
 from kestrel.timeline.files import FileRef
 
@@ -23,6 +24,9 @@ class Place(Struct, frozen=True, array_like=True):
     update: int
     position: int
     minute: int
+    exact_until: int = END_OF_TIME
+    definition: int = 0
+    """That of the open windows."""
 
 
 class ReadSpend(Struct, frozen=True):
@@ -71,3 +75,8 @@ class Snapshot(Struct, frozen=True):
     live: list[Live]
     live_from: int
     """The sheet forgets the provisional counts before this minute."""
+    emptied: list[FileRef] = []
+    shown: Place | None = None
+    """Of another sheet, whose open windows have since been counted under another definition."""
+    archives: list[FileRef] = []
+    """Of those windows."""

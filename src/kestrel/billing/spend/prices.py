@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from kestrel.archive.series import key_range
+from kestrel.archive.series import key_range, run_starts
 from kestrel.billing.books import Period
 from kestrel.billing.spend.campaigns import Campaigns, Entries, Numbers
 from kestrel.billing.spend.messages import FRESHNESS
@@ -34,6 +34,8 @@ class Part(NamedTuple):
     cpm: pa.Array
     cpc: pa.Array
     """The default price, and then each of those campaigns'."""
+    other_currency: tuple[str, int] | None = None
+    """Its code and digits, unless it is the advertiser's present one."""
 
 
 class Account(NamedTuple):
@@ -52,16 +54,17 @@ class Account(NamedTuple):
 
 
 def open_account(advertiser: str, tariff: Tariff, minute: int, campaigns: Campaigns) -> Account:
-    """Minutes without rates, or in another currency than the present one, cost nothing."""
+    """Minutes without rates cost nothing."""
     (start, end), date = _day_of(minute, tariff.tz)
     now, prefix, parts = tariff.at(minute), key_range(advertiser)[0], []
     for first in tariff.starts(start, end):
         rates = tariff.rates_at(first)
-        own = rates.campaigns if rates.currency == now.rates.currency else {}
-        cpm, cpc = (rates.cpm, rates.cpc) if rates.currency == now.rates.currency else ("0", "0")
+        own, cpm, cpc, revision = rates.campaigns, rates.cpm, rates.cpc, tariff.at(first)
+        is_other = revision.has_prices and rates.currency != now.rates.currency
         numbers = campaigns.numbers([prefix + name.encode() for name in own])
         prices = [cpm, *(each.cpm or cpm for each in own.values())], [cpc, *(each.cpc or cpc for each in own.values())]
-        parts.append(Part(first, numbers, *(pa.array(texts, pa.string()) for texts in prices)))
+        cpms, cpcs = (pa.array(texts, pa.string()) for texts in prices)
+        parts.append(Part(first, numbers, cpms, cpcs, (rates.currency, revision.digits) if is_other else None))
     about = {"advertiser": advertiser, "day": date, "tz": tariff.tz, "currency": now.rates.currency}
     opening = b'%b,%b,"campaigns":{' % (msgspec.json.encode(about)[:-1], FRESHNESS)
     return Account(opening, now.digits, parts, end, min(end, tariff.next_change(minute) or end))
@@ -101,6 +104,8 @@ class Totals(NamedTuple):
     amount: pa.Array
     is_listed: np.typing.NDArray[np.bool_]
     """It has events today, or a price of its own."""
+    others: pa.Array
+    """The JSON member for its amounts in other currencies, after a comma, or else nothing."""
 
 
 class PriceList:
@@ -117,6 +122,9 @@ class PriceList:
         sizes = np.array([len(part.campaigns) for part in parts])
         self._defaults = np.cumsum(sizes + 1) - sizes - 1
         self._priced = np.concatenate([part.campaigns for part in parts])
+        self._currencies = sorted({part.other_currency for part in parts if part.other_currency})
+        numbers = {currency: number for number, currency in enumerate(self._currencies)}
+        self._currency = np.array([numbers[part.other_currency] if part.other_currency else -1 for part in parts])
         self._own = pa.array(np.arange(len(parts)).repeat(sizes) << _SHIFT | self._priced)
         cpm, self._cpc = (
             pa.concat_arrays(each).cast(_PRICE) for each in ([p.cpm for p in parts], [p.cpc for p in parts])
@@ -138,15 +146,36 @@ class PriceList:
             pc.multiply(self._per_impression.take(price), pa.array(lines.impressions).cast(_COUNT)),
             pc.multiply(self._cpc.take(price), pa.array(lines.clicks).cast(_COUNT)),
         )
-        table = pa.table({"campaign": campaign, "amount": amounts})
-        sums = table.group_by("campaign", use_threads=False).aggregate([("amount", "sum")])
+        currency = self._currency.take(part)
+        table = pa.table({"campaign": campaign, "currency": currency, "amount": amounts})
+        sums = _amounts_by(table.filter(currency < 0), "campaign")
         place = np.full(campaigns, len(sums))
         place[sums["campaign"].to_numpy()] = np.arange(len(sums))
         amount = pa.concat_arrays([*sums["amount_sum"].cast(AMOUNT).chunks, pa.array([0], AMOUNT)]).take(place)
-        is_listed = place < len(sums)
-        is_listed[self._priced] = True
+        is_listed = np.zeros(campaigns, np.bool_)
+        is_listed[campaign] = is_listed[self._priced] = True
         impressions, clicks = (_sums(campaign, each, campaigns) for each in (lines.impressions, lines.clicks))
-        return Totals(impressions, clicks, amount, is_listed)
+        others = table.filter((currency >= 0) & (lines.impressions + lines.clicks > 0))
+        return Totals(impressions, clicks, amount, is_listed, self._as_members(others, campaigns))
+
+    def _as_members(self, lines: pa.Table, campaigns: int) -> pa.Array:
+        sums = _amounts_by(lines, "campaign", "currency").sort_by(
+            [("campaign", "ascending"), ("currency", "ascending")]
+        )
+        campaign, currency = sums["campaign"].to_numpy(), sums["currency"].to_numpy()
+        codes = pa.array([code for code, _ in self._currencies], pa.string()).take(currency)
+        digits = np.array([digits for _, digits in self._currencies], np.int64).take(currency)
+        amounts = as_text(sums["amount_sum"].cast(AMOUNT).combine_chunks(), digits)
+        pairs, starts = pc.binary_join_element_wise('"', codes, '":"', amounts, '"', ""), run_starts(campaign)
+        joined = pc.binary_join(pa.ListArray.from_arrays(np.append(starts, len(pairs)).astype(np.int32), pairs), ",")
+        members = pc.binary_join_element_wise(',"other_currencies":{', joined, "}", "")
+        place = np.full(campaigns, len(members))
+        place[campaign.take(starts)] = np.arange(len(members))
+        return pa.concat_arrays([members, pa.array([""])]).take(place)
+
+
+def _amounts_by(lines: pa.Table, *columns: str) -> pa.Table:
+    return lines.group_by(columns, use_threads=False).aggregate([("amount", "sum")])
 
 
 def as_text(amounts: pa.Array, digits: Numbers) -> pa.Array:

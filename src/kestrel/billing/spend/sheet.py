@@ -16,6 +16,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec.structs import replace
 
+from kestrel.archive.block import read_pages
+from kestrel.archive.minutes import Minutes
+from kestrel.archive.scan import Selection
+from kestrel.archive.series import key_range
 from kestrel.billing.books import View
 from kestrel.billing.documents import Pieces, in_pieces
 from kestrel.billing.spend.campaigns import Campaigns, Entries, Numbers
@@ -23,12 +27,14 @@ from kestrel.billing.spend.exact import read_block
 from kestrel.billing.spend.messages import ReadSpend, Snapshot
 from kestrel.billing.spend.prices import Account, PriceList, add_lines, as_text, open_account
 from kestrel.billing.tariff import read_tariff
+from kestrel.settings import END_OF_TIME
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range
 
 UNUSED_S = 180.0
 SPARE_CAMPAIGNS = 100_000
 """A sheet begins again once the campaigns that have ended exceed the others by this many."""
+_NAMES = "advertiser", "campaign"
 
 
 class Written(NamedTuple):
@@ -50,6 +56,7 @@ class Sheet:
         self._reviewed = -1
         self._cuts: dict[int, list[str]] = {}
         self._blocks: dict[tuple[str, Range], Entries] = {}
+        self._emptied: set[str] = set()
         self._live: dict[int, Entries] = {}
         self._prices = PriceList({})
         self._lines = self._prices.lines(Entries.joined([]), self._campaigns.owner)
@@ -66,6 +73,7 @@ class Sheet:
         campaigns = self._campaigns
         repriced = self._review_accounts(store, snapshot)
         changes = [*self._read_blocks(store, snapshot), *self._read_live(snapshot)]
+        self._read_vanished(store, snapshot)
         campaigns.extend()
         if repriced:
             self._lines = add_lines(self._prices.lines(self._all_entries(), campaigns.owner))
@@ -77,7 +85,8 @@ class Sheet:
         changed = now.is_listed.copy()
         changed[:known] &= ~before.is_listed
         changed[:known] |= (before.impressions != now.impressions[:known]) | (before.clicks != now.clicks[:known])
-        changed[:known] |= pc.not_equal(before.amount, now.amount[:known]).to_numpy(zero_copy_only=False)
+        for old, new in (before.amount, now.amount), (before.others, now.others):
+            changed[:known] |= pc.not_equal(old, new[:known]).to_numpy(zero_copy_only=False)
         changed |= self._review_listing(snapshot.unreadable, repriced).take(campaigns.owner)
         self._changed = np.where(changed, self.updates, _padded(self._changed, len(campaigns)))
         self._written.clear()
@@ -88,7 +97,7 @@ class Sheet:
     def write(self, request: ReadSpend) -> Written:
         after = None
         if request.after:  # Nothing is known about what another sheet showed, so everything has changed.
-            after = request.after.update if request.after.sheet == self.id else 0
+            after = request.after.update if request.after.sheet == self.id else -1
         if (key := (request.advertiser, after)) not in self._written:
             if len(self._written) >= 8:
                 self._written.clear()
@@ -149,6 +158,19 @@ class Sheet:
             self._live[minute] = Entries.joined([before.where(~outdated), *added])
             yield from (before.where(outdated).negated(), *added)
 
+    def _read_vanished(self, store: FileStore, snapshot: Snapshot) -> None:
+        """Numbers the campaigns that another sheet may have shown, and that no block or fold names any more."""
+        for file in snapshot.emptied:
+            if file.name not in self._emptied:
+                for rows in read_pages(store.need([file])[0], file, "counts"):
+                    self._campaigns.numbers(rows.keys)
+        self._emptied = {file.name for file in snapshot.emptied}
+        if shown := snapshot.shown:
+            selection = Selection(Minutes(shown.exact_until, END_OF_TIME), through=shown.position)
+            for part in selection.parts(store, snapshot.archives):
+                names = selection.read(part, _NAMES).group_by(_NAMES, use_threads=False).aggregate([]).to_pylist()
+                self._campaigns.numbers([key_range(each["advertiser"], each["campaign"])[0] for each in names])
+
     def _all_entries(self) -> Entries:
         return Entries.joined([*self._blocks.values(), *self._live.values()])
 
@@ -185,7 +207,9 @@ class Sheet:
             pa.array(totals.clicks.take(rows)).cast(pa.string()),
             b',"amount":"',
             as_text(totals.amount.take(rows), self._digits.take(owners)),
-            b'"}',
+            b'"',
+            totals.others.take(rows),
+            b"}",
         )
         sizes = np.bincount(owners, minlength=len(wanted))
         if after is not None:

@@ -17,7 +17,7 @@ const change = (amount, currency) => (currency ? moneyIn(currency, { signDisplay
 const moneyOf = ({ money }) => Object.entries(money).map(([currency, amount]) => change(amount, currency));
 const read = (api, epoch, signal) => api.get(`/v1/epochs/${epoch}/preview`, {}, { signal, patience: PATIENCE_MS });
 
-/** Exact counts and money say nothing of the open windows, which activation counts again at once. */
+/** Activation counts the open windows again at once. */
 function openWindows({ rules, current }, times) {
   if (!rules.length) return "Open windows keep their rules.";
   const total = (key, noun) => rules.reduce((sum, rule) => sum + rule[key][`${noun}s`], 0);
@@ -89,7 +89,7 @@ function showChanges({ total, advertisers, advertisers_affected: affected }, liv
   const listed = affected > advertisers.length ? ` The ${advertisers.length} most affected are listed.` : "";
   fill(
     byId("preview-note"),
-    `${live} Below are the changes to exact counts, each at the rates of its minute.${listed}`,
+    `${live} Below are the changes to counts so far, each at the rates of its minute.${listed}`,
   );
   fill(
     byId("preview-total"),
