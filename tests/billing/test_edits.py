@@ -113,6 +113,8 @@ def test_thousands_of_changes_with_large_tables_are_one_record(desk):
     desk.edit({"from": 0, "campaigns": {"c7": {"cpc": "2"}}})
     assert desk.cpc(0, 1999, campaign="c7") == ["2", "2"]
     assert sum(map(len, desk.world.timeline.books["a1"].entries.values())) < 1000
+    with pytest.raises(Invalid, match="length <= 5001"):
+        desk.edit(*[{}] * 5002)
 
 
 MINUTES = range(-20, 25)

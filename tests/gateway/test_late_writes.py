@@ -75,6 +75,10 @@ def test_a_write_that_names_a_version_is_void_after_any_later_one(cluster, clien
     assert cluster.request("PUT", RATES, DOLLARS, headers={"If-Version": "soon"}).status == 422
 
 
+def test_an_epoch_without_a_stored_order_can_be_resumed_again_and_again(cluster):
+    assert [cluster.post("/v1/epochs/1/resume").status for _ in range(2)] == [200, 200]
+
+
 def test_every_copy_that_the_client_sent_is_void_afterwards(cluster, client, monkeypatch):
     sent, exchange = [], Transport.exchange
     monkeypatch.setattr(Transport, "exchange", lambda *given: sent.append(given[1]) or exchange(*given))

@@ -21,6 +21,8 @@ from tests.simulator.run import simulate
 from tests.simulator.test_hard_times import leading, order, soon
 from tests.simulator.test_named_failures import SEED, Scene
 
+INCOMPLETE = b'"incomplete":true'
+
 
 def restart_all(world):
     for name in world.names:
@@ -111,7 +113,8 @@ def test_an_accepted_loss_keeps_counts_and_epoch_and_lets_a_replay_finish():
         await soon(lambda: not partition.timeline.replay)
         assert [number for *_, number in number_ranges(partition.timeline.schedule, 0, END_OF_TIME)] == [1, 2, 1, 2]
         restart_all(world)
-        assert await scene.window() == ("exact", "close", 2)
+        assert await scene.window() == ("exact", "amendment", 2)
+        assert INCOMPLETE in (await scene.reader.read("acme", True, scene.leader.name)).windows
         assert list((await scene.sender.offer(scene.event("c", world.start_ms))).outcomes) == [Outcome.LOST_ARCHIVE]
         with pytest.raises(Conflict, match=name):
             await call(world, "client", scene.leader.name, Archived(scene.number, held.position), 2)
@@ -131,7 +134,7 @@ def test_counts_lost_with_their_archive_are_not_served_until_both_are_given_up()
             await accept_loss(partition.node.files.fetch, partition, files[kind].name)
         await soon(lambda: list(partition.timeline.absent) == [files["archive"].name])
         with patch.object(world.oracle, "answered"):
-            assert await scene.reader.read("acme", True, scene.leader.name)
+            assert INCOMPLETE in (await scene.reader.read("acme", True, scene.leader.name)).windows
 
     simulate(SEED, story)
 
@@ -226,7 +229,20 @@ def test_the_windows_of_a_recent_archive_that_is_given_up_count_what_is_left():
         await accept_loss(partition.node.files.fetch, partition, archive.name)
         await soon(lambda: partition.timeline.absent[archive.name].settled)
         with patch.object(world.oracle, "answered"):
-            assert b'"impressions":2' in (await scene.reader.read("acme", True, scene.leader.name)).windows
+            windows = (await scene.reader.read("acme", True, scene.leader.name)).windows
+        assert b'"impressions":2' in windows and INCOMPLETE in windows
+
+    simulate(SEED, story)
+
+
+def test_counts_that_outlast_their_archive_are_not_marked():
+    async def story(world):
+        scene, files = await with_old_archive(world)
+        partition = leading(world, scene.number)
+        lose(world, files["archive"])
+        await accept_loss(partition.node.files.fetch, partition, files["archive"].name)
+        await closing_goes_on(scene)
+        assert await scene.window() == ("exact", "close", 2) and not partition.timeline.incomplete
 
     simulate(SEED, story)
 

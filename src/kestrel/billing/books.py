@@ -109,6 +109,8 @@ class Invoice(Heading, frozen=True, array_like=True):
     """The period's minutes before this are counted from the uninvoiced days in the books, and not from blocks."""
     recountable: bool = True
     """False if raw records of its period had expired when it was issued."""
+    incomplete: tuple[Period, ...] = ()
+    """The minutes that it bills or adjusts, and whose counts an accepted loss may have left too low."""
 
     @property
     def digits(self) -> int:

@@ -100,6 +100,8 @@ def invoice(
         answer["other_currencies"] = [{"id": name, "currency": code, "total": total} for name, code, total in others]
     if not invoice.recountable:
         answer["recountable"] = False
+    if invoice.incomplete:
+        answer["incomplete"] = [_range(*each) for each in invoice.incomplete]
     if is_dry_run:
         answer["dry_run"] = True
     elif shows_author and invoice.by:

@@ -9,10 +9,12 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from decimal import Decimal
 from functools import lru_cache
+from typing import Annotated
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
+from kestrel import limits
 from kestrel.billing.money import PRICES, CampaignRates, Rates, check_terms
 from kestrel.billing.tariff import Revision, Tariff
 from kestrel.errors import Invalid
@@ -42,7 +44,7 @@ class RatesEdit(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=T
 class RatesEdits(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """All take effect, or none."""
 
-    edits: list[RatesEdit] = []
+    edits: Annotated[list[RatesEdit], Meta(max_length=limits.RATE_CHANGES + 1)] = []
     tz: str | None = None
     dry_run: bool = False
 

@@ -28,6 +28,7 @@ from kestrel.errors import Conflict, Invalid
 from kestrel.http.tokens import Author
 from kestrel.serving.calendar import edges, month_range, zone_named
 from kestrel.settings import END_OF_TIME
+from kestrel.timeline.absences import joined
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
 
@@ -152,7 +153,9 @@ def draft(
         total = charges.amount_of((line for each in (charge, *adjustments) for line in each.lines), digits)
         heading = len(issued) + len(drafts) + 1, *charge.period, month, timeline.time, rates.currency, f"{total:f}"
         charged = timeline.archived, rates, charge, adjustments, tariff.latest.number, digits, others
-        return Invoice(*heading, *charged, last.table, subject.by)
+        periods = [each.period for each in (charge, *adjustments)]
+        incomplete = tuple(joined(part for period in periods for part in timeline.incomplete_in(*period)))
+        return Invoice(*heading, *charged, last.table, subject.by, incomplete=incomplete)
 
     for batch in batches:
         newest = batch[-1]

@@ -173,6 +173,8 @@ def _print_invoice(invoice: Json, as_json: bool) -> None:
         say(f"Issued by {rates.author(invoice)}.")
     if invoice.get("recountable") is False:
         say("Raw records of this period had expired when it was issued, so it can't be recounted.")
+    for each in invoice.get("incomplete", ()):
+        say(f"Records from {each['from']} to {each['to']} were lost, so its counts there may be too low.")
     for other in invoice.get("other_currencies", ()):
         say(f"Invoice {other['id']} carries further adjustments in {other['currency']}: {other['total']}.")
 

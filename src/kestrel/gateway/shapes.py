@@ -105,6 +105,7 @@ SCHEMAS: dict[str, Schema] = {
         optional={
             "cause": said(choice("close", "amendment", "epoch"), "Why an exact minute last changed."),
             "through": said(COUNT, "An exact minute equals a recount of the log up to this position."),
+            "incomplete": said(FLAG, "An accepted loss of records may have left its counts too low."),
             "epochs": said(array(COUNT), "All the epochs of a roll-up's minutes."),
             "other": said(ref("Tally"), "With `top`: the sum of the campaigns that are not listed."),
         },
@@ -235,6 +236,7 @@ SCHEMAS: dict[str, Schema] = {
             **_DRY_RUN,
             **_BY,
             "other_currencies": array(record(id=TEXT, currency=TEXT, total=_MONEY)),
+            "incomplete": said(array(record(_RANGE)), "Where an accepted loss may have left its counts too low."),
             "recountable": said(FLAG, "False if raw records of its period had expired when it was issued."),
         },
         advertiser=TEXT,

@@ -67,6 +67,7 @@ class Label(Struct, frozen=True, gc=False):
     cause: str | None = None
     through: int | None = None
     epochs: tuple[int, ...] | None = None
+    incomplete: bool = False
 
     @lru_cache(maxsize=4096)  # noqa: B019
     def opening(self) -> bytes:
@@ -79,6 +80,8 @@ class Label(Struct, frozen=True, gc=False):
             text += f'"cause":"{self.cause}","through":{self.through},'
         if self.epochs is not None:
             text += f'"epochs":[{",".join(map(str, self.epochs))}],'
+        if self.incomplete:
+            text += '"incomplete":true,'
         return f'{text}"campaigns":'.encode()
 
 

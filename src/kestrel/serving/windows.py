@@ -124,7 +124,8 @@ def label_minute(timeline: Timeline, minute: int, mark: Amendment = NOTHING) -> 
         closed = minute < timeline.closed_until
         return Label(minute, minute + 1, "provisional", closed, timeline.provisional_version(minute), epoch)
     span = timeline.span_of(minute)
-    return amended(Label(minute, minute + 1, "exact", True, span.version, epoch, span.cause, span.through), mark)
+    label = Label(minute, minute + 1, "exact", True, span.version, epoch, span.cause, span.through)
+    return amended(_with_losses(timeline, label), mark)
 
 
 def label_rollup(timeline: Timeline, start: int, end: int, mark: Amendment = NOTHING) -> Label:
@@ -138,7 +139,12 @@ def label_rollup(timeline: Timeline, start: int, end: int, mark: Amendment = NOT
     epochs = tuple(sorted({epoch.number for _, _, epoch in schedule.epoch_ranges(timeline.schedule, start, end)}))
     kind = "exact" if end <= timeline.exact_until else "provisional"
     label = Label(start, end, kind, end <= timeline.closed_until, max(versions), epochs[-1], epochs=epochs)
-    return amended(label, mark)
+    return amended(_with_losses(timeline, label), mark)
+
+
+def _with_losses(timeline: Timeline, label: Label) -> Label:
+    is_incomplete = timeline.incomplete and timeline.incomplete_in(label.start, label.end)
+    return replace(label, incomplete=True) if is_incomplete else label
 
 
 def amended(label: Label, mark: Amendment) -> Label:

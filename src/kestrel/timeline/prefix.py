@@ -92,6 +92,8 @@ class Prefix(Struct):
     """This log has taken over a backup's timeline."""
     absent: dict[str, Absence] = {}
     """By name, the files of which no copy could be had."""
+    incomplete: list[Range] = []
+    """The minutes whose counts an accepted loss may have left too low. They outlast retention."""
     refolded: int = 0
     """The position of the last record that made every fold of the open windows outdated, by bringing back a file."""
     deferred: Absence | None = None
@@ -158,6 +160,9 @@ class Prefix(Struct):
     def frozen(self) -> list[Range]:
         """The minutes around archives whose loss was accepted."""
         return joined((each.start, each.end) for each in self.absent.values() if each.frozen)
+
+    def incomplete_in(self, start: int, end: int) -> list[Range]:
+        return [(max(low, start), min(high, end)) for low, high in self.incomplete if low < end and start < high]
 
     def unfoldable(self) -> set[str]:
         """The files that folds are built without."""

@@ -252,6 +252,10 @@ class Timeline(Prefix):
             return False
         first = absence.start if absence.file.kind == "block" else absence.uncounted_from
         self.absent[record.removed[0]] = replace(absence, accepted=True, uncounted_from=first)
+        if absence.held and absence.file.kind == "archive":  # Those events will never be counted.
+            self.incomplete = joined([*self.incomplete, (absence.start, absence.end)])
+            for span in [span for span in self.spans if absence.overlaps(span.start, span.end)]:
+                self._mark(max(span.start, absence.start), min(span.end, absence.end), span.through, "amendment")
         self.switched = self.position
         return True
 
@@ -264,6 +268,12 @@ class Timeline(Prefix):
         self._add(record.added)
         for start, end in joined((max(start, self.floor), end) for start, end in record.minutes):
             self._mark(start, end, record.through, "amendment")
+        # These minutes had no counts, and not all of their raw records are left to count them from.
+        uncounted = [(self.absent[name].uncounted_from, self.absent[name].end) for name in record.names]
+        recountable = list(outside(self.frozen(), self.floor, END_OF_TIME))
+        self.incomplete = joined(
+            [*self.incomplete, *(part for each in uncounted for part in outside(recountable, *each))]
+        )
         for name in record.names:
             absence = replace(self.absent.pop(name), uncounted_from=END_OF_TIME)
             if absence.frozen:

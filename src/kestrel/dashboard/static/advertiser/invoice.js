@@ -56,6 +56,7 @@ export function showInvoice(invoice, times, whole) {
     fact(`Period (${times.zone})`, period(times, invoice)),
     fact("Issued", times.full(invoice.issued_at)),
     ...others,
+    ...(invoice.incomplete ?? []).map((range) => fact("Records lost", `May be too low: ${period(times, range)}`)),
     ...(invoice.recountable === false ? [fact("Raw records", "Expired before issue, so it can't be recounted")] : []),
   );
   fill(byId("lines-subtotal"), `Subtotal of lines: ${money(subtotal(invoice, lines))}`);

@@ -1,0 +1,26 @@
+"""Counts that an accepted loss may have left too low stay exact, and they and their invoices say so."""
+
+from tests.backup import story
+from tests.backup.story import DAY
+from tests.cluster import wait_until
+from tests.known_bugs.clusters import QUICK, clicks, give_up_all_files, polls
+from tests.serving.reading import MINUTE, ok, save
+
+
+def test_windows_and_invoices_are_marked_after_an_accepted_loss(start_cluster):
+    cluster, lost = start_cluster(*QUICK), story.days_ago(5)
+    ok(cluster.request("PUT", "/v1/advertisers/a1/rates", {"currency": "USD", "cpc": "1"}))
+    save(cluster, clicks(100, lost))
+    give_up_all_files(cluster, lost)
+
+    def answers(start):
+        period = {"advertiser": "a1", "from": start, "to": start + MINUTE}
+        invoice = wait_until(lambda: ok(cluster.post("/v1/invoices", period)), "an invoice")
+        assert invoice["total"] == "0.00"
+        return invoice, *(ok(polls(cluster, start, step=step))["windows"][0] for step in ("minute", "total"))
+
+    invoice, *windows = answers(lost)
+    assert invoice["incomplete"] == [{"from": invoice["from"], "to": invoice["to"]}]
+    assert [(each["kind"], each["incomplete"]) for each in windows] == [("exact", True)] * 2
+    assert "may be too low" in cluster.cli("invoice", "show", invoice["id"]).stdout
+    assert not any("incomplete" in each for each in answers(lost - 2 * DAY))
