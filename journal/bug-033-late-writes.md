@@ -32,6 +32,9 @@ ran unconditionally when the node went on.
 - **Repeating a conditional message to the leader.** The copy would meet the version that the first had made, and answer 412,
   which promises that nothing was written. It now gives 503.
 
+Always writing caused a bug of its own, which the generated requests of the OpenAPI test found: epoch 1 has no stored order,
+so a second resume of it retried for ever. An order that has ended can't be paused, and is no longer written again.
+
 `trust-disks` could also put an older term over a newer order. It keeps the higher one.
 
 **Tests.** `tests/gateway/test_late_writes.py`. It puts the requests into the paused node's socket itself, so it doesn't depend

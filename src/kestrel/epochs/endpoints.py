@@ -104,7 +104,7 @@ async def _change(node: Host, change: Callable[[Order], Order], request: Request
         lost = await _lost_list(node, order) if change is _cancel else ""
         changed = replace(order, abandoned=True, problem=lost, format=4) if lost else change(order)
         key = orders.key_of(order.epoch.number)
-        if await node.view.write(key, msgspec.json.encode(changed), revision):
+        if (order.ended and changed == order) or await node.view.write(key, msgspec.json.encode(changed), revision):
             return json_response(await _described(node, request, changed))
 
 
