@@ -1,8 +1,30 @@
-# A large body waits twice as long for a leader
+# Bug 118: a large body waits twice as long for a leader
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "core".
-- **How it shows:** While a partition has no leader, a request of over 1 MiB can wait 4.7 s for its refusal, not 2.5 s.
-- **Suspected cause:** large bodies wait for their turn, and only then begin to wait for a leader (`ingest/large.py`).
-- **Test:** `tests/known_bugs/test_118_large_body_waits.py`, expected to fail. On a busy machine the bodies may not
-  overlap, so it is not strict.
+## Who found it
+
+A model that tested the log, takeovers and ingest.
+
+## How it showed
+
+With no leader, bodies over 1 MiB were refused after up to 4.7 s, not 2.5.
+
+## Cause
+
+A body first waits up to 2.5 s for one of its partition's two places, and its first piece then waited another 2.5 s.
+
+## Fix
+
+The time that a body waited for a place, since its partition last took a piece, counts towards that piece's deadline.
+
+## Test
+
+`tests/gateway/test_order.py::test_large_bodies_wait_no_longer_for_a_leader_than_small_ones`, which failed before.
+
+## Options and wrong guesses
+
+Counting the whole wait would leave a piece no time behind other imports on a healthy partition, and it would come back
+unconfirmed.
+
+## Cost
+
+None.

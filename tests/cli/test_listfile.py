@@ -71,3 +71,31 @@ def test_a_domain_with_words_after_it_gets_a_warning(tmp_path, capsys):
         "Daily News",
     ]
     assert "1 like 'prizes.example (farm)'" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(
+    ("text", "values"),
+    [
+        (
+            'publisher,reason\n"#1 Deals",farm\n# it\'s a "note\n#old.example,farm\nb.example,farm\n',
+            ["#1 Deals", "b.example"],
+        ),
+        ('ticket,publisher\n"#1042",a.example\n# by mail, twice\n', ["a.example"]),
+        ('"reason", "publisher"\n"farm", "a, b"\n', ["a, b"]),
+        (
+            'publisher,reason\n="00731",x\n"=""00732""",x\n“a”,x\n\'b\',x\n"\'c\'",x\n',
+            ["00731", "00732", "a", "b", "'c'"],
+        ),
+        ('reason,publisher\n"two\n#lines",Channel #5\n', ["Channel #5"]),
+        ("publisher,clicks\n'-a,1\n\"'=b,c\",2\n't Hoekje,3\n", ["'-a", "-a", "'=b,c", "=b,c", "'t Hoekje"]),
+        ("publisher\n'@a\n", ["'@a", "@a"]),
+    ],
+)
+def test_quotes_and_guards_mean_in_a_table_what_they_do_in_a_list(tmp_path, text, values):
+    assert read(tmp_path, "publishers.csv", text) == values
+
+
+@pytest.mark.parametrize("row", ["#1042,a.example", "mail,a.example # farm"])
+def test_a_row_that_may_hold_a_comment_is_an_error(tmp_path, row):
+    with pytest.raises(Invalid, match=r"line 3: .*comment"):
+        read(tmp_path, "publishers.csv", f"ticket,publisher\n7,b.example\n{row}\n")

@@ -10,6 +10,7 @@ from kestrel.counting.epoch import LISTS
 from kestrel.counting.lists import ADDRESSES, SUBSTRINGS
 from kestrel.errors import Invalid
 from kestrel.names import clean_name
+from kestrel.serving.render import without_guard
 
 HEADING_LINES = 10
 """A table's heading may have this many lines of titles above it."""
@@ -42,7 +43,8 @@ def read_list(rule: str, path: Path) -> list[str]:
         raise Invalid(f"{path} has {rounded}, a number that a spreadsheet has rounded; format the column as text")
     if rule != SUBSTRINGS and (odd := [*filter(_DOMAIN_AND_MORE.match, values)]):
         note(f"Warning: {path} has {len(odd):,} like {odd[0][:100]!r}, each read as one name; a comment needs a #.")
-    return values
+    # Kestrel's own CSV guards a name such as -x with an apostrophe, and leaves the name '-x as it is.
+    return [form for value in values for form in dict.fromkeys((value, without_guard(value)))]
 
 
 def _is_heading(rule: str, cell: str) -> bool:
@@ -55,9 +57,8 @@ def _column(rule: str, path: Path, lines: list[str], first: Sequence[tuple[int, 
     """The rule's column, if the file is a table with several columns and a heading."""
     for number in (number for number, line in first if " #" not in line):
         for delimiter in ",;\t":
-            rows = csv.reader((f"{line}\n" for line in lines[number - 1 :]), delimiter=delimiter, strict=True)
             try:
-                heading = next(rows)
+                heading, used = _row(lines, number - 1, delimiter)
             except csv.Error:
                 continue
             columns = [at for at, cell in enumerate(heading) if _is_heading(rule, cell)]
@@ -66,16 +67,44 @@ def _column(rule: str, path: Path, lines: list[str], first: Sequence[tuple[int, 
             if len(columns) > 1:
                 raise Invalid(f"{path}, line {number}: several columns could be {rule}; keep one of them")
             note(f"{path}: reading the column {heading[columns[0]].strip()!r}, below line {number}.")
-            values = []
-            try:
-                for row in (row for row in rows if any(row) and not row[0].startswith("#")):
-                    if any(row[len(heading) :]):
-                        raise csv.Error("it has more cells than the heading; put its values in double quotes")
-                    values += row[columns[0] : columns[0] + 1]
-            except csv.Error as error:
-                raise Invalid(f"{path}, line {number + rows.line_num - 1}: {error}") from None
-            return (_INVISIBLE.sub("", value).strip() for value in values)
+            return _cells(path, lines, number - 1 + used, delimiter, columns[0], len(heading))
     return None
+
+
+def _row(lines: list[str], at: int, delimiter: str) -> tuple[list[str], int]:
+    """The cells of the row that begins on this line, and how many lines it takes."""
+    rest = (f"{lines[index]}\n" for index in range(at, len(lines)))
+    rows = csv.reader(rest, delimiter=delimiter, skipinitialspace=True, strict=True)
+    return next(rows), rows.line_num
+
+
+def _cells(path: Path, lines: list[str], at: int, delimiter: str, column: int, width: int) -> Iterator[str]:
+    while at < len(lines):
+        line, row, used = lines[at].lstrip(" "), list[str](), 1
+        try:
+            if not line.startswith("#"):
+                row, used = _row(lines, at, delimiter)
+            elif column and line[1:2].isalnum() and line.count(delimiter) >= width - 1:
+                raise csv.Error(
+                    "it may or may not be a comment; put a space after #, or its first cell in double quotes"
+                )
+            if any(row[width:]):
+                raise csv.Error("it has more cells than the heading; put its values in double quotes")
+            if len(row) > column:
+                yield _cell(row[column], "\n".join(lines[at : at + used]), is_last=len(row) == column + 1)
+        except csv.Error as error:
+            raise Invalid(f"{path}, line {at + 1}: {error}") from None
+        at += used
+
+
+def _cell(cell: str, row: str, is_last: bool) -> str:
+    """Double quotes keep a cell as it is, but for a formula that only keeps a number's leading zeros."""
+    value, is_kept = _INVISIBLE.sub("", cell).strip(), '"{}"'.format(cell.replace('"', '""')) in row
+    if (quoted := _QUOTED.fullmatch(value)) and (value.startswith("=") or not is_kept):
+        return quoted[quoted.lastindex or 0].replace('""', '"').strip()
+    if is_last and not is_kept and _COMMENT_IN_AGENT.search(value):
+        raise csv.Error("its last cell may or may not have a comment; remove that, or put the cell in double quotes")
+    return value
 
 
 def _lines(rule: str, path: Path, lines: Sequence[tuple[int, str]]) -> Iterator[str]:

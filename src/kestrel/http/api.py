@@ -36,8 +36,13 @@ class Exchange(Protocol):
     head: Head
     form: Any
     """The head's, one step nearer."""
+    is_pipelined: bool
+    """An earlier request of its connection was unanswered when it came."""
 
     def respond(self, response: Response) -> None: ...
+
+    def pause_reading(self) -> None:
+        """Its connection takes no further request until those in hand are answered."""
 
     def waited_s(self) -> float:
         """Since it reached the kernel."""

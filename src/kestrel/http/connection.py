@@ -68,6 +68,7 @@ class Connection(Socket):
 
     __slots__ = ("form", "head")
     head: Head
+    is_pipelined = False
 
     def __init__(self, server: Server, raw: socket.socket) -> None:
         super().__init__(raw)
@@ -170,6 +171,9 @@ class Connection(Socket):
         elif not self.closed:
             self.waiting = False
             self.out.next_turn().respond(response)
+
+    def pause_reading(self) -> None:
+        """Nothing is read while it is `waiting`."""
 
     def finish_answer(self, rest: bytes) -> None:
         self.waiting = False

@@ -84,11 +84,16 @@ class Turn:
 class DirectTurn(Turn):
     """The `Exchange` of a direct request that came through the parser."""
 
-    __slots__ = ("form", "head")
+    __slots__ = ("form", "head", "is_pipelined")
 
     def __init__(self, responder: Responder, keep_alive: bool, head: Head) -> None:
         super().__init__(responder, keep_alive)
-        self.head, self.form = head, head.form
+        self.head, self.form, self.is_pipelined = head, head.form, not responder.idle
+
+    def pause_reading(self) -> None:
+        if self._responder.phase is not Phase.GONE:
+            self._responder.hold_input()
+            self._responder.socket.settle()
 
     def waited_s(self) -> float:
         return self._responder.socket.waited_s()

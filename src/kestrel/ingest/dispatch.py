@@ -1,7 +1,8 @@
 """Carries batches to their partitions' leaders, within the credit that each has granted. Pure: times and replies go
 in, and one message for each leading node comes out.
 
-Sending events twice is harmless, since the second copy is a duplicate. So in doubt, they are sent again.
+Sending events twice is harmless, since the second copy is a duplicate. So in doubt, they are sent again. Later
+batches then wait until all that are in flight have come back, so that none passes an earlier one.
 """
 
 import bisect
@@ -47,6 +48,8 @@ class PartitionBatch:
     chunk: Chunk
     number: int = 0
     offered_at: float = 0.0
+    stalled_s: float = 0.0
+    """For how long it had waited before it was offered, while its partition took nothing."""
     maybe_written: bool = False
     """An attempt had no clear answer. From then on, none of these events can be called refused or rejected."""
     unanswered: "list[_Attempt]" = field(default_factory=list)
@@ -72,6 +75,9 @@ class _Queue:
         self.unsettled_bytes = self.inflight_bytes = 0
         self.offered_at = self.answered_at = self.retry_at = -math.inf
         self.failed_leader = ""
+        self.series = 0
+        self.inflight_by: tuple[Session | None, int] = None, 0
+        """The session and series of the batches in flight."""
 
     def allowance(self, now: float) -> int:
         overdraft = self.credit * OVERDRAFT_PER_S * min(now - self.offered_at, 2 * TICK_S)
@@ -119,6 +125,9 @@ class Dispatcher:
             queue, leader = self._queues[partition], self._routes.leader_of(partition)
             is_resting = leader == queue.failed_leader and now < queue.retry_at
             session = self._session_with(leader) if leader and not is_resting else None
+            if queue.inflight_bytes and queue.inflight_by != (session, queue.series):
+                continue
+            queue.inflight_by = session, queue.series
             while session is not None and queue.waiting and queue.inflight_bytes < INFLIGHT_BYTES:
                 batch, ticket = queue.waiting.popleft(), next(self._numbers)
                 batch.inflight = self._attempts[ticket] = _Attempt(ticket, batch, session, now)
@@ -127,7 +136,7 @@ class Dispatcher:
                 queue.inflight_bytes += chunk.size
                 waited_s = now - max(batch.offered_at, queue.retry_at - RETRY_S)
                 part = Part(partition, chunk.rows, chunk.count, chunk.min_time, chunk.max_time, chunk.size)
-                part.ticket, part.waited_s = ticket, waited_s
+                part.ticket, part.waited_s, part.series = ticket, waited_s, queue.series
                 parts.setdefault(session, []).append(part)
             if not queue.waiting:
                 self.sendable.discard(partition)
@@ -157,7 +166,7 @@ class Dispatcher:
                     self._answered(attempt, Result("unconfirmed"), 0, now)
                 if (sent := batch.inflight) and sent.session.peer != leader and now > sent.sent_at + _HANDOVER_S:
                     self._requeue(queue, batch, sent.session.peer, now)
-                if batch.offered_at <= due_before and batch in queue.unsettled:
+                if batch.offered_at - batch.stalled_s <= due_before and batch in queue.unsettled:
                     self._settle(queue, batch, batch.result or _REFUSED, "deadline")
 
     def _answered(self, attempt: _Attempt, result: Result, credit: int, now: float) -> None:
@@ -182,7 +191,7 @@ class Dispatcher:
 
     def _requeue(self, queue: _Queue, batch: PartitionBatch, failed_leader: str, now: float) -> None:
         batch.inflight, queue.inflight_bytes = None, queue.inflight_bytes - batch.chunk.size
-        queue.failed_leader, queue.retry_at = failed_leader, now + RETRY_S
+        queue.failed_leader, queue.retry_at, queue.series = failed_leader, now + RETRY_S, queue.series + 1
         bisect.insort(queue.waiting, batch, key=lambda waiting: waiting.number)
         self.sendable.add(batch.chunk.partition)
 
@@ -190,6 +199,7 @@ class Dispatcher:
         size = batch.chunk.size
         if batch.inflight is not None:
             batch.inflight, queue.inflight_bytes = None, queue.inflight_bytes - size
+            queue.series += 1  # Its answer won't be read, and may be that it was sent back.
         elif batch.result is None:
             queue.waiting.remove(batch)
         while batch.unanswered:

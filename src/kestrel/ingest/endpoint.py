@@ -5,6 +5,7 @@ This is the shell that gives `Linger`, `Window`, `Admission` and `Dispatcher` th
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import Callable
 from typing import Protocol
 
@@ -16,7 +17,7 @@ from kestrel.http.messages import Caller, Request, problem
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.unzip import unzip_small
 from kestrel.ingest import bodies
-from kestrel.ingest.admission import REQUEST_WORK, Admission
+from kestrel.ingest.admission import REQUEST_WORK, Admission, Arrival
 from kestrel.ingest.answers import Context, Invalid, RequestGroup
 from kestrel.ingest.bodies import Form
 from kestrel.ingest.dispatch import Dispatcher, PartitionBatch, Routes
@@ -48,6 +49,10 @@ class Host(Protocol):
     def leaders(self) -> Routes: ...
 
 
+def _is_large(exchange: Exchange, body: bytes) -> bool:
+    return len(body) > (_SMALL_ZIPPED_BYTES if exchange.form is Form.ZIPPED else _SMALL_BODY_BYTES)
+
+
 class Ingest:
     def __init__(
         self,
@@ -68,6 +73,10 @@ class Ingest:
         self._large = LargeBodies(context, node.overload, self._start_group, self._offer)
         self._router = Router(context.settings.partitions)
         self._arrived: tuple[list[Exchange], list[bytes]] = [], []
+        self._behind_large: dict[int, deque[Arrival]] = {}
+        """For each connection with a large body under way, its later requests that have been admitted."""
+        self._freed: list[int] = []
+        """Those connections whose large body has ended since the last turn."""
         self._decoded: tuple[list[Exchange], list[int], dict[int, Invalid]] = [], [], {}
         self._groups: dict[RequestGroup, float] = {}
         """Those that have unanswered requests, each with when it began."""
@@ -107,12 +116,33 @@ class Ingest:
         self._context.rejections.note_failure(caller, error)
 
     def handle(self, exchange: Exchange, body: bytes) -> None:
-        if len(body) > (_SMALL_ZIPPED_BYTES if exchange.form is Form.ZIPPED else _SMALL_BODY_BYTES):
-            self._large.start(exchange, body, bodies.is_document(exchange, body))
-        else:
-            self._arrived[0].append(exchange)
-            self._arrived[1].append(body)
-            self._plan_turn()
+        if _is_large(exchange, body):
+            if not (exchange.is_pipelined or exchange.head.sender.connection in self._behind_large):
+                self._start_large(exchange, body)
+                return
+            exchange.pause_reading()
+        self._arrived[0].append(exchange)
+        self._arrived[1].append(body)
+        self._plan_turn()
+
+    # Large bodies, which take another way than their connection's other requests
+
+    def _start_large(self, exchange: Exchange, body: bytes, junk: bool = False) -> None:
+        def free(_: object) -> None:
+            if self._behind_large[connection]:
+                self._freed.append(connection)
+                self._plan_turn()
+            else:
+                del self._behind_large[connection]
+
+        self._large.start(exchange, body, bodies.is_document(exchange, body), junk).add_done_callback(free)
+        connection = exchange.head.sender.connection
+        self._behind_large[connection] = deque()
+
+    def _decode_freed(self) -> None:
+        while self._freed:
+            for arrival in self._behind_large.pop(self._freed.pop()):
+                self._decode(*arrival)
 
     # Turns
 
@@ -143,6 +173,7 @@ class Ingest:
         offered = sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
         self._linger.update(exchanges, offered, self._connections(), is_dear, now)
         self._review(now)
+        self._decode_freed()
         allowances, arrivals = self.dispatcher.allowances(now), zip(exchanges, arrived, strict=True)
         work, refused = self._admission.turn(arrivals, self._window.room, self._overload.level, bool(allowances), now)
         if self._decoded[0]:
@@ -175,17 +206,24 @@ class Ingest:
             session.send(Submit(by_session.get(session, []), linger_s))
 
     def _decode(self, exchange: Exchange, sent: bytes) -> int:
+        if self._behind_large and (behind := self._behind_large.get(exchange.head.sender.connection)) is not None:
+            exchange.pause_reading()
+            behind.append((exchange, sent))
+            return 0
         body, document = sent, False
         try:
+            if len(sent) > _SMALL_ZIPPED_BYTES and _is_large(exchange, sent):
+                self._start_large(exchange, sent)
+                return _SMALL_BODY_BYTES
             if exchange.form is not _LINES:
                 document = bodies.is_document(exchange, sent)
                 if sent and (coding := exchange.head.request.coding):
                     if (unzipped := unzip_small(sent, coding, _SMALL_BODY_BYTES)) is None:
-                        self._large.start(exchange, sent, document)
+                        self._start_large(exchange, sent)
                         return _SMALL_BODY_BYTES
                     body = unzipped
             if len(body) > _HARMLESS_BYTES and bodies.is_junk(body, document):
-                self._large.start(exchange, sent, document, junk=True)
+                self._start_large(exchange, sent, junk=True)
                 return len(body)
             events, invalid = self._router.add(body, document)
         except KestrelError as error:

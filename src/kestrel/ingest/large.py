@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections import defaultdict
 from collections.abc import Callable
 
@@ -40,6 +41,8 @@ class LargeBodies:
         self._junk = asyncio.Lock()
         """Bodies that look mostly invalid take turns of their own, so that they hold up no import."""
         self._places = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(_PIECES_IN_FLIGHT))
+        self._taken_at: dict[int, float] = {}
+        """When each partition last took a piece."""
         self._sizes: dict[asyncio.Task[None], int] = {}
 
     def admit(self, size: int) -> None:
@@ -48,12 +51,14 @@ class LargeBodies:
             size = limits.LARGE_BODY_BYTES
         self._check_room(size)
 
-    def start(self, exchange: Exchange, body: bytes, document: bool, junk: bool = False) -> None:
+    def start(self, exchange: Exchange, body: bytes, document: bool, junk: bool = False) -> asyncio.Task[None]:
+        """The task ends once all its events are settled."""
         unzipped = min(claimed_size(body, exchange.head.request.coding), limits.BODY_BYTES_UNZIPPED)
         self.admit(size := max(len(body), limits.MIB, unzipped))
         task = asyncio.create_task(self._ingest(exchange, [body], document, junk))
         self._sizes[task] = size
         task.add_done_callback(self._sizes.pop)
+        return task
 
     async def close(self) -> None:
         for task in self._sizes:
@@ -113,14 +118,16 @@ class LargeBodies:
 
     async def _deliver(self, batches: list[PartitionBatch], taken: dict[PartitionBatch, asyncio.Future[bool]]) -> None:
         """Sends one partition's pieces in order. After one fails, the rest are refused without waiting."""
-        places, unsent = self._places[batches[0].chunk.partition], batches[::-1]
+        partition, unsent, began = batches[0].chunk.partition, batches[::-1], time.monotonic()
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(limits.INGEST_DEADLINE_S) as deadline, places:
+            async with asyncio.timeout(limits.INGEST_DEADLINE_S) as deadline, self._places[partition]:
                 deadline.reschedule(None)
+                batches[0].stalled_s = time.monotonic() - max(began, self._taken_at.get(partition, began))
                 while unsent:
                     waiter = taken[unsent[-1]] = asyncio.get_running_loop().create_future()
                     self._offer([unsent.pop()])
                     if not await waiter:
                         break
+                    self._taken_at[partition] = time.monotonic()
         for batch in unsent:
             batch.owner.settle(batch, Result("refused"), "credit")

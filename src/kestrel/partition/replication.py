@@ -20,7 +20,7 @@ from kestrel.partition.host import Host
 from kestrel.partition.intake import Submission
 from kestrel.partition.partition import Partition
 from kestrel.partition.saving import SavingCheck
-from kestrel.partition.submit import Archived, Result, Submit, Submitted
+from kestrel.partition.submit import Archived, Bounces, Result, Submit, Submitted
 from kestrel.partition.witness import keep_witnessed
 from kestrel.times import AFTER_TURN_S, TICK_S, until_next
 
@@ -59,6 +59,7 @@ class Replication:
         """True if more has changed than the replica itself."""
         self._replies: dict[Session, tuple[float, list[tuple[int, Result, int]]]] = {}
         """With when the first of their parts arrived."""
+        self._bounces = Bounces()
         self._pump_planned = self._write_due = False
         self._gateways, self._syncers = Gathering(), Gathering()
         self._write_timer: asyncio.Handle | None = None
@@ -107,6 +108,7 @@ class Replication:
     def reply(self, submission: Submission, result: Result, credit: int) -> None:
         """It leaves with this iteration's other results for that gateway."""
         self._plan_pump()
+        self._bounces.note(submission.session, submission.part, result)
         if (replies := self._replies.get(submission.session)) is None:
             replies = self._replies[submission.session] = submission.arrived, []
         replies[1].append((submission.part.ticket, result, credit))
@@ -182,7 +184,7 @@ class Replication:
     def _submit(self, session: Session, message: Submit) -> None:
         now = self.node.now().monotonic
         for part in message.parts:
-            if partition := self.partitions.get(part.partition):
+            if (partition := self.partitions.get(part.partition)) and not self._bounces.follows_one(session, part):
                 partition.submit(Submission(part, session, now))
             else:
                 self.reply(Submission(part, session, now), Result("not_leader"), 0)

@@ -6,6 +6,7 @@ from typing import Literal
 from msgspec import Struct
 
 from kestrel.log.entry import Payload
+from kestrel.net.session import Session
 
 Positions = int | tuple[int, int]
 """What a receipt names in one partition: a position, or the first and last if its events lie in several entries."""
@@ -36,6 +37,8 @@ class Part(Struct, array_like=True, gc=False):
     """The gateway's number for this attempt. Its result repeats it."""
     waited_s: float = 0.0
     """In the gateway's queue for this partition."""
+    series: int = 0
+    """The gateway begins another whenever it has to send a part of this partition again."""
 
 
 class Result(Struct, array_like=True, gc=False):
@@ -49,6 +52,20 @@ class Result(Struct, array_like=True, gc=False):
     reason: str = ""
     kept_ms: int = 0
     """With `TOO_OLD`: how far back the partition reaches, which a change of retention alters."""
+
+
+class Bounces:
+    """Keeps a part from passing an earlier one that this node sent back, as when it takes the lead between the two."""
+
+    def __init__(self) -> None:
+        self._last: dict[tuple[str, int], tuple[Session, int]] = {}
+
+    def note(self, session: Session, part: Part, result: Result) -> None:
+        if result.status in ("not_leader", "unconfirmed"):
+            self._last[session.peer, part.partition] = session, part.series
+
+    def follows_one(self, session: Session, part: Part) -> bool:
+        return self._last.get((session.peer, part.partition)) == (session, part.series)
 
 
 class Submit(Struct, array_like=True, gc=False):

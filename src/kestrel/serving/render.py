@@ -165,6 +165,11 @@ def as_text(name: str) -> str:
     return "'" + name if name.startswith(("\t", "\r", "\n")) or name.lstrip().startswith(("=", "+", "-", "@")) else name
 
 
+def without_guard(cell: str) -> str:
+    """The name that `as_text` would have turned into this."""
+    return cell[1:] if cell.startswith("'") and as_text(cell[1:]) == cell else cell
+
+
 def json_windows(openings: Iterable[bytes], counts: list[bytes]) -> bytes:
     return b"},".join(map(add, openings, counts)) + b"}" if counts else b""
 
