@@ -23,7 +23,7 @@ from kestrel.http.tokens import check_name
 from kestrel.loading.rows import column_key
 from kestrel.names import clean_name
 from kestrel.serving.calendar import zone_named
-from kestrel.serving.render import as_text
+from kestrel.serving.render import without_guard
 
 EXAMPLE = '{"currency": "USD", "cpm": "2.50", "campaigns": {"c1": {"cpc": "0.55"}}}'
 MANY_EXAMPLE = '{"acme": {"currency": "USD", "cpm": "2.50"}, "globex": {"currency": "EUR", "cpc": "0.40"}}'
@@ -161,7 +161,7 @@ def _read_table(name: str, only: str | None, verbatim: bool) -> list[Edit]:
     for source, cells in _rows(name):
         row = {column: text for column, cell in cells.items() if (text := cell.strip())}
         for column in row.keys() & {"advertiser", "campaign"}:
-            row[column] = cells[column] if verbatim else clean_name(_unguarded(cells[column]))
+            row[column] = cells[column] if verbatim else clean_name(without_guard(cells[column]))
             if not verbatim and _MANGLED_NUMBER.fullmatch(row[column]):
                 raise Invalid(f"{source}: a spreadsheet may have changed {row[column]!r}; mend it, or pass --verbatim")
         advertiser, start = row.pop("advertiser", only), row.pop("from", "")
@@ -180,11 +180,6 @@ def _read_table(name: str, only: str | None, verbatim: bool) -> list[Edit]:
             if target.setdefault(column, text) != text:
                 raise Invalid(f"{source} has {column} {text!r}, but an earlier row has {target[column]!r} for the same")
     return list(edits.values())
-
-
-def _unguarded(cell: str) -> str:
-    """Without the apostrophe that Kestrel's own CSV puts before a name that looks like a formula."""
-    return cell[1:] if cell.startswith("'") and as_text(cell[1:]) == cell else cell
 
 
 def _rows(name: str) -> Iterator[tuple[str, dict[str, str]]]:
