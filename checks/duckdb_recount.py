@@ -149,9 +149,16 @@ def plan(api: Api, archives: list[Archive], margin: int, listed: list[str], star
 
 
 def recount(task: Task, epoch: int, start: int, end: int) -> Iterator[tuple[str, pa.Table]]:
-    """Each advertiser's rows."""
-    order = task.api.get(f"epochs/{epoch}")
-    rules = order["rules"]
+    """Each advertiser's rows. An edit or an undo may have given the epoch's minutes several rule sets."""
+    while start < end:
+        order = task.api.get(f"epochs/{epoch}", advertiser=task.listed[0], at=start * 60_000)
+        until = min(end, parse_minute(order["rules_until"])) if order["rules_until"] else end
+        yield from recount_under(task, order, start, until)
+        start = until
+
+
+def recount_under(task: Task, order: dict[str, Any], start: int, end: int) -> Iterator[tuple[str, pa.Table]]:
+    epoch, rules = order["epoch"], order["rules"]
     if rules.get("custom") or order["definition"] not in DEFINITIONS:
         raise SystemExit(f"epoch {epoch} has rules or a definition written in Python, which the query does not know")
     variables = {name: rules.get(name, []) for name in LISTS} | {"advertisers": [task.low, task.high]}

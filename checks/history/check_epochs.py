@@ -127,8 +127,8 @@ class Epochs:
         self._check_open_windows(answers)
 
     def _check_open_windows(self, answers: list[Answer]) -> None:
-        """An active epoch governs every open window. Only a replay changes the epoch of a closed one."""
-        closed: dict[int, int] = {}
+        """An active epoch governs every open window. Only a replay changes one that closed before the activation."""
+        closed: dict[int, tuple[int, float]] = {}
         for answer in sorted((each for each in answers if each.step == "minute"), key=lambda each: each.done):
             due = max((each.number for each in self._epochs.values() if each.seen_active < answer.sent), default=0)
             for window in answer.windows:
@@ -136,8 +136,14 @@ class Epochs:
                     if answer.after is None and window.epoch < due and not answer.streamed:
                         self._findings.fail("switch", f"epoch {due} is active, but {describe(answer, window)}")
                     continue
-                newer = self._epochs.get(max(first := closed.setdefault(window.start, window.epoch), window.epoch))
-                if first != window.epoch and newer and window.start < newer.replay_from:
+                first, seen = closed.setdefault(window.start, (window.epoch, answer.done))
+                newer = self._epochs.get(max(first, window.epoch))
+                if (
+                    first != window.epoch
+                    and newer
+                    and window.start < newer.replay_from
+                    and seen < newer.activation_asked
+                ):
                     self._findings.fail("switch", f"was closed under epoch {first}: {describe(answer, window)}")
 
     def _check_switches(self, answers: list[Answer]) -> None:

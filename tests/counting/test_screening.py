@@ -97,6 +97,8 @@ def test_a_cluster_counts_through_a_hostile_rule_and_the_runbook_lifts_it(start_
 
     def invoice(minute):
         period = {"advertiser": "a1", "from": minute * 60_000, "to": (minute + 1) * 60_000}
+        assert cluster.post("/v1/invoices", period).status == 409
+        succeed("replay", "accept", "2")
         return cluster.post("/v1/invoices", period).json()["id"]
 
     invoice(old)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from kestrel.archive.refold import restore_fold
 from kestrel.archive.scan import Selection
 from kestrel.counting.fold import Fold
-from kestrel.epochs.restating import restate
+from kestrel.epochs.restating import compare_totals, only_changed
 from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
 from kestrel.slowpath.raw import recount
 from kestrel.slowpath.replay import preview
@@ -104,8 +104,9 @@ class Story:
                 sides = [roll_up(side, advertiser, replayed)[0].values() for side in (before, after)]
                 totals[advertiser] = tuple(sum(counts[at] for counts in side) for side in sides for at in (0, 1))
         staged = world.store, world.files("block"), timeline.schedule, replay.epoch.number, *edges
-        assert (preview(*staged), restate(*staged).counts) == (expected, totals)
-        for name, campaigns in restate(*staged).campaigns.items():
+        restated = only_changed(compare_totals(*staged))
+        assert (preview(*staged), restated.counts) == (expected, totals)
+        for name, campaigns in restated.campaigns.items():
             moves = {campaign: (new[2] - new[0], new[3] - new[1]) for campaign, new in campaigns.items()}
             assert moves == {campaign: change[:2] for campaign, change in expected[name].items()}
 

@@ -4,9 +4,10 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import takewhile
 
 from kestrel.archive.minutes import Minutes
+from kestrel.archive.repeats import find_duplicates
 from kestrel.archive.runs import load_counts, open_run
 from kestrel.archive.scan import Part, Selection
-from kestrel.archive.tally import caps_clicks, count_parts, prime_parts
+from kestrel.archive.tally import Verdicts, caps_clicks, count_parts, prime_parts
 from kestrel.counting.definition import id_keys
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
@@ -32,6 +33,11 @@ def restore_fold(
     def wanted(parts: Iterable[Part]) -> Iterator[Part]:
         return takewhile(lambda _: is_wanted(), parts)
 
+    def verdicts(selection: Selection, parts: Sequence[Part]) -> Verdicts:
+        """What was archived while a file was absent may be a duplicate of a record in that file."""
+        judged = all(part.group.definition for part in parts)
+        return None if judged else find_duplicates(store, fold.settings, files, selection, schedule)
+
     recent = Minutes(fold.settings.dedup_start(closed_until), END_OF_TIME)
     # After a restore some may be in the bucket, and they are too much for a cache.
     store.need(
@@ -47,10 +53,11 @@ def restore_fold(
     uncounted = [Selection(Minutes(closed_until, since), 0, sealed)] if since > closed_until else []
     if runs and since < END_OF_TIME and caps_clicks(schedule):
         clicks = Selection(Minutes(since, END_OF_TIME), 0, sealed, only_clicks=True)
-        prime_parts(fold.counter, clicks, wanted(clicks.parts(store, files)), schedule, None)
+        parts = clicks.parts(store, files)
+        prime_parts(fold.counter, clicks, wanted(parts), schedule, verdicts(clicks, parts))
     for selection in *uncounted, Selection(Minutes(closed_until, END_OF_TIME), sealed):
         if parts := selection.parts(store, files):
-            _count(fold, selection, wanted(parts), schedule)
+            _count(fold, selection, wanted(parts), schedule, verdicts(selection, parts))
     # An archived late record is already counted, so its echoes are saved like any other duplicate.
     for (ref, selection), parts in zip(gaps, gap_parts, strict=True):
         fold.ids.expect(ref.file.rows)
@@ -59,9 +66,9 @@ def restore_fold(
     _remember(fold, later, wanted(later_parts), None)
 
 
-def _count(fold: Fold, selection: Selection, parts: Iterable[Part], schedule: Schedule) -> None:
+def _count(fold: Fold, selection: Selection, parts: Iterable[Part], schedule: Schedule, verdicts: Verdicts) -> None:
     """Whole row groups at a time, as a replay does, so that a rule judges each distinct value once."""
-    table = count_parts(fold.counter, selection, parts, schedule)[0].to_table(fold.table(0, 0).schema)
+    table = count_parts(fold.counter, selection, parts, schedule, verdicts)[0].to_table(fold.table(0, 0).schema)
     for start in range(0, len(table), SLICE_ROWS):
         fold.counter.load(table.slice(start, SLICE_ROWS))
 

@@ -1,6 +1,6 @@
 """Works out what to book for new rates or an invoice. It runs in a worker, so no event loop decodes either."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pickle import PickleBuffer
 
 from msgspec import Struct
@@ -26,6 +26,7 @@ from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Book
 from kestrel.timeline.timeline import Timeline
+from kestrel.timeline.unjudged import Unjudged
 from kestrel.times import format_minute, parse_minute
 
 LOGGED_BYTES = 128 * limits.KIB
@@ -61,6 +62,7 @@ class Drafting(Struct, frozen=True):
     books: View
     shared: View
     by: Author | None
+    unjudged: list[Unjudged]
     archives: list[FileRef] | None = None
 
     @classmethod
@@ -69,7 +71,7 @@ class Drafting(Struct, frozen=True):
     ) -> "Drafting":
         blocks = visible_blocks(timeline, timeline.kept, timeline.exact_until)
         books, shared = View.of(timeline, advertiser), View.of(timeline, SHARED)
-        return cls(partition, period, outline(timeline, 0, 0), blocks, books, shared, by)
+        return cls(partition, period, outline(timeline, 0, 0), blocks, books, shared, by, timeline.unjudged(advertiser))
 
 
 def book_rates(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Booking:
@@ -188,7 +190,20 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
     counts |= days.count_billed(store, timeline, job.blocks, books, tariff, unsettled)
     subject = ledger.Subject(job.partition, books.advertiser, period, month, job.by, carried_until)
     late = late_events(store, timeline, job.archives, books.advertiser)
-    return ledger.draft(timeline, subject, tariff, issued, counts, late), False
+    drafts = ledger.draft(timeline, subject, tariff, issued, counts, late)
+    _check_judged(job.unjudged, drafts.values())
+    return drafts, False
+
+
+def _check_judged(unjudged: list[Unjudged], drafts: Iterable[Invoice]) -> None:
+    for charge in (charge for invoice in drafts for charge in charges.charges_of(invoice) if charge.lines):
+        for each in unjudged:
+            if each.start < charge.end and charge.start < each.end:
+                raise Conflict(
+                    f"events from {format_minute(max(each.start, charge.start))} on passed custom rule {each.rule!r} "
+                    f"of epoch {each.epoch} without a verdict; replay them under a sound rule, or bill them as they "
+                    f"are with `kestrel replay accept {each.epoch}`"
+                )
 
 
 def _record(

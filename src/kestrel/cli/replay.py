@@ -7,6 +7,7 @@
   kestrel replay show [N]            one epoch, with its rules and preview (N: the unfinished one, or else the newest)
   kestrel replay watch|resume [N]    follow an epoch through staging, the question and the switch
   kestrel replay activate|pause|cancel [N]
+  kestrel replay accept N            let invoices bill the events that epoch N's custom rules could not judge
   kestrel replay rollback [N]        give each minute the rules that it had after epoch N (default: the last but one)
 
 RULES is a JSON or TOML file with the whole rule set; only {} lifts them all. Without RULES, each minute since --from
@@ -37,7 +38,7 @@ from kestrel.errors import Conflict, Invalid, KestrelError
 from kestrel.times import format_minute
 
 _LISTED = 1000
-ACTIONS = ("list", "show", "watch", "activate", "pause", "resume", "cancel", "rollback")
+ACTIONS = ("list", "show", "watch", "activate", "pause", "resume", "cancel", "accept", "rollback")
 EDITS = {
     "add": "add a file's values to a list",
     "remove": "remove a file's values from a list",
@@ -96,6 +97,8 @@ def run(args: argparse.Namespace) -> int:
         raise Invalid(f"--add, --remove and --replace change the lists in force, so they don't go with {args.action}")
     if args.action is None and not (args.definition or edits):
         raise Invalid(f"give a rules file, --add, --definition, or one of: {', '.join(ACTIONS)}")
+    if args.action == "accept" and args.epoch is None:
+        raise Invalid("accept needs the number of the epoch, which `kestrel status` gives")
     is_file = args.action not in (*ACTIONS, None)
     if is_file and not Path(args.action).exists():
         raise Invalid(f"{args.action} is neither a rules file nor one of: {', '.join(ACTIONS)}")
@@ -119,7 +122,7 @@ def run(args: argparse.Namespace) -> int:
         epoch = _get(client, number, whole=args.action == "show")
         if args.action == "show":
             epoch = _show(client, epoch, args.json)
-        elif args.action not in ("pause", "cancel") and not args.no_wait:
+        elif args.action not in ("pause", "cancel", "accept") and not args.no_wait:
             epoch = _see_through(client, epoch, args)
     if args.json:
         print_json(epoch)

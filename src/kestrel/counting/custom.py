@@ -85,19 +85,28 @@ class BoundRule:
         return invalid
 
     def judge_table(self, table: pa.Table) -> Mask:
+        return self.try_table(table)[0]
+
+    def try_table(self, table: pa.Table) -> tuple[Mask, list[int]]:
+        """The verdicts, and the rows on which the rule raises. None of those has raised only once."""
+        invalid, raised = self._search(table, 0)
+        return self._search(table, 0) if raised and len(table) == 1 else (invalid, raised)
+
+    def _search(self, table: pa.Table, first: int) -> tuple[Mask, list[int]]:
         """An event on which the rule raises passes it, and only that event: replicas cut their batches differently."""
         try:
-            return self._call(table)
+            return self._call(table), []
         except (Exception, SystemExit) as error:
             if is_shortage(error):
                 raise  # This machine's trouble, not the event's. Another replica would not agree on a verdict.
             if len(table) > 1:
                 half = len(table) // 2
-                return np.concatenate([self.judge_table(table.slice(0, half)), self.judge_table(table.slice(half))])
+                one, other = self._search(table.slice(0, half), first), self._search(table.slice(half), first + half)
+                return np.concatenate([one[0], other[0]]), one[1] + other[1]
             self._failures += 1
             if self._failures.bit_count() == 1:
-                log.exception("custom rule %r has raised on %d events, which pass it", self._name, self._failures)
-            return np.zeros(len(table), np.bool_)
+                log.exception("custom rule %r has raised %d times on events, which pass it", self._name, self._failures)
+            return np.zeros(len(table), np.bool_), [first] * len(table)
 
     def _call(self, table: pa.Table) -> Mask:
         result = self._function(table, **self._parameters)

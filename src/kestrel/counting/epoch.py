@@ -53,6 +53,10 @@ class Exemption(Struct, frozen=True, array_like=True):
     last: int
     start: int
     end: int
+    advertiser: str = ""
+    """Of a single record. Releases before 0.4.0 did not note it."""
+    raised: int = 0
+    """If set, this exempts nothing. It reports that many of the advertiser's records on which the rule raises."""
 
     def during(self, start: int, end: int) -> "Exemption":
         return replace(self, start=max(self.start, start), end=min(self.end, end))

@@ -9,6 +9,7 @@ import os
 import resource
 import signal
 import time
+from collections.abc import Sequence
 from functools import lru_cache
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -41,6 +42,8 @@ class Fault(enum.StrEnum):
 class Trial(NamedTuple):
     fault: Fault | None
     seconds: float = 0.0
+    raised: Sequence[int] = ()
+    """The rows on which the rule raised an ordinary error."""
 
 
 class _Call(NamedTuple):
@@ -141,21 +144,22 @@ def _bind(name: str, parameters: bytes) -> BoundRule:
     return BoundRule(name, msgspec.json.decode(parameters))
 
 
-def _call(name: str, parameters: bytes, table: bytes | None) -> Fault | None:
+def _call(name: str, parameters: bytes, table: bytes | None) -> Trial:
+    raised: list[int] = []
     peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
     try:
         rule = _bind(name, parameters)
         if table is not None:
-            rule.judge_table(pa.ipc.open_stream(table).read_all())
+            _, raised = rule.try_table(pa.ipc.open_stream(table).read_all())
     except Exception as error:
         cause = (error.__cause__ or error) if isinstance(error, Invalid) else error
         if isinstance(cause, MemoryError):
-            return Fault.MEMORY if _has_room() else Fault.DENIED
+            return Trial(Fault.MEMORY if _has_room() else Fault.DENIED)
         # A lack of threads or descriptors is not the rule's fault, and must exempt no event.
         if not (isinstance(error, Invalid) or is_shortage(error)):
             raise
     grown = (resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - peak_kib) * limits.KIB
-    return Fault.MEMORY if grown > limits.RULE_MEMORY_BYTES else None
+    return Trial(Fault.MEMORY if grown > limits.RULE_MEMORY_BYTES else None, raised=raised)
 
 
 def _has_room() -> bool:
@@ -178,7 +182,8 @@ def _supervise(process: psutil.Process, pipe: Connection, call: _Call, seconds: 
             return Trial(Fault.MEMORY)
         if _computed(process) - began + slept > seconds:
             return Trial(Fault.HUNG)
-    return Trial(pipe.recv(), _computed(process) - began + slept)
+    trial: Trial = pipe.recv()
+    return trial._replace(seconds=_computed(process) - began + slept)
 
 
 def _computed(process: psutil.Process) -> float:

@@ -6,6 +6,7 @@ Whether a call is too slow depends on the machine, so it is decided once for eac
 
 import logging
 from collections import deque
+from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 import msgspec
@@ -16,7 +17,7 @@ from kestrel import limits
 from kestrel.counting.columns import Columns
 from kestrel.counting.custom import read_fields
 from kestrel.counting.definition import by_epoch
-from kestrel.counting.epoch import Epoch
+from kestrel.counting.epoch import Epoch, Exemption
 from kestrel.counting.sandbox import Fault, Sandbox
 from kestrel.counting.versions import version_of
 from kestrel.errors import Invalid
@@ -40,6 +41,10 @@ class Finding(NamedTuple):
     failed_calls: int
 
 
+class Raising(Finding):
+    """The rule raises on these records. That needs no exemption, since they pass it wherever it is called."""
+
+
 def check_rules(epoch: Epoch) -> None:
     """Raises `Invalid` for a rule that can't even be tried safely on an event without optional fields."""
     for name, parameters in epoch.rules.custom.items():
@@ -52,7 +57,7 @@ def screen(epoch: Epoch, events: Columns, start: int, end: int, patience: int) -
 
     A rule is given up after more than `patience` failed calls.
     """
-    findings = []
+    findings: list[Finding] = []
     for piece, governed in by_epoch(events, epoch.pieces(), (events.minute >= start) & (events.minute < end)):
         for name, parameters in piece.rules.custom.items():
             asked = governed & ~events.exempted(name)
@@ -61,7 +66,17 @@ def screen(epoch: Epoch, events: Columns, start: int, end: int, patience: int) -
                 if (found := search.run(patience)) != [] or search.failed_calls:
                     records = None if found is None else asked.nonzero()[0][found].tolist()
                     findings.append(Finding(name, records, search.failed_calls))
+                if search.raised:
+                    findings.append(Raising(name, asked.nonzero()[0][sorted(search.raised)].tolist(), 0))
     return findings
+
+
+def exemptions_of(events: Columns, finding: Finding, positions: Iterable[int]) -> Iterator[Exemption]:
+    """One for each of its records."""
+    records = events.pick(np.array(finding.records, np.int32))
+    advertisers, raised = records.text("advertiser").to_arrow().to_pylist(), int(isinstance(finding, Raising))
+    for at, minute, advertiser in zip(positions, records.minute.tolist(), advertisers, strict=True):
+        yield Exemption(finding.rule, at, at, minute, minute + 1, advertiser, raised)
 
 
 def _allowance(events: int) -> float:
@@ -75,6 +90,7 @@ class _Search:
         self._seconds_left = 2 * _allowance(len(table))
         """For the calls that pass. The counting that follows repeats them all, and can't be interrupted."""
         self.failed_calls = 0
+        self.raised: list[int] = []
 
     def run(self, patience: int) -> list[int] | None:
         at_fault = np.zeros(len(self._table), np.bool_)
@@ -103,6 +119,7 @@ class _Search:
         trial = _sandbox.attempt(self._name, self._parameters, table, _allowance(len(rows)))
         self.failed_calls += trial.fault is not None
         self._seconds_left -= trial.seconds
+        self.raised += rows[list(trial.raised)].tolist()
         return trial.fault
 
     def _equal_to(self, inputs: dict[str, Any]) -> np.ndarray:

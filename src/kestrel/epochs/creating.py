@@ -22,7 +22,7 @@ from kestrel.epochs.holding import require_lists
 from kestrel.epochs.host import Host
 from kestrel.epochs.ordering import NewEpoch, draft, in_force_among, rules_since
 from kestrel.epochs.orders import Order
-from kestrel.epochs.progress import AskBeginnings, AskListlessSince, AskTime
+from kestrel.epochs.progress import AskBeginnings, AskListlessSince, AskTime, with_open_minutes
 from kestrel.epochs.undo import Beginnings
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.http.messages import Request, Response, json_response
@@ -48,7 +48,7 @@ async def create(node: Host, request: Request) -> Response:
         if fresh:
             await lists.distribute(node, edited.written)
         await require_lists(node, order, earlier, edited.written)
-        order = replace(order, by=by, activated_by=by if order.activated else None)
+        order = replace(await with_open_minutes(node, order), by=by, activated_by=by if order.activated else None)
         if await orders.store(node.view, order, ABSENT, turn):
             left = {"not_removed": edited.not_removed} if edited.not_removed.total else {}
             return json_response({"epoch": order.epoch.number, **left}, 202)

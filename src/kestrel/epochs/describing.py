@@ -84,7 +84,7 @@ async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) 
     waiting = failure or next((part.waiting for part in parts if part.waiting), None)
     if order.cancelled:
         await _drop_rules(view, order)
-    elif order.activated and not order.ended and all(part.finished for part in parts):
+    elif order.activated and not order.ended and all(part.finished and not part.catching_up for part in parts):
         # It is active only once that is stored. Otherwise it would cease to be so whenever a leader is away.
         try:
             order = await _record_finish(view, order, done)
@@ -104,9 +104,7 @@ async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) 
         "undo": order.undo,
         "based_on": order.based_on,
         "edits_history": order.edit is not None,
-        "rules": None if order.rules_dropped or order.epoch.lists else order.epoch.rules,
-        "list_sizes": _list_sizes(order.epoch),
-        "definition": order.epoch.definition,
+        **describe_rules(order, order.epoch),
         "replay_from": _time(order.replay_from),
         "from": _time(start),
         "until": _time(until),
@@ -119,9 +117,22 @@ async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) 
     }
 
 
-def _list_sizes(epoch: Epoch) -> dict[str, int]:
+def describe_rules(order: Order, epoch: Epoch) -> dict[str, Any]:
     rules = rules_of(epoch)
-    return {rule: size for rule in LISTS if (size := len(getattr(rules, rule)))}
+    return {
+        "rules": None if order.rules_dropped or epoch.lists else epoch.rules,
+        "list_sizes": {rule: size for rule in LISTS if (size := len(getattr(rules, rule)))},
+        "definition": epoch.definition,
+    }
+
+
+async def rules_at(view: ClusterView, order: Order, partition: int, minute: int) -> tuple[Epoch, int | None]:
+    """What an order gives to one minute, and the first minute to which it gives something else, if any."""
+    for until, *source in order.past[partition].sources[:-1] if order.past else ():
+        if minute < until:
+            found = {number: (await find_order(view, str(number)))[0] for number in source}
+            return orders.resolve(tuple(source), found.__getitem__), until
+    return order.epoch, None
 
 
 def _state(order: Order, parts: Sequence[Progress], failing: bool) -> str:

@@ -14,15 +14,17 @@ from kestrel import limits, times
 from kestrel.archive.scan import END_OF_LOG
 from kestrel.cluster.issued import author_of, sees_authors
 from kestrel.counting.epoch import Exemption
-from kestrel.epochs import holding, lists, notices, orders, previews, progress
+from kestrel.epochs import accepting, holding, lists, notices, orders, previews, progress
 from kestrel.epochs.creating import create
-from kestrel.epochs.describing import all_orders, describe, describe_each, find_order
+from kestrel.epochs.describing import all_orders, describe, describe_each, describe_rules, find_order, rules_at
 from kestrel.epochs.host import Host
 from kestrel.epochs.ordering import Activation, activate, in_force_among
 from kestrel.epochs.orders import Order
 from kestrel.epochs.progress import AskExemptions, AskFiles
 from kestrel.errors import Conflict
 from kestrel.http.messages import JSON, Download, Request, Response, json_response
+from kestrel.http.tokens import check_name
+from kestrel.names import partition_of
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.loss_api import require_archives
 
@@ -34,7 +36,7 @@ PIECE_BYTES = 128 * limits.KIB
 
 
 def install(node: Host) -> None:
-    for module in progress, lists, holding, notices, previews:
+    for module in progress, lists, holding, accepting, notices, previews:
         module.install(node)
     if node.api is None:
         return
@@ -43,6 +45,7 @@ def install(node: Host) -> None:
     node.api.route("GET", "/v1/epochs/{epoch}", partial(_show, node))
     node.api.route("GET", "/v1/epochs/{epoch}/exemptions", partial(_exemptions, node))
     node.api.route("POST", "/v1/epochs/{epoch}/activate", partial(_activate, node), body_bytes=ACTION_BYTES)
+    node.api.route("POST", "/v1/epochs/{epoch}/accept", partial(_accept, node), body_bytes=ACTION_BYTES)
     for action, change in ("pause", _pause), ("resume", _resume), ("cancel", _cancel):
         path = f"/v1/epochs/{{epoch}}/{action}"
         node.api.route("POST", path, partial(_change, node, change), body_bytes=ACTION_BYTES)
@@ -67,11 +70,17 @@ async def _list(node: Host, spelled_out: dict[int, bytes], request: Request) -> 
 async def _show(node: Host, request: Request) -> Response | Download:
     whole = request.flag("lists", True)
     order, _ = await find_order(node.view, request.params["epoch"])
-    described = await _described(node, request, order)
-    if not (order.epoch.lists and whole):
+    described, epoch = await _described(node, request, order), order.epoch
+    if "at" in request.query or "advertiser" in request.query:
+        partition = partition_of(
+            check_name(request.required("advertiser"), "advertiser"), node.view.settings.partitions
+        )
+        epoch, until = await rules_at(node.view, order, partition, request.minute("at"))
+        described |= describe_rules(order, epoch) | {"rules_until": until and times.format_minute(until)}
+    if not (epoch.lists and whole):
         return json_response(described)
     del described["rules"]
-    rules = await lists.whole_rules(node, order.epoch)
+    rules = await lists.whole_rules(node, epoch)
     return _download([msgspec.json.encode(described)[:-1], b',"rules":', *rules, b"}"])
 
 
@@ -95,6 +104,15 @@ async def _exemptions(node: Host, request: Request) -> Download:
         for each in part
     )
     return _download(_array("exemptions", map(msgspec.json.encode, found)))
+
+
+async def _accept(node: Host, request: Request) -> Response:
+    order, revision = await find_order(node.view, request.params["epoch"])
+    request.require_version(revision, f"epoch {order.epoch.number}")
+    if not order.activated:
+        raise Conflict(f"epoch {order.epoch.number} is not activated, so no invoice waits for it")
+    await accepting.accept_everywhere(node, order.epoch.number)
+    return json_response(await _described(node, request, order))
 
 
 async def _change(node: Host, change: Callable[[Order], Order], request: Request) -> Response:
@@ -121,6 +139,7 @@ async def _activate(node: Host, request: Request) -> Response:
             await holding.require_lists(node, order, everything)
             if order.replay_from is not None:
                 await require_archives(node.leaders, order.replay_from)
+            order = await progress.with_open_minutes(node, order)
             if not await orders.store(node.view, order, revision, turn):
                 continue
         return json_response(await _described(node, request, order))

@@ -10,20 +10,23 @@ import asyncio
 import pyarrow as pa
 
 from kestrel.changes.emptied import list_emptied
-from kestrel.counting.definition import COUNT_NAMES
+from kestrel.counting.definition import COUNT_NAMES, supports_all
 from kestrel.counting.epoch import Epoch
+from kestrel.counting.schedule import replay_end
 from kestrel.epochs import orders, staging
 from kestrel.epochs.holding import hold
 from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
-from kestrel.epochs.restating import restate
+from kestrel.epochs.restating import compare_totals, restate_with_later
+from kestrel.errors import Conflict
 from kestrel.files.slices import in_slices
 from kestrel.partition.partition import RECOUNTING, Partition
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.replay import screen_range
 from kestrel.timeline.epochs import Replay
+from kestrel.timeline.files import FileRef
 from kestrel.timeline.lists import lists_of
-from kestrel.timeline.records import BeginEpoch, Cancel, Enforce, Prepare, Screened, Switch
+from kestrel.timeline.records import BeginEpoch, Cancel, Cutover, Enforce, Prepare, Record, Screened, Staged, Switch
 
 ENFORCING = "putting rules in force"
 _LOOK_EVERY_S = 0.05
@@ -33,9 +36,15 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
     """Orders that arrive during a recount share the next one, unless that recount is getting nowhere."""
     timeline, state, pending = partition.timeline, partition.state, partition.timeline.pending
     if pending is None or partition.trouble.keys() & {RECOUNTING, ENFORCING}:
-        order = orders.in_force_after(node.view, (pending.epoch if pending else timeline.in_force).number)
-        if order is not None:
-            return await partition.propose(Prepare((await _opening(node, partition, order)).epoch, needs_lists=True))
+        due = orders.to_enforce_after(node.view, (pending.epoch if pending else timeline.in_force).number)
+        for order in due:
+            try:
+                epoch = (await _opening(node, partition, order)).epoch
+            except Conflict:
+                if order is due[-1]:
+                    raise
+            else:
+                return await partition.propose(Prepare(epoch, needs_lists=True))
     if pending is None:
         return False
     number = pending.epoch.number
@@ -47,7 +56,7 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
     if not (state.fold and state.recount and state.recount.ready):
         return False
     changed: tuple[str, ...] = ()
-    if (order := orders.known(node.view, number)) and order.notice:
+    if (own := orders.known(node.view, number)) and own.notice:
         tables = state.fold.table(timeline.closed_until), state.recount.counter.table(timeline.closed_until)
         changed = await asyncio.to_thread(_differing, *tables)
     return await partition.propose(Enforce(number, changed, needs_lists=True))
@@ -92,11 +101,13 @@ class ReplayFollower:
     """One leadership's. It remembers how many orders have no replay, since they may be thousands."""
 
     def __init__(self) -> None:
-        self._passed = 1
+        self._passed = self._caught_up = 1
 
     async def follow(self, node: Host, partition: Partition) -> bool:
         if replay := partition.timeline.replay:
             return await _advance(node, partition, replay)
+        if opening := await self._catching_up(node, partition):
+            return await partition.propose(opening)
         for order in orders.after(node.view, max(self._passed, partition.timeline.last_replay)):
             if order.replay_from is not None and not order.abandoned:
                 return await partition.propose(await _opening(node, partition, order))
@@ -105,14 +116,44 @@ class ReplayFollower:
                 await asyncio.sleep(0)
         return False
 
+    async def _catching_up(self, node: Host, partition: Partition) -> BeginEpoch | None:
+        in_force = partition.timeline.in_force.number
+        for order in orders.after(node.view, self._caught_up):
+            if (number := order.epoch.number) > in_force or (number == in_force and not order.activated):
+                break
+            if (start := missed_since(partition, order)) is not None:
+                epoch = order.epoch.in_partition(partition.number)
+                return BeginEpoch(epoch, start, needs_lists=True, catches_up=True)
+            self._caught_up = number
+            if number % orders.AT_ONCE == 0:
+                await asyncio.sleep(0)
+        return None
+
+
+def missed_since(partition: Partition, order: Order) -> int | None:
+    """The first of the windows that were open at the order's activation, if they closed before it was in force.
+
+    None also if they can't be counted under it, since a later epoch may have replaced it for that very reason.
+    """
+    timeline, number = partition.timeline, order.epoch.number
+    if not (order.activated and order.open_from):
+        return None
+    start = max(timeline.floor, order.open_from[partition.number % len(order.open_from)])
+    if start >= timeline.began.get(number, 0) or start >= replay_end(timeline.schedule, number):
+        return None
+    epoch = order.epoch.in_partition(partition.number)
+    return start if timeline.holds(epoch.list_files()) and supports_all([epoch]) else None
+
 
 async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
     timeline, number = partition.timeline, replay.epoch.number
     order = orders.known(node.view, number)
     if order is None:
         return False
-    # Release 0.1.0 began a replay for every epoch.
-    if order.cancelled or order.abandoned or order.replay_from is None:
+    if replay.catches_up:
+        if missed_since(partition, order) is None:
+            return await partition.propose(Cancel(number, abandons=True))
+    elif order.cancelled or order.abandoned or order.replay_from is None:  # In 0.1.0, every epoch began a replay.
         return await partition.propose(Cancel(number, order.abandoned))
     if order.paused or not replay.gaps():
         return False
@@ -128,10 +169,38 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
         # A late event that is still unarchived at the switch is seen by no task, so the leader has to screen it.
         partition.screen.expect(number)
         await archive_all_written(partition)
-    staged = await staging.staged_view(node, partition, replay)
-    restated = await node.workers.run("audit", restate, *staged)
-    changed = tuple(restated.counts) if order.notice else ()
-    listed = await list_emptied(node, partition, replay, "audit")
-    async with staging.caught_up(node, partition, replay):
-        await list_emptied(node, partition, replay, "step", since=listed)
-        return await partition.propose(Switch(number, changed, restated, needs_lists=True))
+    return await _switch(node, partition, replay, bool(order.notice))
+
+
+async def _switch(node: Host, partition: Partition, replay: Replay, has_notice: bool) -> bool:
+    """The long comparison runs beside the slow path. What late events add meanwhile is compared just at the switch."""
+    timeline, number = partition.timeline, replay.epoch.number
+    published: list[Cutover | Staged] = []
+    blocks: list[FileRef] = []
+
+    def note(record: Record) -> None:
+        """Compaction may merge these blocks into older ones."""
+        if isinstance(record, Cutover | Staged):
+            published.append(record)
+            blocks.extend(file for file in record.files if file.kind == "block")
+
+    partition.observers.append(note)
+    try:
+        async with staging.in_use(node, blocks):
+            switched = timeline.switched
+            view = await staging.staged_view(node, partition, replay)
+            compared = replay.counted
+            totals = await node.workers.run("audit", compare_totals, *view)
+            listed = await list_emptied(node, partition, replay, "audit")
+            async with staging.caught_up(node, partition, replay):
+                if timeline.switched != switched:  # A backfill may have changed any of the served counts.
+                    return True
+                await list_emptied(node, partition, replay, "step", since=listed)
+                later = [f for each in published if each.after >= compared for f in each.files if f.kind == "block"]
+                seen = {block.name for block in view[0]}
+                later = [block for block in later if block.name not in seen]
+                restated = await node.workers.run("step", restate_with_later, totals, later, *view[1:])
+                changed = tuple(restated.counts) if has_notice else ()
+                return await partition.propose(Switch(number, changed, restated, needs_lists=True))
+    finally:
+        partition.observers.remove(note)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
@@ -72,6 +73,8 @@ class Order(Struct, frozen=True, gc=False):
     """The epoch in force when it was ordered. Releases before 0.3.0 recorded neither this nor the authors."""
     by: Author | None = None
     activated_by: Author | None = None
+    open_from: tuple[int, ...] = ()
+    """Unless it replays: the first minute that was open at its activation, in each partition or else in all."""
     abandoned: bool = False
     """It was activated, but lost a list, and an operator has cancelled what was left of its replay."""
 
@@ -157,9 +160,14 @@ def after(view: ClusterView, number: int) -> Iterator[Order]:
             yield order
 
 
-def in_force_after(view: ClusterView, number: int) -> Order | None:
-    """The newest activated order, if it is newer than epoch `number`."""
-    return next((each for each in reversed([*after(view, number)]) if each.activated and not each.history_only), None)
+def to_enforce_after(view: ClusterView, number: int) -> list[Order]:
+    """Of the activated orders after epoch `number`, those that must each be put in force.
+
+    That is the newest, and any that has a notice or comes just before one: a notice goes to the advertisers whose
+    counts differ from those under the epoch before.
+    """
+    due = [each for each in after(view, number) if each.activated and not each.history_only]
+    return [each for each, following in pairwise(due) if each.notice or following.notice] + due[-1:]
 
 
 def resolve(source: Source, order_of: Callable[[int], Order]) -> Epoch:

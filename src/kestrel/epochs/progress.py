@@ -2,23 +2,30 @@
 
 from __future__ import annotations
 
+import asyncio
+import contextlib
 from bisect import bisect_right
 from collections.abc import Iterable
 from functools import partial
 from itertools import accumulate, chain
 
 from msgspec import Struct, json
+from msgspec.structs import replace
 
 from kestrel.archive.sharing import ARCHIVE_PERIOD
 from kestrel.counting.epoch import Exemption
-from kestrel.epochs.following import ENFORCING
+from kestrel.epochs import orders
+from kestrel.epochs.following import ENFORCING, missed_since
 from kestrel.epochs.host import Host
+from kestrel.epochs.orders import Order
 from kestrel.epochs.staging import DUTY
 from kestrel.epochs.undo import Beginnings
+from kestrel.errors import Unavailable
 from kestrel.files.slices import in_slices, summaries
 from kestrel.partition.partition import RECOUNTING, Partition
 from kestrel.serving.source import confirmed
 from kestrel.settings import END_OF_TIME, MINUTE_MS
+from kestrel.slowpath.loss_api import ASK_S
 from kestrel.timeline.epochs import Replay
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
@@ -42,6 +49,8 @@ class Progress(Struct, array_like=True, gc=False):
     waiting: str = ""
     failure: str = ""
     answered: bool = True
+    catching_up: bool = False
+    """It is recounting the windows that closed during the activation."""
     start: int | None = None
     """The first minute that it has governed."""
     until: int | None = None
@@ -53,6 +62,10 @@ class AskTime(Struct):
 
 
 class AskListlessSince(Struct):
+    partition: int
+
+
+class AskOpen(Struct):
     partition: int
 
 
@@ -75,6 +88,7 @@ def install(node: Host) -> None:
     node.network.handle(AskExemptions, partial(_exemptions, node))
     node.network.handle(AskProgress, partial(_progress, node))
     node.network.handle(AskListlessSince, partial(_listless_since, node))
+    node.network.handle(AskOpen, partial(_first_open, node))
     node.network.handle(AskFiles, partial(_files, node))
 
 
@@ -87,6 +101,9 @@ async def _progress(node: Host, request: AskProgress) -> list[Progress]:
     earliest = [*accumulate((began[number] for number in reversed(numbers)), min)][::-1]
     for number, replays, activated in request.epochs:
         found.append(progress := _progress_of(partition, number, replays, activated))
+        if progress.finished and not replays and (order := orders.known(node.view, number)) and not order.ended:
+            waits = (replay := partition.timeline.replay) is not None and not replay.catches_up
+            progress.catching_up = not waits and missed_since(partition, order) is not None
         progress.start = began.get(number)
         progress.until = earliest[newer] if (newer := bisect_right(numbers, number)) < len(numbers) else None
     return found
@@ -160,6 +177,25 @@ def _describe_file(file: FileRef) -> dict[str, object]:
 
 async def _time(node: Host, request: AskTime) -> int:
     return (await confirmed(node, request.partition)).timeline.time
+
+
+async def _first_open(node: Host, request: AskOpen) -> int:
+    return (await confirmed(node, request.partition)).timeline.closed_until
+
+
+async def with_open_minutes(node: Host, order: Order) -> Order:
+    """For an order that is being activated. A partition that doesn't answer is taken to be as far as any other."""
+    if not order.activated or order.replay_from is not None:
+        return order
+
+    async def ask(partition: int) -> int:
+        with contextlib.suppress(Unavailable):
+            return await node.leaders.call(partition, AskOpen(partition), int, ASK_S)
+        return 0
+
+    answers = await asyncio.gather(*map(ask, range(node.view.settings.partitions)))
+    minutes = tuple(each or max(answers) for each in answers if any(answers))
+    return replace(order, open_from=minutes[:1] if len(set(minutes)) == 1 else minutes)
 
 
 async def _listless_since(node: Host, request: AskListlessSince) -> int:

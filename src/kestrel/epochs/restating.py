@@ -3,6 +3,9 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from itertools import chain, islice, zip_longest
+from typing import Any
+
+from msgspec.structs import replace
 
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.schedule import replay_end
@@ -15,11 +18,40 @@ from kestrel.timeline.records import Restatement
 CAMPAIGNS = 10_000
 """Kept for one replay in one partition, since they are part of every checkpoint."""
 
+_NOTHING = (0, 0, 0, 0)
 _Row = tuple[str, str, tuple[int, ...]]
 """An advertiser, a campaign, and its valid impressions and clicks before and then after."""
 
 
-def restate(
+def only_changed(restatement: Restatement) -> Restatement:
+    return replace(restatement, counts={name: restatement.counts[name] for name in restatement.campaigns})
+
+
+def restate_with_later(
+    store: FileStore, first: Restatement, blocks: Sequence[FileRef], schedule: Schedule, number: int, *scope: Any
+) -> Restatement:
+    """Adds to a result of `compare_totals` the few blocks, served and staged, that were written after it."""
+    counts, campaigns, abridged = dict(first.counts), dict(first.campaigns), set(first.abridged)
+    room = CAMPAIGNS - sum(map(len, campaigns.values()))
+    for (name, campaign), before, after in compare(store, blocks, schedule, number, *scope):
+        row = (*before[:2], *after[:2])
+        counts[name] = _sum(counts.get(name, _NOTHING), row)
+        if campaign in campaigns.get(name, ()):
+            campaigns[name][campaign] = _sum(campaigns[name][campaign], row)
+        elif before != after:
+            listed = campaigns.setdefault(name, {})
+            if name not in first.counts and room > 0:
+                listed[campaign], room = row, room - 1
+            else:  # Its earlier counts were not kept.
+                abridged.add(name)
+    return only_changed(replace(first, counts=counts, campaigns=campaigns, abridged=tuple(sorted(abridged))))
+
+
+def _sum(one: tuple[int, ...], other: tuple[int, ...]) -> tuple[int, ...]:
+    return tuple(map(sum, zip(one, other, strict=True)))
+
+
+def compare_totals(
     store: FileStore,
     blocks: Sequence[FileRef],
     schedule: Schedule,
@@ -28,12 +60,15 @@ def restate(
     end: int,
     frozen: Sequence[Range] = (),
 ) -> Restatement:
-    """If there isn't room for every changed campaign, advertisers take turns to list their most changed one."""
-    totals: dict[str, tuple[int, ...]] = defaultdict(lambda: (0, 0, 0, 0))
+    """With the totals of unchanged advertisers too.
+
+    If there isn't room for every changed campaign, advertisers take turns to list their most changed one.
+    """
+    totals: dict[str, tuple[int, ...]] = {}
     changed: dict[str, list[_Row]] = defaultdict(list)
     for (advertiser, campaign), before, after in compare(store, blocks, schedule, number, start, end, frozen):
         counts = (*before[:2], *after[:2])
-        totals[advertiser] = tuple(map(sum, zip(totals[advertiser], counts, strict=True)))
+        totals[advertiser] = _sum(totals.get(advertiser, _NOTHING), counts)
         if before != after:
             changed[advertiser].append((advertiser, campaign, counts))
     campaigns: dict[str, dict[str, tuple[int, ...]]] = {advertiser: {} for advertiser in sorted(changed)}
@@ -42,7 +77,7 @@ def restate(
         campaigns[advertiser][campaign] = counts
     abridged = tuple(name for name, listed in campaigns.items() if len(listed) < len(changed[name]))
     end = min(end, replay_end(schedule, number))
-    return Restatement(start, end, {name: totals[name] for name in campaigns}, campaigns, abridged)
+    return Restatement(start, end, totals, campaigns, abridged)
 
 
 def _most_changed(row: _Row) -> tuple[int, str]:

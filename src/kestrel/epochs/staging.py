@@ -44,6 +44,7 @@ PUBLISH_EVERY_S = 0.2
 DRAFT_S = 30.0
 """For this long, a replay that is not yet activated leaves its blocks with one copy. A failure costs no more work."""
 AVOID_S = 20.0
+TOUCH_EVERY_S = 20.0
 CATCH_UP_ROUNDS = 5
 QUICK_ROUND_S = 2.0
 HELD_POSITIONS = 8_000_000
@@ -111,37 +112,74 @@ async def first_round(node: Host, partition: Partition, replay: Replay) -> None:
 async def staged_view(
     node: Host, partition: Partition, replay: Replay
 ) -> tuple[list[FileRef], Schedule, int, int, int, list[Range]]:
-    """The arguments of a `preview`, from a moment when the staged blocks and the served ones hold the same records."""
-    timeline = partition.timeline
-    async with caught_up(node, partition, replay):
-        start, end = replay.start, timeline.exact_until
-        blocks = timeline.select("block", start, end)
-        return blocks, list(timeline.schedule), replay.epoch.number, start, end, timeline.frozen()
+    """The arguments of a `preview`: the served blocks of some moment, and staged ones that hold the same records.
+
+    That is those up to `replay.counted`. The slow path goes on meanwhile, since a staged rule may be very slow.
+    """
+    timeline, number = partition.timeline, replay.epoch.number
+    async with partition.replaying:
+        await _come_near(node, partition, replay)
+        while timeline.deferred:
+            await await_deferred(partition)
+        end, through, schedule = timeline.exact_until, timeline.archived, list(timeline.schedule)
+        served = [block for block in timeline.select("block", replay.start, end) if block.epoch != number]
+        async with in_use(node, served):
+            while replay.gaps() and replay.counted < through:
+                await _run_round(node, partition, replay, through)
+        staged = [block for block in timeline.select("block", replay.start, end) if block.epoch == number]
+        return served + staged, schedule, number, replay.start, end, timeline.frozen()
+
+
+@contextlib.asynccontextmanager
+async def in_use(node: Host, files: list[FileRef]) -> AsyncIterator[None]:
+    """Keeps this node's copies from being collected, though compaction may replace them. The list may grow."""
+
+    async def touch() -> None:
+        while True:
+            await asyncio.sleep(TOUCH_EVERY_S)
+            await asyncio.to_thread(lambda: [*map(node.files.store.touch, [file.name for file in files])])
+
+    touching = asyncio.create_task(touch())
+    try:
+        yield
+    finally:
+        touching.cancel()
 
 
 @contextlib.asynccontextmanager
 async def caught_up(node: Host, partition: Partition, replay: Replay) -> AsyncIterator[None]:
-    """Stage what was archived since the last round, and hold the slow path so that nothing more is."""
+    """For the switch: stage what was archived since the last round, and hold the slow path so that nothing more is."""
     async with partition.replaying:
-        for rounds in itertools.count(1):
-            began = node.now().monotonic
-            await _Round(node, partition, replay).run()
-            order = orders.known(node.view, replay.epoch.number)
-            if partition.timeline.replay is not replay or order is None or order.paused or order.cancelled:
-                raise Conflict(f"epoch {replay.epoch.number} was paused or ended while it was catching up")
-            if replay.done or (rounds < CATCH_UP_ROUNDS and node.now().monotonic - began >= QUICK_ROUND_S):
-                continue
-            if order.activated and replay.governs and on_one_machine(partition.timeline, node.view.machine_of):
+        await _come_near(node, partition, replay)
+        while True:
+            if on_one_machine(partition.timeline, node.view.machine_of):
                 await asyncio.sleep(PUBLISH_EVERY_S)
-                continue
-            await await_deferred(partition)
-            async with partition.stepping:
-                near = not replay.gaps() or partition.timeline.archived - replay.counted <= HELD_POSITIONS
-                if near and not partition.timeline.deferred:
-                    # Closing waits for this round, so it runs here, at closing's priority, and can't be paused.
-                    await _Round(node, partition, replay).run(holding_steps=True)
-                    yield
-                    return
+            elif not replay.done:
+                await await_deferred(partition)
+                async with partition.stepping:
+                    near = not replay.gaps() or partition.timeline.archived - replay.counted <= HELD_POSITIONS
+                    if near and not partition.timeline.deferred:
+                        # Closing waits for this round, so it runs here, at closing's priority, and can't be paused.
+                        await _Round(node, partition, replay).run(holding_steps=True)
+                        yield
+                        return
+            await _run_round(node, partition, replay)
+
+
+async def _come_near(node: Host, partition: Partition, replay: Replay) -> None:
+    """Ends between two rounds."""
+    for rounds in itertools.count(1):
+        began = node.now().monotonic
+        await _run_round(node, partition, replay)
+        if not replay.done and (rounds >= CATCH_UP_ROUNDS or node.now().monotonic - began < QUICK_ROUND_S):
+            return
+
+
+async def _run_round(node: Host, partition: Partition, replay: Replay, through: int | None = None) -> None:
+    await _Round(node, partition, replay, through).run()
+    order = orders.known(node.view, replay.epoch.number)
+    if partition.timeline.replay is not replay or order is None or order.paused or order.cancelled or order.abandoned:
+        raise Conflict(f"epoch {replay.epoch.number} was paused or ended while it was catching up")
 
 
 def describe_hold(timeline: Timeline) -> list[str]:
@@ -170,12 +208,12 @@ def _places(files: Iterable[FileRef]) -> tuple[set[str], int]:
 
 
 class _Round:
-    def __init__(self, node: Host, partition: Partition, replay: Replay) -> None:
+    def __init__(self, node: Host, partition: Partition, replay: Replay, through: int | None = None) -> None:
         self.node = node
         self.partition = partition
         self.replay = replay
         self.after = replay.counted
-        self.through = replay.through if replay.done else partition.timeline.archived
+        self.through = replay.through if replay.done else through or partition.timeline.archived
         self._order = orders.known(node.view, replay.epoch.number)
         self._avoid_until: dict[str, float] = {}
         self._timeout = TASK_TIMEOUT_S

@@ -139,7 +139,13 @@ OPERATIONS = {
     "POST /v1/epochs": Operation("Change the rules", ref("Ordered"), 202, ref("NewEpoch")),
     "GET /v1/epochs": Operation("List epochs", record(epochs=array(ref("Epoch")))),
     "GET /v1/epochs/{epoch}": Operation(
-        "Show an epoch's progress", ref("Epoch"), optional={"lists": said(FLAG, "False leaves long lists out.")}
+        "Show an epoch's progress",
+        ref("Epoch"),
+        optional={
+            "lists": said(FLAG, "False leaves long lists out."),
+            "at": said(TIME, "Gives the rules and definition of this minute, not those of new windows."),
+            "advertiser": said(NAME, "Whose minute it is. Required with `at`."),
+        },
     ),
     "GET /v1/epochs/{epoch}/preview": Operation("Show what a staged epoch would change", ref("Preview")),
     "GET /v1/epochs/{epoch}/exemptions": Operation(
@@ -151,6 +157,7 @@ OPERATIONS = {
     "POST /v1/epochs/{epoch}/pause": Operation("Pause a replay", ref("Epoch")),
     "POST /v1/epochs/{epoch}/resume": Operation("Resume a replay", ref("Epoch")),
     "POST /v1/epochs/{epoch}/cancel": Operation("Cancel an epoch before its activation", ref("Epoch")),
+    "POST /v1/epochs/{epoch}/accept": Operation("Bill the events that its rules could not judge", ref("Epoch")),
     "GET /v1/epoch-notes": Operation(
         "Read why counts changed", ref("Notes"), optional={"advertiser": TEXT, "campaign": NAME}
     ),

@@ -146,6 +146,7 @@ SCHEMAS: dict[str, Schema] = {
     "Epoch": record(
         optional={
             "based_on": said(nullable(COUNT), "The epoch that was in force when it was ordered."),
+            "rules_until": said(nullable(TIME), "With `at`: the first later minute that it gives other rules."),
             "edits_history": said(FLAG, "Each replayed minute keeps its own rules, but for the order's change."),
             **dict.fromkeys(("by", "activated_by"), said(nullable(AUTHOR), "For admins only.")),
         },

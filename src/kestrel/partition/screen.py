@@ -1,6 +1,7 @@
 """A leader tries custom rules on events in a worker before it writes them, so that no rule can stop a fold."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -12,11 +13,12 @@ from kestrel.archive.scan import END_OF_LOG
 from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch, Exemption, Rules, Schedule
 from kestrel.counting.schedule import epoch_ranges
-from kestrel.counting.screening import Finding, check_rules, screen
+from kestrel.counting.screening import Finding, Raising, check_rules, exemptions_of, screen
 from kestrel.partition.submit import Part
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.store import FileStore
 from kestrel.timeline.timeline import Timeline
+from kestrel.times import format_minute
 
 FAILED_CALLS = 40
 """A rule that fails more calls than this in a minute is suspended: each one holds up the partition's events."""
@@ -91,9 +93,11 @@ class Screen:
     ) -> list[Exemptions]:
         """For each part, what the log must say before it."""
         decided: list[Exemptions] = [[] for _ in parts]
-        for number, (rule, records, failed_calls) in findings:
+        for number, finding in findings:
+            rule, records, failed_calls = finding
             self._failed_at.extend([now] * failed_calls)
-            if records is None or len(timeline.exempt.get(number, ())) + len(records) > limits.RULE_EXEMPTIONS:
+            room = math.inf if isinstance(finding, Raising) else limits.RULE_EXEMPTIONS
+            if records is None or len(timeline.exempt.get(number, ())) + len(records) > room:
                 self._failed_at.clear()
                 for exemptions in decided:
                     exemptions.append((number, Exemption(rule, 0, END_OF_LOG, 0, END_OF_TIME)))
@@ -101,9 +105,8 @@ class Screen:
             first = 0
             for part, exemptions in zip(parts, decided, strict=True):
                 if own := [record - first for record in records if first <= record < first + part.count]:
-                    minutes = Columns.from_rows(part.rows).minute[own].tolist()
-                    pairs = zip(own, minutes, strict=True)
-                    exemptions += [(number, Exemption(rule, at, at, minute, minute + 1)) for at, minute in pairs]
+                    found = exemptions_of(Columns.from_rows(part.rows), finding._replace(records=own), own)
+                    exemptions += [(number, each) for each in found]
                 first += part.count
         return decided
 
@@ -143,4 +146,19 @@ def describe_exemptions(timeline: Timeline) -> list[str]:
                 f"custom rule {rule!r} of epoch {number} hung, crashed or ran out of memory {what}; "
                 "replace or lift it with a new epoch"
             )
-    return found
+    return found + _describe_unjudged(timeline)
+
+
+def _describe_unjudged(timeline: Timeline) -> list[str]:
+    """Until a replay has judged them, or an operator has accepted them."""
+    if not (unjudged := timeline.unjudged()):
+        return []
+    numbers = sorted({each.epoch for each in unjudged})
+    rules = ", ".join(map(repr, sorted({each.rule for each in unjudged})))
+    raised = sum(each.events for number in numbers for each in timeline.raised.get(number, {}).values())
+    epochs = f"epoch {numbers[0]}" + (f" and {len(numbers) - 1:,} later ones" if numbers[1:] else "")
+    return [
+        f"events since {format_minute(min(each.start for each in unjudged))} passed custom rule {rules} of {epochs} "
+        f"without a verdict{f'; it raised on {raised:,}' if raised else ''}. Their invoices wait for a replay under a "
+        f"sound rule, or for `kestrel replay accept {numbers[0]}`"
+    ]

@@ -95,6 +95,7 @@ def outline(timeline: Timeline, start: int, end: int) -> Timeline:
         began={},
         changed={},
         restated={},
+        raised={},
         replay=None,
         files={},
         unheld={},

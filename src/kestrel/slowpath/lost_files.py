@@ -8,12 +8,13 @@ from msgspec.structs import replace
 
 from kestrel.archive import index
 from kestrel.errors import Conflict, NotFound, Unavailable
-from kestrel.files.drafts import is_draft
+from kestrel.files.drafts import is_draft, staged_blocks
 from kestrel.files.transfer import Withheld
+from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.backfill import backfillable, can_rebuild, count_the_rest, minutes_to_backfill, reindex
 from kestrel.slowpath.replay import count_range, plan_tasks
 from kestrel.storage.store import Unfetchable
-from kestrel.timeline.absences import Absence
+from kestrel.timeline.absences import Absence, joined, outside
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import AcceptLoss, Backfill, Found, Missing, Record, Rewrite
 from kestrel.timeline.timeline import Timeline
@@ -92,7 +93,7 @@ async def accept_loss(fetch: Fetch, partition: Led, name: str) -> Absence:
     if (end := Absence.of(file, timeline.settings).end) > timeline.exact_until:
         raise Conflict(f"{name} can be given up once the windows before {format_minute(end)} have closed")
     if file.kind == "block" and timeline.replay and timeline.replay.epoch.number == file.epoch:
-        raise Conflict(f"{name} is rebuilt once epoch {file.epoch} is active, and dropped if that is cancelled")
+        raise Conflict(f"{name} is being counted again for epoch {file.epoch}, and is dropped if that is cancelled")
     await partition.propose(Missing((name,)))
     removed = (name, index.index_name(name)) if file.kind == "archive" else (name,)
     if not await partition.propose(AcceptLoss(removed, ())):
@@ -119,7 +120,7 @@ class Backfiller:
         new = [f.name for f in files if f.name not in timeline.absent and f.name not in drafts and f.kind != "incoming"]
         if new and (lacking := await unfetchable(self._fetch, timeline, new)):
             return await self._partition.propose(missing(timeline, lacking))
-        if await self._track_copies():
+        if await self._track_copies() or await self._stage_again():
             return True
         # A bucket that is down must not keep the others waiting.
         for group in sorted(backfillable(timeline), key=lambda group: any(each.file.bucket for each in group)):
@@ -133,7 +134,7 @@ class Backfiller:
         watched = {name: each.found for name, each in timeline.absent.items() if _needs_operator(timeline, each)}
         lacking = set(await unfetchable(self._fetch, timeline, watched)) if watched else set()
         if back := tuple(name for name, found in watched.items() if not found and name not in lacking):
-            return await self._partition.propose(Found(back))
+            return await self._partition.propose(Found(back, refolds=True))
         gone = tuple(name for name, found in watched.items() if found and name in lacking)
         return bool(gone) and await self._partition.propose(missing(timeline, gone))
 
@@ -147,6 +148,35 @@ class Backfiller:
             job = self._partition.number, timeline.settings, archives, timeline.replay.epoch
             blocks, _, _ = await self._run(count_range, *job, draft.first - 1, draft.last, start, draft.end)
         return await self._partition.propose(Rewrite((draft.name,), await self._spread(blocks)))
+
+    async def _stage_again(self) -> bool:
+        """Counts what the unfinished replay has covered, and its blocks that are left don't hold."""
+        partition, timeline = self._partition, self._partition.timeline
+        absent = (
+            [block.name for block in staged_blocks(timeline) if block.name in timeline.absent]
+            if timeline.absent
+            else []
+        )
+        if not (lost := await unfetchable(self._fetch, timeline, absent) if absent else ()):
+            return False
+        if not (replay := timeline.replay) or not timeline.files.keys() >= set(lost):
+            return False
+        end, schedule = replay.governs or END_OF_TIME, [(0, replay.epoch)]
+        ranges = joined(
+            (max(timeline.files[name].start, replay.start), min(timeline.files[name].end, end)) for name in lost
+        )
+        covered = [(minutes, replay.counted) for each in ranges for minutes in outside(replay.done, *each)]
+        covered += [
+            (minutes, replay.through) for each in ranges for minutes in outside(replay.gaps(), *each) if replay.done
+        ]
+        files = [file for name, file in timeline.files.items() if name not in lost]
+        added: list[FileRef] = []
+        for minutes, through in covered:
+            for start, stop in plan_tasks(files, [minutes], 0, through):
+                near = [file for file in files if file.overlaps(*timeline.settings.dedup_reach(start, stop))]
+                scope = partition.number, timeline.settings, near, schedule, through, start, stop
+                added += await self._run(count_the_rest, *scope)
+        return await partition.propose(Rewrite(lost, await self._spread(added)))
 
     async def _backfill(self, group: list[Absence]) -> bool:
         partition, timeline, names = self._partition, self._partition.timeline, [each.file.name for each in group]
@@ -175,12 +205,14 @@ class Backfiller:
 
 def _needs_operator(timeline: Timeline, absence: Absence) -> bool:
     """Whether only a copy that someone puts back, or giving the file up, can end the absence."""
-    return not (absence.accepted or absence.file.bucket or can_rebuild(timeline, absence.file))
+    file, replay = absence.file, timeline.replay
+    is_staged = replay is not None and file.kind == "block" and file.epoch == replay.epoch.number
+    return not (absence.accepted or file.bucket or is_staged or can_rebuild(timeline, file))
 
 
 def advise(timeline: Timeline, absence: Absence) -> str:
     if absence.found:
-        return "it is recounted once those windows have closed, and no other file of theirs is lacking"
+        return "it is recounted once no other file of those minutes is lacking"
     if absence.file.kind == "list" and absence.end:
         return _LOST_LIST
     if _needs_operator(timeline, absence):
@@ -200,12 +232,7 @@ def describe_absences(timeline: Timeline) -> list[str]:
         if not each.settled:
             effects = ["late events there wait"] if each.held and not each.accepted else []
             if each.uncounted_from < each.end:
-                waits = (
-                    ""
-                    if each.file.kind == "list"
-                    else ", and even with a copy back get none until they have all closed"
-                )
-                effects.append(f"its windows from {format_minute(each.uncounted_from)} on have no counts{waits}")
+                effects.append(f"its windows from {format_minute(each.uncounted_from)} on have no counts")
             alarms.append("; ".join([str(each), *effects, advise(timeline, each)]))
     more = len(alarms) - DESCRIBED
     return alarms[:DESCRIBED] + ([f"{more:,} more files can't be read"] if more > 0 else [])

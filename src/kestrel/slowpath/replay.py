@@ -24,13 +24,14 @@ from kestrel.counting.definition import COUNT_NAMES, Counter, Counts
 from kestrel.counting.epoch import Epoch, Exemption, Schedule
 from kestrel.counting.explaining import Catcher
 from kestrel.counting.schedule import replay_end
-from kestrel.counting.screening import screen
+from kestrel.counting.screening import Raising, exemptions_of, screen
 from kestrel.files.slices import summaries
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range, keeping
 from kestrel.timeline.files import FileRef, visible
 from kestrel.timeline.timeline import Timeline
+from kestrel.timeline.unjudged import coarsened
 
 TASK_RECORDS = 32_000_000
 """Larger tasks take more memory and save no time."""
@@ -134,17 +135,28 @@ def screen_range(
     selection, patience = Selection(Minutes(start, end), after, through), FAILED_CALLS
     single: list[Exemption] = []
     given_up: list[Exemption] = []
+    raised: dict[tuple[str, str], dict[int, int]] = defaultdict(lambda: defaultdict(int))
     for part in selection.parts(store, files):
         events = selection.open(part).events().exempting((*epoch.exempt, *given_up))
-        for rule, records, failed_calls in screen(epoch, events, start, end, patience):
+        for finding in screen(epoch, events, start, end, patience):
+            rule, records, failed_calls = finding
             patience = max(0, patience - failed_calls)
-            if records is None or len(epoch.exempt) + len(single) + len(records) > limits.RULE_EXEMPTIONS:
+            if isinstance(finding, Raising):
+                for each in exemptions_of(events, finding, events.position()[records].tolist()):
+                    raised[rule, each.advertiser][each.start] += 1
+            elif records is None or len(epoch.exempt) + len(single) + len(records) > limits.RULE_EXEMPTIONS:
                 single = [each for each in single if each.rule != rule]
                 given_up.append(Exemption(rule, after + 1, through, start, end))
             elif records:
-                places = zip(events.position()[records].tolist(), events.minute[records].tolist(), strict=True)
-                single += [Exemption(rule, at, at, minute, minute + 1) for at, minute in places]
-    return (*single, *given_up)
+                single += exemptions_of(events, finding, events.position()[records].tolist())
+    return (*single, *given_up, *(each for key, by_minute in raised.items() for each in _reports(*key, by_minute)))
+
+
+def _reports(rule: str, advertiser: str, raised: dict[int, int]) -> Iterator[Exemption]:
+    """Their range of positions is empty, so they exempt nothing."""
+    for start, end in coarsened((minute, minute + 1) for minute in raised):
+        events = sum(count for minute, count in raised.items() if start <= minute < end)
+        yield Exemption(rule, 1, 0, start, end, advertiser, events)
 
 
 def count_range(

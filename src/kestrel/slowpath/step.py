@@ -82,10 +82,8 @@ class Step(Struct, frozen=True):
     """The timeline's. The step takes these records up again, as if they were its own."""
     defers: bool = False
     """It leaves old late records to the next step, and so needs nothing from the bucket."""
-
-    @property
-    def rules(self) -> tuple[int, set[str]]:
-        return self.schedule[-1][1].number, self.schedule[-1][1].list_files()
+    refolded: int = 0
+    """The timeline's."""
 
     @property
     def may_defer(self) -> bool:
@@ -104,7 +102,7 @@ class Step(Struct, frozen=True):
             if file.name not in without and (file.end > since or older.overlaps(file.start, file.end))
         ]
         step = replace(self, absent=list(timeline.absent.values()), runs=list(timeline.runs), deferred=deferred)
-        return replace(step, files=files, files_since=since, older_minutes=older_minutes)
+        return replace(step, files=files, files_since=since, older_minutes=older_minutes, refolded=timeline.refolded)
 
 
 def _files_of(deferred: Absence | None) -> tuple[str, ...]:
@@ -139,8 +137,9 @@ class _Rolling:
     closed_until: int
     after: int
     through: int
-    rules: tuple[int, set[str]]
-    """The epoch in force when it last counted, and the lists that it had of those."""
+    epoch: int
+    """The one in force when it last counted."""
+    refolded: int
     outdated_until: int = 0
     """Its counts of earlier minutes may be under an epoch that has been replaced since."""
     duplicate: bytearray = field(default_factory=bytearray)
@@ -161,8 +160,8 @@ def run_step(store: FileStore, step: Step) -> Cutover:
     # Taken out while it changes, so that a fold which fails halfway is never used again.
     state = _resume(store, step, _rolling.pop((store.root, step.partition), None))
     state.fold.ids.settings = step.settings
-    if state.rules != step.rules:
-        state.rules, state.outdated_until = step.rules, step.settings.first_unreached(step.through_time)
+    if state.epoch != (in_force := step.schedule[-1][1].number):
+        state.epoch, state.outdated_until = in_force, step.settings.first_unreached(step.through_time)
     waiting, state.waiting, key = state.waiting, {}, (step.through, bool(earlier))
     try:
         records, through, through_time = folded = waiting.get(key) or _fold_log(step, state, earlier)
@@ -285,15 +284,17 @@ def _older_minutes(step: Step, records: Records) -> tuple[int, ...]:
 
 
 def _resume(store: FileStore, step: Step, state: _Rolling | None) -> _Rolling:
+    state = state if state and state.refolded == step.refolded else None
     if state and state.through == step.after and state.closed_until <= step.closed_until:
         state.fold.forget(step.closed_until)
         adopt_runs(store, state.fold, step.runs)
-        return _Rolling(state.fold, step.closed_until, step.after, step.after, state.rules, state.outdated_until)
+        reach = step.closed_until, step.after, step.after
+        return _Rolling(state.fold, *reach, state.epoch, state.refolded, state.outdated_until)
     if state and (state.after, state.closed_until) == (step.after, step.closed_until) and state.through <= step.through:
         return state
     fold = Fold(step.settings)
     restore_fold(store, fold, step.files, step.closed_until, step.schedule, step.runs)
-    return _Rolling(fold, step.closed_until, step.after, step.after, step.rules)
+    return _Rolling(fold, step.closed_until, step.after, step.after, step.schedule[-1][1].number, step.refolded)
 
 
 def _fold_log(step: Step, state: _Rolling, deferred: Sequence[Part]) -> _Folded:

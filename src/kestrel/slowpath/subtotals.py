@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 import numpy as np
 
 from kestrel.archive.minutes import Minutes
-from kestrel.archive.repeats import find_duplicates
+from kestrel.archive.repeats import find_duplicates, is_unjudged
 from kestrel.archive.scan import Selection
 from kestrel.archive.series import Integers
 from kestrel.archive.tally import count_batches, read_originals
@@ -34,9 +34,10 @@ def subtotal_archive(
 ) -> Subtotal:
     """Of the archived records in the minutes [start, end), up to a position. The files must reach around them."""
     selection = Selection(Minutes(start, end), through=through)
-    own = own_ranges(schedule, start, end)
-    verdicts = find_duplicates(store, settings, files, selection, schedule) if own else None
-    return _subtotal((read_originals(selection, part, verdicts) for part in selection.parts(store, files)), schedule)
+    parts = selection.parts(store, files)
+    again = own_ranges(schedule, start, end) or is_unjudged(parts, schedule)
+    verdicts = find_duplicates(store, settings, files, selection, schedule) if again else None
+    return _subtotal((read_originals(selection, part, verdicts) for part in parts), schedule)
 
 
 def archived_keys(store: FileStore, files: Sequence[FileRef], identity: Identity, minute: int, through: int) -> Keys:

@@ -34,7 +34,9 @@ class Absence(Struct, frozen=True):
     accepted: bool = False
     """An operator has given the file up."""
     found: bool = False
-    """A copy is back. Its backfill waits for its windows to close, and for other absent files of the same minutes."""
+    """A copy is back. Its backfill waits for other absent files of the same minutes."""
+    refolded: bool = False
+    """Folds have been built again with that copy, so the absence now ends where the exact minutes did then."""
 
     @classmethod
     def of(cls, file: FileRef, settings: Settings) -> "Absence":
@@ -60,6 +62,13 @@ class Absence(Struct, frozen=True):
     def holding(self, entries: Iterable[int], advertisers: Iterable[str]) -> "Absence":
         held, names = sorted({*self.held, *entries}), sorted({*self.advertisers, *advertisers})
         return replace(self, held=tuple(held), advertisers=tuple(names))
+
+    def ended_at(self, end: int) -> "Absence":
+        """For when the minutes from `end` on no longer lack the file."""
+        if end <= self.start:
+            return Absence(self.file, 0, 0, accepted=self.accepted, found=self.found, refolded=self.refolded)
+        end, first = min(end, self.end), self.uncounted_from
+        return replace(self, end=end, uncounted_from=first if first < end else END_OF_TIME)
 
     def overlaps(self, start: int, end: int) -> bool:
         return self.start < end and start < self.end

@@ -44,6 +44,7 @@ class Replay(Struct):
     events: int = 0
     caught: Caught = {}
     """Among those events, until the epoch was activated."""
+    catches_up: bool = False
 
     def cover(self, start: int, end: int) -> None:
         start = next((low for low, high in self.done if high == start), start)

@@ -33,15 +33,6 @@ def absence_of(file: FileRef, schedule: Schedule, floor: int) -> Absence:
     return Absence(file, min(minutes, default=0), max(minutes, default=0))
 
 
-def ended_at(absence: Absence, end: int) -> Absence:
-    """Of a list that the minutes from `end` on no longer lack."""
-    if end <= absence.start:
-        return Absence(absence.file, 0, 0, accepted=absence.accepted, found=absence.found)
-    end = min(end, absence.end)
-    first = absence.uncounted_from
-    return replace(absence, end=end, uncounted_from=first if first < end else END_OF_TIME)
-
-
 def without(schedule: Schedule, names: Collection[str]) -> Schedule:
     """As if these lists were empty."""
 

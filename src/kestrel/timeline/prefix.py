@@ -18,6 +18,7 @@ from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.lists import file_of, lists_of, without
 from kestrel.timeline.spans import Span
 from kestrel.timeline.table import FileTable
+from kestrel.timeline.unjudged import Accepted, Raised, Unjudged, find
 
 FORMAT = 4
 """Each format only adds fields and kinds of file, so the earlier ones read as they are."""
@@ -106,6 +107,9 @@ class Prefix(Struct):
     """By epoch, the last replays that changed any count."""
     exempt: dict[int, tuple[Exemption, ...]] = {}
     """By epoch. They outlast its place in the schedule, since invoices are verified under it."""
+    raised: dict[int, dict[str, Raised]] = {}
+    """By epoch and advertiser, the events on which a custom rule raised, unless they have been accepted."""
+    accepted: dict[int, Accepted] = {}
     announced: tuple[tuple[int, Exemption], ...] = ()
     """What an `Exempt` record, if that is the last entry, says about the next one."""
 
@@ -146,6 +150,10 @@ class Prefix(Struct):
         exempt = self.exempt.get(epoch.number, ())
         return epoch if epoch.exempt is exempt else replace(epoch, exempt=exempt)
 
+    def unjudged(self, advertiser: str | None = None) -> list[Unjudged]:
+        """Where events have passed a custom rule without its verdict, and no replay or operator has settled that."""
+        return list(find(self.schedule, self.kept, self.exempt, self.accepted, self.raised, advertiser))
+
     def span_of(self, minute: int) -> Span:
         return self.spans[bisect_right(self.spans, minute, key=lambda span: span.start) - 1]
 
@@ -166,7 +174,7 @@ class Prefix(Struct):
 
     def unfoldable(self) -> set[str]:
         """The files that folds are built without."""
-        return {name for name, each in self.absent.items() if each.uncounted_from < each.end}
+        return {name for name, each in self.absent.items() if each.uncounted_from < each.end and not each.refolded}
 
     def holds(self, names: Iterable[str]) -> bool:
         """Whether these are among the files, and none is known to be unreadable."""
@@ -199,10 +207,7 @@ class Prefix(Struct):
     def check_counted(self, start: int, end: int) -> None:
         for each in self.absent.values():
             if each.hides(start, end):
-                raise Unavailable(
-                    f"some of these windows have no counts: {each}. Once it is back, they must still close; "
-                    "see `kestrel status`"
-                )
+                raise Unavailable(f"some of these windows have no counts: {each}; see `kestrel status`")
 
     def check_whole(self, start: int, end: int) -> None:
         """Raises if raw records of the range were given up."""

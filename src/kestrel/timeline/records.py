@@ -51,6 +51,8 @@ class BeginEpoch(_Record, frozen=True):
     replay_from: int | None
     needs_lists: bool = False
     """It has no effect unless the timeline holds the epoch's lists. False in the logs of releases before 0.4.0."""
+    catches_up: bool = False
+    """It is of the windows that closed between the epoch's activation and its `Enforce`, so it comes in no order."""
 
 
 class Staged(_Record, frozen=True):
@@ -72,6 +74,12 @@ class Exempt(_Record, frozen=True):
     """Exemptions, by epoch, whose positions count from the next entry. They lapse unless that is one of events."""
 
     exemptions: tuple[tuple[int, Exemption], ...]
+
+
+class AcceptUnjudged(_Record, frozen=True):
+    """An operator lets invoices bill the events that have so far passed the epoch's custom rules without a verdict."""
+
+    epoch: int
 
 
 class Lists(_Record, frozen=True):
@@ -163,6 +171,8 @@ class Found(_Record, frozen=True):
     """These absent files can be read again. They stay absent until their `Backfill`."""
 
     names: tuple[str, ...]
+    refolds: bool = False
+    """Folds that went without an archive are built again. False in the logs of releases before 0.4.0."""
 
 
 class AcceptLoss(Rewrite, frozen=True):
@@ -263,12 +273,24 @@ class Restore(_Record, frozen=True):
     state: bytes
 
 
-_EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Exempt | Staged | Activate | Switch | Cancel
+_EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Staged | Activate | Switch | Cancel
+_RuleRecord = Exempt | AcceptUnjudged
 _FileRecord = Rewrite | Emptied | Placed | Uploading | Uploaded | Deleted
 _LossRecord = Missing | Found | AcceptLoss | Backfill
 _RetentionRecord = Configure | Expire
 _BackupRecord = Exported | Receive | Restore
-Record = _BackupRecord | Cutover | Sealed | _EpochRecord | _LossRecord | _FileRecord | _RetentionRecord | Book | Filed
+Record = (
+    _BackupRecord
+    | Cutover
+    | Sealed
+    | _EpochRecord
+    | _RuleRecord
+    | _LossRecord
+    | _FileRecord
+    | _RetentionRecord
+    | Book
+    | Filed
+)
 
 encode_record = msgspec.msgpack.Encoder().encode
 decode_record = msgspec.msgpack.Decoder(Record).decode

@@ -1,6 +1,7 @@
 """The one structure that decides where each window's answer comes from. A pure function of a log prefix."""
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -9,18 +10,19 @@ from kestrel.counting.caught import added
 from kestrel.counting.epoch import Epoch, Exemption
 from kestrel.counting.schedule import replay_end
 from kestrel.errors import Damaged
-from kestrel.limits import RESTATEMENTS
+from kestrel.limits import RESTATEMENTS, RULE_EXEMPTIONS
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Change
 from kestrel.timeline import records
 from kestrel.timeline.absences import Absence, joined, keeping, outside
 from kestrel.timeline.epochs import Pending, Replay, during
 from kestrel.timeline.files import FileRef, RunRef
-from kestrel.timeline.lists import absence_of, ended_at
+from kestrel.timeline.lists import absence_of
 from kestrel.timeline.prefix import EXPORTS, FORMAT, Books, Closing, Prefix
 from kestrel.timeline.records import Record
 from kestrel.timeline.spans import RECENT_SPANS, Span, overwrite
 from kestrel.timeline.table import FileTable
+from kestrel.timeline.unjudged import ANYONE, Accepted, Raised
 
 _Taking = records.Prepare | records.Enforce | records.BeginEpoch | records.Switch
 
@@ -60,7 +62,11 @@ class Timeline(Prefix):
         self.position, self.time = entry.last, entry.time
         if self.announced:
             announced, self.announced = self.announced, ()
+            for number in sorted({number for number, _ in announced}) if entry.events else ():
+                self._note_raised(number, [each for own, each in announced if own == number])
             for number, each in announced if entry.events else ():
+                if each.raised:
+                    continue
                 placed = replace(each, first=entry.position + each.first, last=entry.position + each.last)
                 self._exempt(number, [placed])
                 if self.pending and self.pending.epoch.number == number:
@@ -88,7 +94,14 @@ class Timeline(Prefix):
                     return False
                 if isinstance(record, records.Enforce):
                     return self._may_take(record, self.pending.epoch) and self._enforce(self.pending, record)
-                return self.pending.screen((*self.exempt.get(record.epoch, ()), *record.exempt))
+                exempt = record.exempt if self.pending.screened else self._note_raised(record.epoch, record.exempt)
+                return self.pending.screen((*self.exempt.get(record.epoch, ()), *exempt))
+            case records.AcceptUnjudged():
+                if self.replay and self.replay.epoch.number == record.epoch:
+                    return False
+                self.accepted[record.epoch] = Accepted(self.position, self.exact_until)
+                self.raised.pop(record.epoch, None)
+                return True
             case records.BeginEpoch():
                 return self._may_take(record, record.epoch) and self._begin(record)
             case records.Exempt():
@@ -98,7 +111,7 @@ class Timeline(Prefix):
                 return self._miss(record)
             case records.Found():
                 for name in self.absent.keys() & set(record.names):
-                    self._find(self.absent[name])
+                    self._find(self.absent[name], record.refolds)
                 return True
             case records.AcceptLoss():
                 return self._accept_loss(record)
@@ -204,6 +217,9 @@ class Timeline(Prefix):
                 for other in waiting:
                     if other.overlaps(absence.start, absence.end):
                         absence = absence.holding(other.held, other.advertisers)
+            if absence.refolded:
+                whole = Absence.of(absence.file, self.settings)
+                absence = replace(absence, start=whole.start, end=whole.end, refolded=False)
             if record.folding and absence.file.kind == "archive" and self.exact_until < absence.end:
                 first = min(absence.uncounted_from, max(absence.start, self.exact_until))
                 absence = replace(absence, uncounted_from=first)
@@ -228,13 +244,17 @@ class Timeline(Prefix):
             absence = replace(absence, uncounted_from=min(absence.uncounted_from, max(absence.start, self.exact_until)))
         self.absent[file.name] = absence
 
-    def _find(self, absence: Absence) -> None:
+    def _find(self, absence: Absence, refolds: bool) -> None:
         absence = replace(absence, found=True)
         if absence.file.kind == "list" and absence.end:
             if absence.hides(self.closed_until, END_OF_TIME):
                 self.refolded = self.position
-            absence = ended_at(absence, self.closed_until if absence.owes_counts else 0)
+            absence = absence.ended_at(self.closed_until if absence.owes_counts else 0)
             self.switched = self.position
+        elif refolds and absence.file.kind == "archive" and self.exact_until < absence.end:
+            if absence.uncounted_from < absence.end:
+                self.refolded = self.position
+            absence, self.switched = replace(absence, refolded=True).ended_at(self.exact_until), self.position
         self.absent[absence.file.name] = absence
 
     def _may_take(self, record: _Taking, epoch: Epoch) -> bool:
@@ -244,7 +264,7 @@ class Timeline(Prefix):
         """The minutes [start, end) have been counted anew, under an epoch whose lists are held."""
         for name, each in self.absent.items():
             if each.file.kind == "list" and 0 < each.end <= end:
-                self.absent[name] = ended_at(each, start if start > self.floor else 0)
+                self.absent[name] = each.ended_at(start if start > self.floor else 0)
 
     def _accept_loss(self, record: records.AcceptLoss) -> bool:
         absence = self.absent.get(record.removed[0])
@@ -310,11 +330,12 @@ class Timeline(Prefix):
 
     def _begin(self, record: records.BeginEpoch) -> bool:
         number = record.epoch.number
-        if self.replay or number <= self.last_replay:
+        if self.replay or (number > self.in_force.number if record.catches_up else number <= self.last_replay):
             return False
-        self.last_epoch, self.last_replay, self.replayed_events = max(self.last_epoch, number), number, 0
+        if not record.catches_up:
+            self.last_epoch, self.last_replay, self.replayed_events = max(self.last_epoch, number), number, 0
         start = END_OF_TIME if record.replay_from is None else max(record.replay_from, self.floor)
-        self.replay = Replay(self.with_exemptions(record.epoch), start)
+        self.replay = Replay(self.with_exemptions(record.epoch), start, catches_up=record.catches_up)
         self._bound_replay()
         return True
 
@@ -351,7 +372,8 @@ class Timeline(Prefix):
         replay.events += record.events
         replay.caught = added(replay.caught, record.caught)
         if record.exempt:
-            self._exempt(record.epoch, during(record.exempt, 0, replay.governs or END_OF_TIME))
+            exempt = during(record.exempt, 0, replay.governs or END_OF_TIME)
+            self._exempt(record.epoch, self._note_raised(record.epoch, exempt))
         self._add(record.files)
         if not replay.gaps():
             replay.end_round()
@@ -385,7 +407,9 @@ class Timeline(Prefix):
             self.restated = dict([*self.restated.items(), (number, record.restated)][-RESTATEMENTS:])
         for low, high in outside(frozen, start, until):
             self._mark(low, high, self.archived, "epoch")
-        self.replay, self.replayed_events, self.switched = None, replay.events, self.position
+        self.replay, self.switched = None, self.position
+        if not replay.catches_up:
+            self.replayed_events = replay.events
         replaced = [f for f in self.select("block") if f.epoch != number and start <= f.start and f.end <= until]
         self._drop([file for file in replaced if not any(file.overlaps(*minutes) for minutes in frozen)])
         return True
@@ -398,6 +422,7 @@ class Timeline(Prefix):
         self._drop_replay(replay)
         if replay.start < END_OF_TIME and not governs:
             self.exempt.pop(number, None)
+            self.raised.pop(number, None)
         return True
 
     def _rewrite(self, record: records.Rewrite) -> bool:
@@ -410,6 +435,18 @@ class Timeline(Prefix):
     def _exempt(self, number: int, exemptions: Iterable[Exemption]) -> None:
         self.exempt[number] = (*self.exempt.get(number, ()), *exemptions)
         self._share_exemptions()
+
+    def _note_raised(self, number: int, found: Sequence[Exemption]) -> list[Exemption]:
+        """Takes out the reports of events on which a rule raised, and returns the real exemptions."""
+        by_advertiser: dict[str, list[Exemption]] = defaultdict(list)
+        room = RULE_EXEMPTIONS - sum(map(len, self.raised.values()))
+        for each in (each for each in found if each.raised):
+            has_room = each.advertiser in self.raised.get(number, ()) or len(by_advertiser) < room
+            by_advertiser[each.advertiser if has_room else ANYONE].append(each)
+        for advertiser, reports in by_advertiser.items():
+            own = self.raised.setdefault(number, {})
+            own[advertiser] = own.get(advertiser, Raised()).with_more(reports)
+        return [each for each in found if not each.raised]
 
     def _share_exemptions(self) -> None:
         self.schedule = [(first, self.with_exemptions(epoch)) for first, epoch in self.schedule]
@@ -453,6 +490,8 @@ class Timeline(Prefix):
         self.restated = {number: each for number, each in self.restated.items() if each.end > self.floor}
         kept = {number: tuple(each for each in all_ if each.end > reach) for number, all_ in self.exempt.items()}
         self.exempt = {number: exempt for number, exempt in kept.items() if exempt}
+        self.accepted = {number: each for number, each in self.accepted.items() if number in self.exempt}
+        self.raised = {number: each for number, each in self.raised.items() if number >= oldest}
         self._share_exemptions()
 
     def expirable(self) -> int:

@@ -1,0 +1,20 @@
+# A window that closed during an activation kept the old rules
+
+**Found by** a model that tested exact counts, from a caveat in the docs. An order got its 202 some 30 ms before a closing,
+and that window stayed exact under the earlier epoch.
+
+**Cause.** An epoch begins at the first window that is open at its `Enforce` record, seconds after the order, and closing never waits.
+
+**Fix.** The gateway asks the leaders for their first open minute, and stores that with the activation. If the epoch begins
+later, the leader replays the minutes between, with the ordinary replay, before the epoch reads `active`. That also covers
+an epoch which a newer one passed over. It is skipped if the epoch's lists or code are lacking, since a broken epoch that was
+replaced for that reason would otherwise bar all replays.
+
+**Rejected.** The gateway's clock needs no call, but a wrong one would replay history. The position of `Prepare` misses the time
+before the leader hears of the order. A second kind of replay would not have to wait for a staged one, but would repeat all of its logic.
+
+**Cost.** One call to each leader for an activation, and 1 s if one is down. If another replay is unfinished, the epoch reads `active`
+at once, and the window is recounted only when that replay has ended.
+
+**Tests.** `tests/simulator/test_activation.py`. The history check forbade any change of a closed window's epoch without a
+replay. It now forbids that for windows which it saw closed before the activation was asked for.

@@ -1,0 +1,129 @@
+"""What happens beside an epoch's activation: closings, late events, previews and further orders."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from kestrel.counting.epoch import Epoch, Rules
+from kestrel.epochs import orders
+from kestrel.epochs.restating import compare_totals
+from kestrel.epochs.staging import staged_view
+from kestrel.slowpath.replay import count_range, preview
+from kestrel.slowpath.subtotals import subtotal_archive, subtotal_tail
+from tests.simulator.run import simulate
+from tests.simulator.test_hard_times import jobs_go_through, leading, order, soon
+from tests.simulator.test_named_failures import SEED, Scene
+
+BLOCK = Rules(block_publishers=("p1",))
+
+
+def activate(world, epoch, **fields):
+    world.oracle.rules[epoch.number] = epoch.rules
+    world.documents[orders.key_of(epoch.number)] = msgspec.json.encode(orders.Order(epoch, activated=True, **fields))
+    world.announce()
+
+
+def delaying(functions, seconds):
+    async def delay(process, lane, function):
+        if function in functions:
+            await asyncio.sleep(seconds)
+
+    return jobs_go_through(delay)
+
+
+@pytest.mark.parametrize("beside", ["nothing", "a later epoch", "a staged replay"])
+def test_a_window_that_closes_during_an_activation_is_counted_again(beside):
+    async def story(world):
+        scene, number = Scene(world), 2
+        await scene.send("a")
+        timeline = leading(world, scene.number).timeline
+        if beside == "a staged replay":
+            order(world, Epoch(2))
+            number = 3
+        await scene.until(scene.closes_at - 1000)
+        with delaying((subtotal_archive, subtotal_tail), 10):
+            activate(world, Epoch(number, BLOCK), open_from=(timeline.closed_until,))
+            await soon(lambda: timeline.closed_until > scene.minute)
+            assert timeline.epoch_of(scene.minute).number == 1
+            if beside == "a later epoch":
+                activate(world, Epoch(3), open_from=(timeline.closed_until,))
+            await soon(lambda: timeline.in_force.number >= number, 60)
+        if beside == "a staged replay":
+            order(world, Epoch(2), cancelled=True)
+        await soon(lambda: timeline.epoch_of(scene.minute).number == number, 60)
+        assert await scene.window() == ("exact", "epoch", 0)
+        assert timeline.epoch_of(scene.minute - 1).number == 1
+        await asyncio.sleep(20)
+        assert not timeline.replay and timeline.in_force.number == (2 if beside == "nothing" else 3)
+
+    simulate(SEED, story)
+
+
+def test_orders_that_come_together_each_give_their_notice_to_their_own_advertisers():
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("a")
+        timeline = leading(world, scene.number).timeline
+        for number, rules, notice in (
+            (2, BLOCK, "blocked"),
+            (3, BLOCK, "for another"),
+            (4, Rules(), ""),
+            (5, Rules(), "also"),
+        ):
+            activate(world, Epoch(number, rules), notice=notice)
+        await soon(lambda: timeline.in_force.number == 5)
+        assert timeline.changed == {2: ("acme",)}
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("earlier", [0, 1])
+def test_a_replay_reports_the_late_events_that_came_while_it_was_compared(earlier):
+    async def story(world):
+        scene, comparing = Scene(world), asyncio.Event()
+        await scene.sender.send([scene.event("valid", world.start_ms) | {"publisher": "p2"}] * earlier)
+        await scene.until(scene.closes_at + 5000)
+        timeline = leading(world, scene.number).timeline
+
+        async def delay(process, lane, function):
+            if function is compare_totals and process is scene.leader:
+                comparing.set()
+                await asyncio.sleep(20)
+
+        with jobs_go_through(delay):
+            order(world, Epoch(2, BLOCK), activated=True, notice="fraud")
+            await soon(lambda: comparing.is_set() and timeline.replay.rounds and timeline.replay.governs)
+            await asyncio.sleep(5)
+            await scene.send("late")
+            assert await scene.window() == ("exact", "amendment", earlier + 1)
+            await soon(lambda: not timeline.replay, 90)
+        assert timeline.changed == {2: ("acme",)}
+        assert timeline.restated[2].counts == {"acme": (earlier + 1, 0, earlier, 0)}
+
+    simulate(SEED, story)
+
+
+def test_late_events_are_counted_during_a_slow_preview():
+    async def slow_rule(process, lane, function):
+        if function is count_range:  # The simulator ends a call to a node after 5 s, and a step has no such limit.
+            await asyncio.sleep(20 if lane == "step" else 3)
+
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("first")
+        await scene.until(scene.closes_at + 5000)
+        order(world, Epoch(2))
+        partition = leading(world, scene.number)
+        await soon(lambda: partition.timeline.replay and partition.timeline.replay.rounds)
+        with jobs_go_through(slow_rule):
+            await scene.send("second")
+            previewing = partition.node.spawn(staged_view(partition.node, partition, partition.timeline.replay))
+            while not previewing.done():
+                began = world.loop.time()
+                await scene.send(f"late at {began}")
+                assert world.loop.time() - began < 12
+                await asyncio.sleep(3)
+        assert not await partition.node.workers.run("audit", preview, *previewing.result()), "the rules are the same"
+
+    simulate(SEED, story)
