@@ -1,9 +1,14 @@
 """A trial that fails for another reason than its rule."""
 
 import errno
+import hashlib
 import itertools
+import os
 import resource
 import signal
+import subprocess
+import sys
+import threading
 import time
 from pathlib import Path
 
@@ -106,3 +111,23 @@ def test_children_that_are_all_killed_young_give_no_verdict(try_rule, monkeypatc
     monkeypatch.setattr(limits, "RULE_CALL_S", 60.0)
     with pytest.raises(Unavailable, match="ended its process, whatever the event"):
         try_rule(*["stall"] * 20)
+
+
+def _wait_for_a_starved_thread():
+    def compute():
+        os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        hashlib.pbkdf2_hmac("sha256", b"", b"", 100_000)
+
+    (thread := threading.Thread(target=compute)).start()
+    thread.join()
+
+
+def test_waiting_for_a_thread_that_waits_for_a_core_is_no_hang(try_rule, monkeypatch):
+    monkeypatch.setitem(MISHAPS, "starve", _wait_for_a_starved_thread)
+    spin = "import time\nprint(flush=True)\nend = time.monotonic() + 3\nwhile time.monotonic() < end: pass"
+    with subprocess.Popen([sys.executable, "-c", spin], stdout=subprocess.PIPE) as hog:
+        os.sched_setaffinity(hog.pid, {min(os.sched_getaffinity(0))})
+        hog.stdout.readline()
+        assert try_rule("starve", "starve") == []
+        hog.kill()

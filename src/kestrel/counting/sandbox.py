@@ -174,16 +174,25 @@ def _has_room() -> bool:
 def _supervise(process: psutil.Process, pipe: Connection, call: _Call, seconds: float) -> Trial:
     began, most_memory = _computed(process), process.memory_info().rss + limits.RULE_MEMORY_BYTES
     pipe.send(call)
-    slept = 0.0
+    slept, computed = 0.0, began
     while not pipe.poll(LOOK_EVERY_S):
-        if process.status() == psutil.STATUS_SLEEPING and not pipe.poll():
+        before, computed = computed, _computed(process)
+        if computed == before and _sleeps(process) and not pipe.poll():
             slept += LOOK_EVERY_S
         if process.memory_info().rss > most_memory:
             return Trial(Fault.MEMORY)
-        if _computed(process) - began + slept > seconds:
+        if computed - began + slept > seconds:
             return Trial(Fault.HUNG)
     trial: Trial = pipe.recv()
     return trial._replace(seconds=_computed(process) - began + slept)
+
+
+def _sleeps(process: psutil.Process) -> bool:
+    """In all its threads. One that waits for a core or a disk keeps the others waiting too."""
+    try:
+        return all(psutil.Process(thread.id).status() == psutil.STATUS_SLEEPING for thread in process.threads())
+    except psutil.NoSuchProcess:  # A thread has just ended.
+        return False
 
 
 def _computed(process: psutil.Process) -> float:
