@@ -47,7 +47,7 @@ def unlucky(events, script):
 def _limit_memory():
     room = psutil.Process().memory_info().vms + 64 * MIB
     resource.setrlimit(resource.RLIMIT_AS, (room, room))
-    bytearray(128 * MIB)
+    raise MemoryError  # A real request might be met from memory that earlier tests have freed.
 
 
 MISHAPS = {

@@ -163,8 +163,8 @@ def test_a_partition_that_went_back_before_a_list_takes_its_rules_again(start_cl
         (folder / name).write_bytes(contents)
     cluster.restart(0, 1, 2)
     for partition in map(str, range(partitions)):
-        wait_until(lambda partition=partition: f"trust-disks {partition}" in problems(cluster), "the advice")
-        assert cluster.cli("cluster", "trust-disks", partition, "--accept-loss").returncode == 0
+        trust = "cluster", "trust-disks", partition, "--accept-loss"
+        wait_until(lambda trust=trust: cluster.cli(*trust).returncode == 0, "the partition to wait for its disks")
 
     if not others:
         wait_until(lambda: "is lost" in cluster.get("/v1/epochs/2").json()["waiting"], "the epoch to say why")

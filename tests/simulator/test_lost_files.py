@@ -179,13 +179,11 @@ def test_status_names_accept_loss_only_while_an_archive_of_open_windows_is_away(
         _, partition, archive, put_back = await lose_a_recent_archive(world)
 
         def advises_loss():
-            (alarm,) = describe_absences(partition.timeline)
-            return f"accept-loss {archive.name}" in alarm
+            return f"accept-loss {archive.name}" in str(describe_absences(partition.timeline))
 
         assert advises_loss()
         put_back()
-        await soon(lambda: not advises_loss(), 5)
-        assert f"{archive.name} is back" in describe_absences(partition.timeline)[0]
+        await soon(lambda: not describe_absences(partition.timeline), 5)
         put_back = lose(world, archive)
         await soon(advises_loss, 5)
         put_back()
@@ -205,8 +203,10 @@ def test_status_names_accept_loss_only_for_the_lost_one_of_two_archives_with_the
         await partition.propose(Missing((first.name, second.name)))
         put_back()
         await soon(lambda: f"accept-loss {first.name}" not in str(describe_absences(partition.timeline)), 5)
-        assert first.name in partition.timeline.absent
+        assert f"{first.name} is back" in str(describe_absences(partition.timeline))
         assert f"accept-loss {second.name}" in str(describe_absences(partition.timeline))
+        lose(world, first)
+        await soon(lambda: f"accept-loss {first.name}" in str(describe_absences(partition.timeline)), 5)
 
     simulate(SEED, story)
 
