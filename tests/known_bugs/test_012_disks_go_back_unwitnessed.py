@@ -1,4 +1,4 @@
-"""Disks that all go back to a time when etcd was down look sound."""
+"""Disks that all go back to a time when etcd was down look sound, unless a gateway outlives them."""
 
 import shutil
 import time
@@ -9,15 +9,14 @@ from tests.known_bugs.expecting import known_bug, require, within
 from tests.serving.reading import impressions, ok, this_minute
 
 
-@known_bug("only etcd witnesses how far a log has come")
-def test_a_gateway_that_saw_the_lost_events_exposes_their_loss(start_cluster, tmp_path):
+@known_bug("nothing that survives has seen the lost events")
+def test_saved_events_do_not_vanish_when_all_disks_go_back(start_cluster, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:
         cluster, minute = start_cluster("--partitions", "1", "--etcd", etcd.location), this_minute()
-        gateway = cluster.add_node("--roles", "gateway")
         cluster.wait_healthy()
 
         def send(name):
-            wait_until(lambda: cluster.send([event(name, time=minute)], node=gateway).status == 200, name)
+            wait_until(lambda: cluster.send([event(name, time=minute)]).status == 200, name)
 
         send("first")
         etcd.kill(0)
@@ -35,8 +34,6 @@ def test_a_gateway_that_saw_the_lost_events_exposes_their_loss(start_cluster, tm
         cluster.restart(0, 1, 2)
 
         def is_lost():
-            return impressions(ok(polls(cluster, minute, node=gateway))["windows"][0]) < 2
+            return impressions(ok(polls(cluster, minute))["windows"][0]) < 2
 
-        require(
-            not within(20, is_lost), "a saved event is gone, and the gateway that saved it serves counts without it"
-        )
+        require(not within(60, is_lost), "a saved event is gone, and counts are served without it")

@@ -10,19 +10,23 @@ from kestrel.log.candidate import LEAST_SKIP
 from kestrel.log.route import Witness
 from kestrel.meta import codec
 from kestrel.times import until_tick
+from kestrel.troubles import Troubles
 
 LOOK_EVERY_S = 0.25
 """Replicas need the store in order to start, and then wait a second before a takeover."""
+LOST = (
+    "its disks have gone back, and it has lost events that this gateway had acknowledged. "
+    "Have ad servers send again what they have, and then restart this node"
+)
 
 
 class Acknowledged:
-    def __init__(self, view: ClusterView) -> None:
-        self._view = view
+    def __init__(self, view: ClusterView, troubles: Troubles) -> None:
+        self._view, self._troubles = view, troubles
         self._newest: dict[int, tuple[int, int]] = {}
         """A position and its log time, by partition."""
         self._before_skip: dict[int, int] = {}
         """The newest from before positions were last skipped."""
-        self._lost: set[int] = set()
 
     def note(self, partition: int, position: int, time: int) -> None:
         newest, _ = self._newest.get(partition, (0, 0))
@@ -31,24 +35,20 @@ class Acknowledged:
             if position - newest > LEAST_SKIP // 2:
                 self._before_skip[partition] = newest
 
-    def alarms(self) -> list[str]:
-        """For a takeover that came before anyone could tell the store."""
+    def review(self) -> None:
+        """Raises an alarm over a takeover that came before anyone could tell the store."""
         for partition, (position, _) in self._newest.items():
             loss = route.loss if (route := self._view.routes.get(partition)) else None
             seen = position, self._before_skip.get(partition, 0)
             if loss and not loss.ordered and any(loss.end < each <= loss.resume for each in seen):
-                self._lost.add(partition)
-        return [
-            f"partition {partition} has lost events that this gateway had acknowledged: its disks have gone back. "
-            "Have ad servers send again what they have, and then restart this node"
-            for partition in sorted(self._lost)
-        ]
+                self._troubles.note(f"recovery of partition {partition}", Unavailable(LOST))
 
     async def run(self) -> None:
         """Once the store is back from an outage, tells it what the leaders may no longer be there to tell."""
         owed = False
         while True:
             await asyncio.sleep(until_tick(LOOK_EVERY_S))
+            self.review()
             if owed := bool(self._newest) and (owed or bool(self._view.meta.problem)):
                 with contextlib.suppress(Unavailable):
                     await self._tell_store()

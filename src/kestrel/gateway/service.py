@@ -11,6 +11,7 @@ from itertools import starmap
 
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric, generate_latest
 
+from kestrel.cluster.acknowledged import Acknowledged
 from kestrel.cluster.config import Role
 from kestrel.errors import Conflict, Unavailable
 from kestrel.gateway import issuing, openapi, retiring
@@ -48,6 +49,7 @@ class Front:
         self.server = Server(api, node.certificates.server_context() if node.certificates else None)
         self._ingest: Ingest | None = None
         self._readers: Readers | None = None
+        self._acknowledged = Acknowledged(node.view, node.control.troubles)
         self._reach = Reach(node.network)
         api.query_names = openapi.QUERY_NAMES
         api.route("GET", "/healthz", self._health, Access.PUBLIC)
@@ -64,7 +66,7 @@ class Front:
         retiring.install(api, node.keyring, view, lambda: node.control.status(all_nodes=True))
         self._readers = Readers(node, self.server)
         receipts = Receipts(node.keyring, node.leaders, view.cluster.id, node.restore_lock.source)
-        context, server = Context(view.settings, receipts.issue, node.rejections), self.server
+        context, server = Context(view.settings, receipts.issue, node.rejections, self._acknowledged.note), self.server
         self._ingest = Ingest(
             node,
             context,
@@ -90,6 +92,7 @@ class Front:
             if self._ingest is not None:
                 tasks.create_task(self._ingest.run())
                 tasks.create_task(self._node.rejections.run())
+                tasks.create_task(self._acknowledged.run())
                 tasks.create_task(Balance(self._node.network, self._peers, self.server).run())
             if self._readers is not None:
                 tasks.create_task(self._readers.run())

@@ -36,6 +36,7 @@ class Context(NamedTuple):
     settings: Settings
     issue_receipt: Callable[[Mapping[int, Positions]], str]
     rejections: Rejections
+    note_committed: Callable[[int, int, int], None] = lambda partition, position, time: None
 
 
 @dataclass(slots=True)
@@ -133,6 +134,7 @@ class RequestGroup:
 
     def settle(self, batch: PartitionBatch, result: Result, cause: str) -> None:
         del self.unsettled[batch]
+        self._context.note_committed(batch.chunk.partition, result.position, result.log_time)
         if result.status != "done" or result.outcomes:
             self._note_outcomes(batch, result, cause)
         if self.on_settled is not None:

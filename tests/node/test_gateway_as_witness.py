@@ -1,0 +1,64 @@
+"""All of a partition's disks go back into a time when etcd was down. A gateway that outlives them knows better."""
+
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+from kestrel.cluster.acknowledged import Acknowledged
+from kestrel.log.candidate import LEAST_SKIP
+from kestrel.log.route import Loss, Route
+from kestrel.troubles import Troubles
+from tests.cluster import Etcd, event, wait_until
+from tests.node.test_lost_disks import advice, put_back
+
+
+def copy_disks(cluster, folder):
+    cluster.pause(0, 1, 2)
+    for node in range(3):
+        shutil.copytree(cluster.node_dir(node), folder / str(node))
+    cluster.resume(0, 1, 2)
+
+
+@pytest.mark.parametrize("in_time", [True, False], ids=["before the takeover", "after it"])
+def test_a_gateway_exposes_the_loss_of_what_it_acknowledged(start_cluster, tmp_path, in_time):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        cluster = start_cluster("--partitions", "1", "--etcd", etcd.location)
+        gateway = cluster.add_node("--roles", "gateway")
+        cluster.wait_healthy()
+
+        def send(name):
+            wait_until(lambda: cluster.send([event(name)], node=gateway).status == 200, name)
+
+        send("first")
+        etcd.kill(0)
+        wait_until(lambda: b"kestrel_metadata_usable 0" in cluster.get("/metrics", node=gateway).body, "the outage")
+        copy_disks(cluster, tmp_path / "old")
+        send("second")
+        cluster.kill(0, 1, 2)
+        if not in_time:
+            cluster.pause(gateway)
+        etcd.start(0)
+        if in_time:
+            wait_until(lambda: b"kestrel_metadata_usable 1" in cluster.get("/metrics", node=gateway).body, "the store")
+        put_back(cluster, tmp_path / "old")
+        if in_time:
+            advice(cluster, "the disks are outdated")
+        else:
+            wait_until(lambda: cluster.send([event("third")], node=0).status == 200, "a takeover")
+            cluster.resume(gateway)
+            send("fourth")
+            wait_until(lambda: "has lost events that this gateway" in str(cluster.status()["problems"]), "an alarm")
+
+
+@pytest.mark.parametrize(("end", "ordered", "alarms"), [(99, False, 1), (100, False, 0), (99, True, 0)])
+@pytest.mark.parametrize("saved_since", [False, True])
+def test_neither_a_plain_power_cut_nor_an_accepted_loss_raises_the_alarm(end, ordered, alarms, saved_since):
+    loss = Loss(3, end, end, end + LEAST_SKIP, ordered)
+    view, troubles = SimpleNamespace(routes={0: Route(0, (), 3, loss=loss)}), Troubles("gateway")
+    acknowledged = Acknowledged(view, troubles)
+    acknowledged.note(0, 100, 0)
+    if saved_since:
+        acknowledged.note(0, loss.resume + 5, 0)
+    acknowledged.review()
+    assert len(troubles) == alarms
