@@ -7,6 +7,7 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
+from kestrel import limits
 from kestrel.http import arrivals, listener
 from tests.gateway.harness import Client, eventually, request
 
@@ -98,3 +99,8 @@ def test_a_client_is_refused_even_when_no_descriptor_is_left(web):
         refusal = client.recv(1000)
         assert refusal.startswith(b"HTTP/1.1 429 ") and b"descriptor" in refusal
     assert web.connect().send(HELLO).read().body == b"hello"
+
+
+def test_a_client_that_sends_a_large_body_before_it_reads_gets_its_refusal(web, monkeypatch):
+    monkeypatch.setattr(limits, "CONNECTIONS", 0)
+    assert web.connect().call("POST", "/v1/direct", bytes(9 << 20)).status == 429

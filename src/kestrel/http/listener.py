@@ -18,6 +18,7 @@ _SLICE_S = TARGET_S / 2
 """More would spend a slow core on refusals. What it can't accept waits in the kernel, at no cost."""
 _LINGERING = 32
 """Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
+_DRAINED_BYTES, _DRAIN_EVERY_S = 32 * limits.KIB, 0.2
 _UNSENT_BYTES = 128 * limits.KIB
 """The kernel would take megabytes, and say nothing until a third had gone. A slow reader would look stalled."""
 
@@ -66,7 +67,7 @@ class Listener:
             client.send(self._refusal(cause), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
             client.shutdown(socket.SHUT_WR)
         self._refused.append(client)
-        asyncio.get_running_loop().call_later(REFUSE_AFTER_S, _drain_and_close, client)
+        asyncio.get_running_loop().call_later(REFUSE_AFTER_S, _linger, client, _DRAINED_BYTES)
         if len(self._refused) > _LINGERING:
             self._free_descriptor()
 
@@ -100,7 +101,8 @@ class Listener:
 
     def _free_descriptor(self) -> bool:
         if self._refused:
-            _drain_and_close(self._refused.popleft())
+            with self._refused.popleft() as client:
+                _drain(client, 1)
         elif self._spare is not None:
             os.close(self._spare)
             self._spare = None
@@ -109,6 +111,18 @@ class Listener:
         return True
 
 
-def _drain_and_close(client: socket.socket) -> None:
-    with client, contextlib.suppress(OSError):
-        client.recv(4 * limits.HEADER_BYTES, socket.MSG_DONTWAIT)
+def _linger(client: socket.socket, least: int, received: int = 0) -> None:
+    """A client may read nothing until it has sent its body, so one that has sent `least` more bytes gets more time."""
+    size = _drain(client, limits.BODY_BYTES)
+    if size >= least and received + size <= limits.BODY_BYTES + limits.HEADER_BYTES:
+        asyncio.get_running_loop().call_later(_DRAIN_EVERY_S, _linger, client, 1, received + size)
+    else:
+        client.close()
+
+
+def _drain(client: socket.socket, most: int) -> int:
+    size = 0
+    with contextlib.suppress(OSError):
+        while size < most and (data := client.recv(_DRAINED_BYTES, socket.MSG_DONTWAIT)):
+            size += len(data)
+    return size

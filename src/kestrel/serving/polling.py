@@ -19,6 +19,8 @@ from kestrel.serving.render import Moment
 
 STALE_S = 2.0
 """After this long, a poll with a cursor gets what the cache has."""
+_DOUBTED_S = 0.4
+"""The same while the leader is in doubt. A replica that has reached the cache's position can answer by then."""
 _AT_ONCE = 64
 """So many small polls are answered in one turn of the loop."""
 _PASSES = 2
@@ -29,8 +31,17 @@ _NAMED_ADVERTISERS = 100
 
 
 class PollChannel(Channel):
-    def __init__(self, host: Asker, partition: int, memory: Memory, wake: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        host: Asker,
+        partition: int,
+        memory: Memory,
+        wake: Callable[[], None],
+        standby: Callable[[], PollChannel] | None = None,
+    ) -> None:
+        """The replicas in reach may be behind the cache. `standby` has none of its own yet, so they can fill that."""
         super().__init__(host, partition, memory, wake)
+        self._standby = standby
         self._arrived: list[Poll] = []
         self._checking: list[Poll] = []
         """They arrived before the fetch that is under way."""
@@ -148,17 +159,30 @@ class PollChannel(Channel):
 
     def _review(self, now: float, update: bool) -> bool:
         self._passes = _PASSES
+        if self._standby is not None and source.is_doubted(self._host, self.partition):
+            for polls in self._arrived, self._checking, self._confirmed, *self._loading.values():
+                late = {poll: None for poll in polls if poll.after is not None and now >= poll.arrived + _DOUBTED_S}
+                polls[:] = [poll for poll in polls if poll not in late]
+                for poll in late:
+                    if not self._answer_stale(poll):
+                        self._standby().add(poll)
         for polls in self._arrived, self._checking, self._confirmed:
             if overdue := [poll for poll in polls if now >= poll.arrived + _patience(poll)]:
                 polls[:] = [poll for poll in polls if now < poll.arrived + _patience(poll)]
             for poll in overdue:
                 self._give_up(poll, source.unanswered(self.partition, poll.after))
-        return bool(self._arrived or self._checking or self._confirmed or self._loading or self.ready)
+        in_use = bool(self._arrived or self._checking or self._confirmed or self._loading or self.ready)
+        if self._standby is None and not in_use and not source.is_doubted(self._host, self.partition):
+            self._cache, self._memory.used[self] = None, 0  # So that it is not ahead of the replicas next time.
+        return in_use or (self._standby is None and self._cache is not None)
+
+    def _answer_stale(self, poll: Poll) -> bool:
+        if (cache := self._cache) is None or poll.after is None or poll.after > cache.mark.position:
+            return False
+        return poll.answer(cache, Moment(replace(cache.mark, age_ms=None), 0))
 
     def _give_up(self, poll: Poll, error: KestrelError) -> None:
-        cache = self._cache
-        is_reached = cache is not None and poll.after is not None and poll.after <= cache.mark.position
-        if cache is not None and is_reached and poll.answer(cache, Moment(replace(cache.mark, age_ms=None), 0)):
+        if self._answer_stale(poll):
             return
         self._passes -= poll.after is not None
         poll.question.pass_on(poll) if poll.after is not None and self._passes >= 0 else poll.fail(error)

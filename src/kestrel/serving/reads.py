@@ -71,9 +71,9 @@ class _Ticket(Struct):
 class Reads:
     def __init__(self, host: Asker, cache_bytes: int, shedding_per_s: int = SHEDDING_PER_S) -> None:
         self._host = host
-        self._polls: dict[int, PollChannel] = {}
+        self._polls: dict[tuple[int, bool], PollChannel] = {}
         self._streams: dict[tuple[int, bool], StreamChannel] = {}
-        """By partition, and whether it stands by for streams that resume while the usual one is stalled."""
+        """By partition, and whether it stands by for readers with a cursor while the usual one is stalled."""
         self._memory, self._admission, self._tops = Memory(cache_bytes), Admission(shedding_per_s), Tops(host)
         self.rounds = rounds = Rounds(host)
         rounds.before.append(self._admit_waiting)
@@ -97,9 +97,7 @@ class Reads:
         check_range(minutes.start, minutes.stop)
         if not 0 < len(minutes) <= MOST_WINDOWS:
             return None
-        if (channel := self._polls.get(partition := self._partition(advertiser))) is None:
-            channel = self._polls[partition] = PollChannel(self._host, partition, self._memory, self.rounds.wake)
-            self.rounds.channels.append(channel)
+        channel = self._poll_channel(self._partition(advertiser), False)
         return Question(request, advertiser, _subject(request), minutes, channel, pass_on)
 
     def offer(self, read: Read) -> None:
@@ -178,6 +176,14 @@ class Reads:
 
     def _partition(self, advertiser: str) -> int:
         return partition_of(advertiser, self._host.view.settings.partitions)
+
+    def _poll_channel(self, partition: int, standby: bool) -> PollChannel:
+        if (channel := self._polls.get((partition, standby))) is None:
+            other = None if standby else partial(self._poll_channel, partition, True)
+            channel = PollChannel(self._host, partition, self._memory, self.rounds.wake, other)
+            self._polls[partition, standby] = channel
+            self.rounds.channels.append(channel)
+        return channel
 
     def _stream_channel(self, partition: int, standby: bool) -> StreamChannel:
         if (channel := self._streams.get((partition, standby))) is None:

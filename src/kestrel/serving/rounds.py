@@ -113,6 +113,9 @@ class Rounds:
                     batches[session][asked.number] = fetch
             if fetch is None:
                 self._stop_waiting(channel)
+            elif source.is_doubted(self._host, channel.partition):
+                channel.unanswered_since, stalled = channel.unanswered_since or now, True
+                self._doubt(channel, fetch, True)
             elif channel.unanswered_since is None:
                 channel.unanswered_since, stalled = now, stalled or channel not in self._asked
             else:

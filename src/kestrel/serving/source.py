@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Hashable
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -35,6 +37,8 @@ DOUBT_S = 0.25
 _CONFIRM_TIMEOUT_S = 0.4
 _checks: dict[Hashable, asyncio.Task[bool]] = {}
 """The checks of leaders that are under way."""
+_unconfirmed: dict[Hashable, tuple[float, float]] = {}
+"""From when until when checks have been made, of which none has succeeded."""
 
 
 class Leaderless(Unavailable):
@@ -147,7 +151,7 @@ async def ask(node: Asker, read: Read, reply_type: type[T], after: int | None) -
 
     leader, began = node.leaders.leader_of(read.partition), uptime()
     call = partial(node.leaders.call, read.partition, read, reply_type, READ_TIMEOUT_S, bulk=True)
-    reply = await _hedged(call(), instead)
+    reply = await _hedged(call(), instead, 0 if is_doubted(node, read.partition) else DOUBT_S)
     if node.leaders.leader_of(read.partition) != leader and uptime() - began > 1:
         # The wait for the takeover would count towards the age of an answer that is in fact fresh.
         began, reply = uptime(), await _hedged(call(), instead)
@@ -171,7 +175,7 @@ async def ask_leader(
     return await _hedged(node.leaders.call(partition, request, reply_type, timeout, bulk=True, repeat=repeat), instead)
 
 
-async def _hedged(call: Awaitable[T], instead: Callable[[], Coroutine[Any, Any, T]]) -> T:
+async def _hedged(call: Awaitable[T], instead: Callable[[], Coroutine[Any, Any, T]], after_s: float = DOUBT_S) -> T:
     """The outcome of `call`, or of `instead` if that ends first. Most calls end before it starts, and need no task."""
     loop, hedges, ended = asyncio.get_running_loop(), list[asyncio.Task[T]](), False
 
@@ -185,7 +189,7 @@ async def _hedged(call: Awaitable[T], instead: Callable[[], Coroutine[Any, Any, 
             if not ended:
                 deadline.reschedule(0)
 
-    timer = loop.call_later(DOUBT_S, start)
+    timer = loop.call_later(after_s, start)
     try:
         async with asyncio.timeout(None) as deadline:
             return await call
@@ -208,7 +212,7 @@ def unanswered(partition: int, after: int | None) -> Unavailable:
 
 async def ask_replicas(node: Asker, read: Read, reply_type: type[T], at_least: int) -> T:
     """Waits until the leader is in doubt. Then asks every replica at once, so that paused ones cost no time."""
-    await _until_leaderless(node, read.partition, _CONFIRM_TIMEOUT_S)
+    await _until_leaderless(node, read.partition, 0 if is_doubted(node, read.partition) else _CONFIRM_TIMEOUT_S)
     route, read = node.view.routes.get(read.partition), replace(read, at_least=at_least)
     names = route.nodes if route else ()
     calls = [asyncio.create_task(node.network.call(name, read, reply_type, PATIENCE_S, bulk=True)) for name in names]
@@ -223,27 +227,46 @@ async def ask_replicas(node: Asker, read: Read, reply_type: type[T], at_least: i
         await asyncio.gather(*calls, return_exceptions=True)
 
 
+def _key_of(node: Asker, partition: int) -> Hashable:
+    return asyncio.get_running_loop(), id(node.leaders), partition
+
+
+def is_doubted(node: Asker, partition: int) -> bool:
+    """Whether earlier reads have just waited in vain for the leader to confirm itself, so that the next needn't."""
+    since, until = _unconfirmed.get(_key_of(node, partition), (math.inf, math.inf))
+    return since + _CONFIRM_TIMEOUT_S <= time.monotonic() <= until + DOUBT_S
+
+
 async def _until_leaderless(node: Asker, partition: int, patience: float) -> None:
     """A slow answer may be a heavy one, so only a failed check says that the leader is gone.
 
     All reads that wait share one check, or a busy leader would get several more calls a second for each.
     """
-    key = asyncio.get_running_loop(), id(node.leaders), partition
+    key = _key_of(node, partition)
 
     async def check() -> bool:
+        since, until = _unconfirmed.get(key, (0.0, -math.inf))
+        since = since if time.monotonic() <= until + DOUBT_S else time.monotonic()
+        _unconfirmed[key], has_failed = (since, math.inf), False
         try:
             return await node.leaders.call(partition, Confirm(partition), bool, PATIENCE_S)
         except KestrelError:
+            has_failed = True
             await asyncio.sleep(RETRY_S)
             return False
         finally:
-            del _checks[key]
+            del _checks[key], _unconfirmed[key]
+            if has_failed:
+                _unconfirmed[key] = since, time.monotonic()
+
+    def shared_check() -> asyncio.Task[bool]:
+        if key not in _checks:
+            _checks[key] = asyncio.create_task(check())
+        return _checks[key]
 
     with contextlib.suppress(TimeoutError):
         while True:
             async with asyncio.timeout(patience):
-                while not await asyncio.shield(
-                    _checks.get(key) or _checks.setdefault(key, asyncio.create_task(check()))
-                ):
+                while not await asyncio.shield(shared_check()):
                     pass
             await asyncio.sleep(DOUBT_S)
