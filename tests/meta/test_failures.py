@@ -1,7 +1,9 @@
 """Stores that fail, and come back."""
 
 import asyncio
+import base64
 import contextlib
+import shutil
 import sqlite3
 
 import pytest
@@ -70,6 +72,36 @@ async def test_a_watch_starts_over_when_what_it_missed_was_compacted(etcd):
         changes = await anext(stream)
         assert changes.complete and [item.key for item in changes.items] == ["w/new"]
     await store.close()
+
+
+@pytest.mark.parametrize("writes_meanwhile", [0, 40])
+async def test_a_watch_misses_nothing_after_etcd_was_put_back(tmp_path, writes_meanwhile):
+    """The snapshot lacks only other keys. etcd may pass the watch's revision again before that returns."""
+
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        data = tmp_path / "etcd" / "e0"
+        await put(etcd.location, {"w/k": b"1"})
+        etcd.kill(0)
+        shutil.copytree(data, tmp_path / "snapshot")
+        etcd.start(0)
+        etcd.leader()
+        for _ in range(20):
+            await put(etcd.location, {"other": b"1"})
+        store = EtcdStore(etcd.urls)
+        async with contextlib.aclosing(store.watch("w/")) as stream:
+            await anext(stream)
+            waiting = asyncio.ensure_future(anext(stream))
+            await eventually(lambda: store.operations > 2)  # The snapshot, the watch, and a look at the silence.
+            # Nothing yields to the watch until the store has been put back and written to.
+            etcd.kill(0)
+            shutil.rmtree(data)
+            (tmp_path / "snapshot").rename(data)
+            etcd.start(0)
+            etcd.leader()
+            for key in "/kestrel/w/new", *["/kestrel/other"] * writes_meanwhile:
+                etcd.call(0, "kv/put", {"key": base64.b64encode(key.encode()).decode(), "value": "Mg=="})
+            assert "w/new" in [item.key for item in (await asyncio.wait_for(waiting, 30)).items]
+        await store.close()
 
 
 async def test_without_a_quorum_requests_fail_and_the_watch_says_so_then_resumes(etcd):

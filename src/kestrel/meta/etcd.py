@@ -168,19 +168,20 @@ class EtcdStore(MetaStore):
                 task.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
 
     async def watch(self, prefix: str) -> AsyncGenerator[Changes, None]:
-        revision = 0
+        revision = newest = 0
         pause_s = 0.0
         while True:
             try:
-                if not revision:
+                if not revision or await self._went_back(prefix, newest, revision):
                     changes = await self.snapshot(prefix)
-                    revision = changes.revision
+                    revision, newest = changes.revision, max((item.revision for item in changes.items), default=0)
                     yield changes
                 member = self._current
                 async with contextlib.aclosing(self._follow(member, prefix, revision)) as stream:
                     async for changes in stream:
                         revision, pause_s = changes.revision, 0.0
                         if changes.items:
+                            newest = revision
                             yield changes
                 revision = 0
             except Unavailable:
@@ -259,6 +260,15 @@ class EtcdStore(MetaStore):
                     items = self._items([event.kv for event in message.result.events])
                     revision = max((item.revision for item in items), default=revision)
                     yield Changes(items, revision)
+
+    async def _went_back(self, prefix: str, newest: int, revision: int) -> bool:
+        """Whether etcd was restored to before `revision`, where the watch stands. Its last change was at `newest`.
+
+        etcd accepts a watch from a revision that it has not reached, which then misses all changes up to there.
+        """
+        scan = {**self._range(prefix), "keys_only": True, "min_mod_revision": newest + 1, "max_mod_revision": revision}
+        reply, _ = await self._request("kv/range", scan)
+        return reply.header.revision < revision or bool(reply.kvs)
 
     async def _newest(self, member: int, prefix: str, after: int) -> int:
         """A paused member keeps its connections open, so silence proves nothing: ask it what is new.
