@@ -57,7 +57,7 @@ class CheckedStore(MetaStore):
 
     async def attach(self, folder: Path, seen: Mirror) -> None:
         """Goes on from what earlier runs saw, and keeps the mirror in `folder`."""
-        self._mirror, self._path = seen, folder / mirror.FILE_NAME
+        self._mirror, self._path = seen, mirror.path_in(folder)
         await self.check()
         try:
             await self._save()

@@ -1,5 +1,6 @@
 """Which cluster a node joins, and the checks that keep it out of the wrong one."""
 
+import errno
 import hmac
 import os
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
@@ -21,6 +22,8 @@ from kestrel.settings import Settings
 from kestrel.times import format_duration
 
 FILE_NAME = "identity"
+_SPARE_NAMES = 3
+_DAMAGE = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
 FOLDER_FORMAT = 2
 """Of a node's folder as a whole. Raise it when an earlier release would misread anything that the folder may hold."""
 
@@ -92,9 +95,9 @@ def check(cluster: Cluster, secrets: Sequence[str], settings: Settings | None, c
 
 def read_folder(folder: Path) -> Identity | None:
     """None for a new folder. A damaged record counts as none: losing it must not keep a node from healing."""
-    path = folder / FILE_NAME
+    path = usable_path(folder, FILE_NAME)
     try:
-        stored = codec.decode(path.read_bytes(), _File, str(path))
+        stored = codec.decode(read_private(path), _File, str(path))
     except (FileNotFoundError, Damaged):
         return None
     if stored.format > FOLDER_FORMAT:
@@ -113,7 +116,33 @@ def claim_folder(config: NodeConfig, cluster: Cluster) -> None:
     if found != mine:
         config.dir.mkdir(parents=True, exist_ok=True)
         label = f"{mine.node} (which needs Kestrel 0.4.0 or newer)"
-        write_private(config.dir / FILE_NAME, codec.encode(_File(mine.cluster, label, mine.node, mine.format)))
+        stored = _File(mine.cluster, label, mine.node, mine.format)
+        write_private(usable_path(config.dir, FILE_NAME), codec.encode(stored))
+
+
+def usable_path(folder: Path, name: str) -> Path:
+    """A name whose inode is damaged can be neither read nor replaced, so NAME.1 takes its place, and so on."""
+    paths = [folder / name, *(folder / f"{name}.{number}" for number in range(1, _SPARE_NAMES + 1))]
+    sound = [path for path in paths if not _has_bad_inode(path)] or paths
+    return next((path for path in reversed(sound) if os.path.exists(path)), sound[0])
+
+
+def _has_bad_inode(path: Path) -> bool:
+    try:
+        path.stat()
+    except OSError as error:
+        return error.errno in _DAMAGE
+    return False
+
+
+def read_private(path: Path) -> bytes:
+    """Raises `Damaged` if the disk can't return its contents."""
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        if error.errno in _DAMAGE:
+            raise Damaged(f"{path} can't be read: {error}") from error
+        raise
 
 
 def write_private(path: Path, content: bytes) -> None:

@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from kestrel.cluster.identity import read_private, usable_path
 from kestrel.cluster.records import CLUSTER, OUTDATED, PLANS, RECOVERIES, REVOKED, ROUTES, SHARED, Recoveries
 from kestrel.errors import Damaged
 from kestrel.meta import codec
@@ -22,6 +23,10 @@ _NEVER_DELETED = (CLUSTER, RECOVERIES, ROUTES, PLANS, REVOKED, SHARED + "epochs/
 class _File(Struct, frozen=True):
     items: list[Item]
     format: Literal[1] = 1
+
+
+def path_in(folder: Path) -> Path:
+    return usable_path(folder, FILE_NAME)
 
 
 def recoveries_in(items: Mapping[str, Item]) -> Recoveries:
@@ -104,9 +109,9 @@ class Mirror:
     @classmethod
     def read(cls, folder: Path) -> "Mirror":
         """A damaged copy counts as none: the other nodes have theirs."""
-        path = folder / FILE_NAME
+        path = path_in(folder)
         try:
-            return cls(msgspec.msgpack.decode(codec.unwrap(path.read_bytes(), str(path)), type=_File).items)
+            return cls(msgspec.msgpack.decode(codec.unwrap(read_private(path), str(path)), type=_File).items)
         except FileNotFoundError:
             return cls()
         except Damaged as error:
