@@ -8,8 +8,10 @@ import pytest
 from msgspec import Struct
 
 from kestrel.cluster.config import NodeConfig
+from kestrel.cluster.records import MEMBERS
 from kestrel.cluster.view import ClusterView
 from kestrel.errors import Unavailable, Unreachable
+from kestrel.meta import codec
 from kestrel.net.rpc import Network
 
 
@@ -143,3 +145,16 @@ async def test_an_unchanged_node_starts_from_a_store_that_takes_no_writes(start,
     monkeypatch.setattr("kestrel.meta.sqlite.SqliteStore.commit", fail)
     await (await start("original", "b")).ping(a)
     assert a.pings == 1
+
+
+async def test_a_node_records_its_run_again_in_a_store_that_has_lost_it(start, monkeypatch):
+    monkeypatch.setattr("kestrel.cluster.membership._ASK_AGAIN_S", 0.01)
+    a, earlier = await start("original", "a"), await start("original", "b")
+    b = await start("original", "b")
+    await a.view.meta.commit({}, {MEMBERS + "b": codec.encode(earlier.view.me)})
+    assert await a.view.membership.objection(b.view.membership.origin)
+    keeping = asyncio.create_task(b.view.membership.keep_name(lambda: True))
+    async with asyncio.timeout(30):
+        while await a.view.membership.objection(b.view.membership.origin):
+            await asyncio.sleep(0.01)
+    keeping.cancel()

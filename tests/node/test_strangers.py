@@ -45,3 +45,24 @@ def test_a_stranger_changes_nothing_and_is_told_why(start_cluster, tmp_path, rea
         assert reason in stranger.logs()
     cluster.wait_healthy()
     assert counted(cluster, saved[0]["time"]) == len(saved)
+
+
+def test_a_replaced_node_gets_its_name_back_only_while_the_replacement_is_silent(start_cluster):
+    cluster = start_cluster("--partitions", "1")
+    cluster.wait_healthy()
+    cluster.kill(2)
+    new = cluster.add_node("--name", "n2", "--machine", "n2")
+    cluster.wait_healthy()
+    cluster.restart(2)
+    wait_until(lambda: not cluster.running(2), "the old machine's node to give up")
+    assert "may have replaced this one" in cluster.logs()
+    cluster.wait_healthy()
+
+    cluster.pause(new)
+    cluster.restart(2)
+    wait_until(lambda: cluster.get("/healthz", node=2).status == 200, "the old machine's node to join")
+    cluster.resume(new)
+    wait_until(lambda: not cluster.running(new), "the replacement to notice")
+    cluster.kill(2)
+    cluster.restart(new)
+    cluster.wait_healthy()

@@ -8,18 +8,24 @@ import asyncio
 import contextlib
 import time
 from collections import OrderedDict
+from collections.abc import Callable
 from secrets import token_hex
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel.cluster.checked_store import CheckedStore
 from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.directory import Directory
-from kestrel.cluster.records import MEMBERS, Member
-from kestrel.errors import Damaged, Unavailable, Unconfirmed
+from kestrel.cluster.identity import read_cluster
+from kestrel.cluster.records import CLAIMS, MEMBERS, Member
+from kestrel.errors import Conflict, Damaged, Unavailable, Unconfirmed, Unreachable
+from kestrel.keyring import Keyring
 from kestrel.meta import codec
 from kestrel.meta.store import ABSENT, MetaStore
 from kestrel.net.admission import Origin
+from kestrel.net.connection import Counters, Dialled, Identity
+from kestrel.net.dial import dial
 
 _COORDINATOR_WAIT_S = 0.3
 _STORE_WAIT_S = 0.5
@@ -34,13 +40,18 @@ class AskObjection(Struct, frozen=True):
 
 
 async def register(meta: MetaStore, config: NodeConfig) -> Member:
-    """Records this run of the node in the store."""
+    """Records this run of the node in the store. Raises `Conflict` if the name is another running process's."""
     roles, key = tuple(sorted(config.roles)), MEMBERS + config.name
     me = Member(config.name, config.address, config.url, config.machine, roles, config.zone, run=token_hex(8))
     while True:
         item = await meta.get(key)
         stored = codec.decode(item.value, Member, key) if item else None
         me = replace(me, draining=bool(stored and stored.draining))
+        if stored and stored.address != me.address and await _is_running(meta, config, stored, me):
+            raise Conflict(
+                f"node {me.name} of this cluster is running at {stored.address}, and may have replaced this one; "
+                "stop that one first, or give this one another name and an empty folder"
+            )
         try:
             if await meta.cas(key, codec.encode(me), item.revision if item else ABSENT):
                 return me
@@ -53,9 +64,35 @@ async def register(meta: MetaStore, config: NodeConfig) -> Member:
             raise
 
 
+async def _is_running(meta: MetaStore, config: NodeConfig, holder: Member, me: Member) -> bool:
+    """The holder admits a claim that is in its own store. So a copy of a cluster doesn't wait for its original."""
+    await meta.commit({}, {CLAIMS + me.name: codec.encode(me)})
+    cluster = found.id if (found := await read_cluster(meta)) else ""
+    claim = _Claim(_origin_of(cluster, me), _origin_of(cluster, holder))
+    identity = Identity(f"{me.name}/claim", Keyring(*config.secrets), claim)
+    connection = Dialled(identity, Counters(), me.name, False, lambda *_: None)
+    try:
+        await dial(holder.address, connection, config.tls.client_context() if config.tls else None)
+    except (OSError, Unreachable, ValueError):
+        return False
+    connection.abort()
+    return True
+
+
+class _Claim(Struct, frozen=True):
+    """The `Admission` of a connection that only finds out whether the holder of a name runs."""
+
+    origin: Origin
+    holder: Origin
+
+    async def objection(self, peer: Origin) -> str:
+        return "" if peer == self.holder else f"node {peer.node} is not the one that holds the name"
+
+
 class Membership:
-    def __init__(self, cluster: str, me: Member, directory: Directory, meta: MetaStore) -> None:
-        self.origin = Origin(cluster, me.name, me.address, me.run)
+    def __init__(self, cluster: str, me: Member, directory: Directory, meta: CheckedStore) -> None:
+        self.origin = _origin_of(cluster, me)
+        self._me = me
         self._directory, self._meta = directory, meta
         self._admitted: dict[str, Origin] = {}
         self._strangers: OrderedDict[Origin, float] = OrderedDict()
@@ -84,6 +121,27 @@ class Membership:
             "copy of the cluster, or was removed or replaced; stop that one, or restart it with the right store"
         )
 
+    async def keep_name(self, is_refused: Callable[[], bool]) -> None:
+        """Raises `Conflict` once another process has taken this node's name, as it may while this one is silent."""
+        while True:
+            await asyncio.sleep(_ASK_AGAIN_S)
+            if is_refused() or self._directory.watched.get(self._me.name, self._me).run != self._me.run:
+                with contextlib.suppress(Unavailable, Damaged):
+                    await self._check_record()
+
+    async def _check_record(self) -> None:
+        key = MEMBERS + self._me.name
+        if (item := await self._meta.get(key)) is None:
+            return  # An operator has removed it.
+        stored = codec.decode(item.value, Member, key)
+        if stored.run == self._me.run:
+            return
+        await self._meta.check()
+        if stored.address != self._me.address:
+            raise Conflict(f"another process has started as node {stored.name}, at {stored.address}")
+        # The store was put back to before this run, and lacks nothing else.
+        await self._meta.cas(key, codec.encode(replace(self._me, draining=stored.draining)), item.revision)
+
     async def _is_recorded(self, peer: Origin) -> bool | None:
         """None if that can't be found out."""
         directory = self._directory
@@ -92,7 +150,8 @@ class Membership:
         if peer in self._strangers and time.monotonic() < self._strangers[peer] + _ASK_AGAIN_S:
             return False
         # The coordinator spares the store, and answers while it is down. But it may lag, so only its yes counts.
-        if directory.ask_coordinator and not directory.is_watched(peer.node):
+        is_claim = peer.node == self.origin.node
+        if directory.ask_coordinator and not is_claim and not directory.is_watched(peer.node):
             with contextlib.suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(_COORDINATOR_WAIT_S):
                     if member := await directory.ask_coordinator(peer.node):
@@ -101,7 +160,7 @@ class Membership:
                             return True
         try:
             async with asyncio.timeout(_STORE_WAIT_S):
-                item = await self._meta.get(MEMBERS + peer.node)
+                item = await self._meta.get((CLAIMS if is_claim else MEMBERS) + peer.node)
             if item and _is_run_of(codec.decode(item.value, Member, item.key), peer):
                 return True
         except (Unavailable, TimeoutError, Damaged):
@@ -110,6 +169,10 @@ class Membership:
         if len(self._strangers) > _REMEMBERED:
             self._strangers.popitem(last=False)
         return False
+
+
+def _origin_of(cluster: str, member: Member) -> Origin:
+    return Origin(cluster, member.name, member.address, member.run)
 
 
 def _is_run_of(member: Member | None, peer: Origin) -> bool:

@@ -28,6 +28,9 @@ WITNESSES = "witness/"
 TOKENS = "tokens/"
 """What was issued, for the list. No check depends on it, so nobody watches it."""
 
+CLAIMS = "claims/"
+"""The `Member` of a process that wants a name which is registered at another address. Nobody watches it."""
+
 ROSTER = "roster/"
 MEMBERS = ROSTER + "members/"
 CHALLENGE = ROSTER + "challenge"

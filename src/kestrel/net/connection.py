@@ -87,6 +87,8 @@ class Connection(asyncio.Protocol):
         self.bulk = False
         self.proven = False
         self.other_release = False
+        self.origin = Origin()
+        """The peer's, once it has proven the secret."""
         self.refusal = ""
         """Why one side took the other for a stranger, although they share a secret."""
         self._identity = identity
@@ -180,7 +182,7 @@ class Connection(asyncio.Protocol):
             elif not self.closed:
                 self._trust()
 
-        self._admitting = asyncio.create_task(decide())
+        self.origin, self._admitting = peer, asyncio.create_task(decide())
 
     def _part(self, reason: str) -> None:
         self.refusal = reason

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from kestrel.errors import KestrelError, Unreachable
+from kestrel.net.admission import Origin
 from kestrel.net.connection import Counters, Dialled
 from kestrel.net.frames import Kind
 
@@ -67,6 +68,11 @@ class Link:
     def follow_keyring(self) -> None:
         if self._connection:
             self._connection.follow_keyring()
+
+    def drop_unless(self, origin: Origin) -> None:
+        """The peer's name has passed to another process. A paused one would keep its connection open."""
+        if self._connection and self._connection.origin != origin:
+            self._connection.abort()
 
     def close(self) -> None:
         if self._dialling:

@@ -187,6 +187,9 @@ class Network:
             if former := self._accepted.get(key):
                 former.abort()
             self._accepted[key] = connection
+            for bulk in False, True:
+                if link := self._links.get((connection.peer, bulk)):
+                    link.drop_unless(connection.origin)
         else:
             self._unproven[connection] = None
             if len(self._unproven) > UNPROVEN_CONNECTIONS:

@@ -213,6 +213,7 @@ class Node:
             self.spawn(self._troubles.keep_running(name, duty))
         for work in self.view.run(), self.replication.run(), self.pacer.run(), self.pulse.run(), self._watch_health():
             self.spawn(work)
+        self.spawn(self.view.membership.keep_name(lambda: bool(self.network.refusals)))
         for work in self._secrets.run(), self.workers.retire(), run_control(self), service.serve(self):
             self.spawn(work)
 
