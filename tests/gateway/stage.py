@@ -92,7 +92,7 @@ class Stage:
         self.sessions = {name: Session(self, name) for name in "xyz"}
         self.name, self.network, self.overload, self.api = "gateway", self, Overload(), Api()
         self.server = Server(self.api)
-        receipts = Receipts(SECRET, self.leaders, "ours", lambda: "backed up")
+        receipts = Receipts(SECRET, self.leaders, "ours", lambda: ["backed up"])
         context = Context(self.settings, receipts.issue, Rejections(Path("/nonexistent")))
         self.ingest = Ingest(self, context, SocketBatch(self.server), lambda: 1000, SteadyClock(), float)
         self.dispatcher = self.ingest.dispatcher

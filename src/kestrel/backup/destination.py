@@ -40,6 +40,7 @@ class Manifest(Struct, frozen=True):
     marked: bool = False
     """Each partition's log has recorded its timeline's mark, as it does from format 3 on."""
     namespace: str = DEFAULT_NAMESPACE
+    ancestors: tuple[str, ...] = ()
 
 
 class _Envelope(Struct, frozen=True):

@@ -14,12 +14,14 @@ from kestrel import times
 from kestrel.backup.host import Host
 from kestrel.backup.wire import BINARY, Outline, Shared, mark_of, parse_file, parse_number
 from kestrel.cluster import changes, revocations
-from kestrel.cluster.records import REVOKED
+from kestrel.cluster.mirror import by_key
+from kestrel.cluster.records import REVOKED, SHARED
 from kestrel.epochs import orders
 from kestrel.epochs.orders import Order
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.files.transfer import Urgency
 from kestrel.http.messages import Request, Response, json_response
+from kestrel.meta import codec
 from kestrel.storage.bucket import bucket_url
 from kestrel.storage.store import Checksum
 from kestrel.timeline.records import Exported
@@ -49,12 +51,13 @@ def install(node: Host) -> None:
 
 async def stored_orders(node: Host) -> list[Order]:
     """Read from the store, not from this node's copy: a timeline may already know of a newer epoch."""
-    found = []
+    stored, found = by_key(await node.view.meta.list(SHARED + orders.PREFIX)), []
     for number in itertools.count(orders.FIRST.epoch.number + 1):
-        value, _ = await node.view.read(orders.key_of(number))
-        if value is None:
+        if (item := stored.get(SHARED + orders.key_of(number))) is None:
             break
-        found.append(orders.decode(value))
+        found.append(orders.decode(codec.unwrap(item.value, item.key)))
+        if number % orders.AT_ONCE == 0:
+            await asyncio.sleep(0)
     return found
 
 
@@ -66,7 +69,15 @@ async def _get_outline(node: Host, request: Request) -> Response:
     await changes.read(view)
     await view.meta.check()
     return json_response(
-        Outline(view.cluster.id, changes.in_force(view), began, positions, shared, node.config.namespace)
+        Outline(
+            view.cluster.id,
+            changes.in_force(view),
+            began,
+            positions,
+            shared,
+            node.config.namespace,
+            node.restore_lock.source(),
+        )
     )
 
 

@@ -1,6 +1,7 @@
 """Restores a backup onto a new cluster. The backup is only read."""
 
 import asyncio
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
@@ -10,12 +11,14 @@ from kestrel.backup.wire import BINARY, Begin, Finish, file_parameter
 from kestrel.backup.work import FILES_AT_ONCE, PARTITIONS_AT_ONCE, Transferred, for_each
 from kestrel.client import AsyncClient
 from kestrel.client.transport import ANSWER_S, Request
+from kestrel.epochs.orders import Order
 from kestrel.errors import Unavailable
 from kestrel.limits import MIB
 from kestrel.timeline.files import FileRef
 
 CHUNK_BYTES = 2 * MIB
 REVOCATIONS_AT_ONCE = 50_000
+ORDER_BYTES_AT_ONCE = MIB
 SLOWEST_BYTES_PER_S = 2 * MIB
 MOST_RESTARTS = 10
 """Of one file. A new leader, or a node that lost its disk, has none of what was sent before."""
@@ -53,13 +56,21 @@ class Restoration:
         shared = self.manifest.shared
         for start in range(0, len(shared.revoked) or 1, REVOCATIONS_AT_ONCE):
             revoked = shared.revoked[start : start + REVOCATIONS_AT_ONCE]
-            begin = Begin(self.id, self.manifest.settings, revoked, self.manifest.cluster, self.manifest.namespace)
+            begin = Begin(
+                self.id,
+                self.manifest.settings,
+                revoked,
+                self.manifest.cluster,
+                self.manifest.namespace,
+                self.manifest.ancestors,
+            )
             if (await client.call("POST", "/v1/restore", begin, silence=4 * ANSWER_S))["done"]:
                 return False
         await for_each(self._partitions, restore, PARTITIONS_AT_ONCE)
-        orders = msgspec.json.Encoder().encode_lines([*shared.orders, *self.rebuilt_orders]).decode()
-        finish = Finish(self.id, orders, shared.definition)
-        await client.call("POST", "/v1/restore/finish", finish, silence=4 * ANSWER_S)
+        parts = list(_in_parts([*shared.orders, *self.rebuilt_orders]))
+        for number, orders in enumerate(parts, 1):
+            finish = Finish(self.id, orders, shared.definition, more=number < len(parts))
+            await client.call("POST", "/v1/restore/finish", finish, silence=4 * ANSWER_S)
         return True
 
     async def _upload(self, client: AsyncClient, ref: FileRef) -> None:
@@ -78,6 +89,17 @@ class Restoration:
             self.transferred.bytes_done += received - offset
             self.transferred.bytes_copied += len(chunk)
             offset = received
+
+
+def _in_parts(orders: Iterable[Order]) -> Iterator[str]:
+    """At least one part, with an order on each line."""
+    part = bytearray()
+    for order in orders:
+        if len(part) >= ORDER_BYTES_AT_ONCE:
+            yield part.decode()
+            part.clear()
+        part += msgspec.json.encode(order) + b"\n"
+    yield part.decode()
 
 
 def _silence(ref: FileRef) -> float:

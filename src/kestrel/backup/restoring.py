@@ -16,7 +16,7 @@ from kestrel.backup.export import stored_orders
 from kestrel.backup.host import Host
 from kestrel.backup.wire import Begin, Finish, flags_of, parse_file, parse_number
 from kestrel.cluster import identity, revocations
-from kestrel.cluster.records import CLUSTER, REVOKED
+from kestrel.cluster.records import CLUSTER, REVOKED, SHARED
 from kestrel.cluster.restore import Restore
 from kestrel.cluster.view import ClusterView
 from kestrel.epochs import orders
@@ -26,6 +26,8 @@ from kestrel.http.messages import Request, Response, decode_json, json_response
 from kestrel.http.tokens import Unauthorized
 from kestrel.limits import MIB
 from kestrel.meta import codec
+from kestrel.meta.batches import batches
+from kestrel.meta.store import ABSENT
 from kestrel.timeline.files import FileRef
 
 log = logging.getLogger(__name__)
@@ -79,8 +81,8 @@ async def _begin(node: Host, request: Request) -> Response:
     new = await _is_new(node)
     if new:
         await node.view.revoke(*(barred - node.view.revoked))
-    decided = Restore(begin.backup, "loading", source=begin.cluster) if new else Restore(begin.backup, "refused")
-    await node.restore_lock.write(decided, revision)
+    loading = Restore(begin.backup, "loading", source=begin.cluster, ancestors=begin.ancestors)
+    await node.restore_lock.write(loading if new else Restore(begin.backup, "refused"), revision)
     if not new:
         raise Conflict(_NOT_NEW)
     return json_response({"done": False})
@@ -152,10 +154,22 @@ async def _finish(node: Host, request: Request) -> Response:
         decoded = [await _decode_order(line[0].encode()) for line in re.finditer(".+", finish.orders)]
         if finish.definition is not None:
             await _take_definition(node.view, finish.definition)
-        for order in decoded:
-            await node.view.write(orders.key_of(order.epoch.number), msgspec.json.encode(order), 0)
+        await _add_orders(node.view, decoded)
+        if finish.more:
+            return json_response({"done": False})
         await node.restore_lock.write(replace(current, stage="done"), revision)
     return json_response({"done": True})
+
+
+async def _add_orders(view: ClusterView, new: Sequence[orders.Order]) -> None:
+    """One that an earlier request has written stays as it is: a leader may have finished it since."""
+    values = {SHARED + orders.key_of(order.epoch.number): codec.wrap(msgspec.json.encode(order)) for order in new}
+    for batch in batches(values):
+        while absent := {key: value for key, value in batch.items() if view.revision_of(key) == ABSENT}:
+            if await view.commit(dict.fromkeys(absent, ABSENT), absent):
+                break
+            for key in absent:
+                await view.fetch(key)
 
 
 async def _decode_order(order: bytes) -> orders.Order:

@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import AsyncIterator
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
 from kestrel.backup import succession
 from kestrel.backup.destination import Destination, Manifest
-from kestrel.backup.wire import Outline, file_parameter
+from kestrel.backup.wire import ANCESTORS, Outline, file_parameter
 from kestrel.backup.work import FILES_AT_ONCE, PARTITIONS_AT_ONCE, Transferred, for_each
 from kestrel.client import AsyncClient
 from kestrel.client.transport import Query, Request
@@ -35,6 +36,8 @@ class Backup:
         self._destination = destination
         self._timelines: dict[int, FileRef] = {}
         self._progress: list[Timeline] = []
+        self._sound: set[str] = set()
+        """The files that this run has verified or copied. It may pass over the partitions several times."""
         self._begun_epoch = 1
         self._last: Manifest | None = None
 
@@ -71,6 +74,7 @@ class Backup:
             lacking,
             marked=True,
             namespace=outline.namespace,
+            ancestors=outline.ancestors[:ANCESTORS],
         )
         await asyncio.to_thread(self._destination.commit, manifest, self.files)
         return manifest
@@ -171,13 +175,15 @@ class Backup:
         return ref
 
     async def _copy_file(self, ref: FileRef) -> None:
-        if not await asyncio.to_thread(self._destination.has, ref, verify=True, unfinished=True):
+        has = partial(self._destination.has, ref, verify=True, unfinished=True)
+        if ref.name not in self._sound and not await asyncio.to_thread(has):
             # A wrong checksum may come from an earlier run's remains, or from any holder, so each goes first in turn.
             for turn in range(len(ref.holders) + 1):
                 if await self._download(replace(ref, holders=ref.holders[turn:] + ref.holders[:turn])):
                     break
             else:
                 raise Damaged(f"every copy of {ref.name} in the cluster fails its checksum")
+        self._sound.add(ref.name)
         self.transferred.bytes_done += ref.size
 
     async def _download(self, ref: FileRef) -> bool:

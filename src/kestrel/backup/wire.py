@@ -14,6 +14,9 @@ from kestrel.times import format_duration
 
 BINARY = "application/octet-stream"
 DEFAULT_NAMESPACE = "kestrel"
+ANCESTORS = 1000
+"""Receipts outlast this many restores."""
+ClusterId = Annotated[str, Meta(max_length=64)]
 BackupId = Annotated[str, Meta(pattern="^[0-9a-f]{32}$")]
 
 
@@ -35,15 +38,18 @@ class Outline(Struct, frozen=True):
     """For each partition, a position that covers everything acknowledged before `time`."""
     shared: Shared
     namespace: str = DEFAULT_NAMESPACE
+    ancestors: tuple[str, ...] = ()
+    """The ids of the clusters that it was restored from, the latest first."""
 
 
 class Begin(Struct, frozen=True):
     backup: BackupId
     settings: Settings
     revoked: list[str] = []
-    cluster: Annotated[str, Meta(max_length=64)] = ""
+    cluster: ClusterId = ""
     namespace: Annotated[str, Meta(pattern="^[A-Za-z0-9._-]{1,100}$")] = DEFAULT_NAMESPACE
     """Where that cluster kept its metadata, if it used etcd."""
+    ancestors: Annotated[tuple[ClusterId, ...], Meta(max_length=ANCESTORS)] = ()
 
 
 class Finish(Struct, frozen=True):
@@ -51,6 +57,8 @@ class Finish(Struct, frozen=True):
     orders: str
     """One JSON document on each line, so that they can be decoded a few at a time."""
     definition: Annotated[int, Meta(ge=1, lt=2**31)] | None = None
+    more: bool = False
+    """Further orders follow, so the cluster stays closed."""
 
 
 def counting_of(settings: Settings) -> dict[str, int | str]:

@@ -9,7 +9,7 @@ import contextlib
 import logging
 import random
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -21,10 +21,10 @@ from kestrel.cluster.mirror import Mirror, by_key, recoveries_in
 from kestrel.cluster.rebuild import Rebuilt, Version, newest, rebuild, versions_of
 from kestrel.cluster.records import CLUSTER, OUTDATED, RECOVERIES, ROUTES, SHARED, Cluster
 from kestrel.errors import Conflict, Damaged, Unavailable
-from kestrel.limits import KIB
 from kestrel.log.route import Route
 from kestrel.meta import codec
-from kestrel.meta.store import ABSENT, MAX_KEYS_IN_COMMIT, Changes, Item, MetaStore
+from kestrel.meta.batches import batches
+from kestrel.meta.store import ABSENT, Changes, Item, MetaStore
 from kestrel.storage.wal import Wal
 
 log = logging.getLogger(__name__)
@@ -35,7 +35,6 @@ _TURN = _STAGE + "turn"
 _BEGUN = _STAGE + "begun"
 _VERSIONS = _STAGE + "versions/"
 _OFFERS = _STAGE + "nodes/"
-_COMMIT_BYTES = 256 * KIB
 _LOOK_EVERY_S = 1.0
 _EXPLAIN_EVERY_S = 15.0
 STRAGGLERS_S = 30.0
@@ -269,7 +268,7 @@ class Recovery:
         await self._write(dict.fromkeys(staged.keys() - {_TURN}, b""))
 
     async def _write(self, values: Mapping[str, bytes]) -> None:
-        for batch in _batches(values):
+        for batch in batches(values):
             revision = await self._store.commit({_TURN: self._turn}, batch | {_TURN: codec.wrap(b"")})
             if not revision:
                 raise _Overtaken
@@ -279,16 +278,6 @@ class Recovery:
         if time.monotonic() >= self._explain_at:
             self._explain_at = time.monotonic() + _EXPLAIN_EVERY_S
             self._say(message)
-
-
-def _batches(values: Mapping[str, bytes]) -> Iterator[dict[str, bytes]]:
-    batch: dict[str, bytes] = {}
-    for key, value in values.items():
-        if len(batch) >= MAX_KEYS_IN_COMMIT - 1 or (batch and sum(map(len, [value, *batch.values()])) > _COMMIT_BYTES):
-            yield batch
-            batch = {}
-        batch[key] = value
-    yield batch
 
 
 def _encode(value: object) -> bytes:

@@ -27,6 +27,8 @@ class Restore(Struct, frozen=True):
     format: Literal[1] = 1
     source: str = ""
     """The id of the cluster that was backed up."""
+    ancestors: tuple[str, ...] = ()
+    """Those that it had been restored from, the latest first."""
 
     @property
     def closed(self) -> bool:
@@ -56,8 +58,9 @@ class RestoreLock:
         """Why the cluster takes no events and gives no answers, if so."""
         return CLOSED if self._known and self._known.closed else ""
 
-    def source(self) -> str:
-        return self._known.source if self._known else ""
+    def source(self) -> tuple[str, ...]:
+        """The ids of the clusters whose history this one goes on with, the latest first."""
+        return (self._known.source, *self._known.ancestors) if self._known and self._known.source else ()
 
     async def read(self) -> tuple[Restore | None, int]:
         """Linearizable. Afterwards `closed` is up to date too."""

@@ -1,7 +1,7 @@
 """A receipt names a log position in each partition that holds pending events. No node has to remember it."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from itertools import starmap
 
 import msgspec
@@ -22,8 +22,10 @@ _HEAD_START_S = 0.1
 
 
 class Receipts:
-    def __init__(self, secrets: Keyring | str, leaders: Leaders, cluster: str, source: Callable[[], str]) -> None:
-        """`source` gives the id of the cluster whose backup this one was restored from, if any."""
+    def __init__(
+        self, secrets: Keyring | str, leaders: Leaders, cluster: str, source: Callable[[], Iterable[str]]
+    ) -> None:
+        """`source` gives the ids of the clusters that this one descends from by restores."""
         self._cluster, self._source = cluster[:_ID_CHARACTERS], source
         self._signer = Signer(secrets, "receipt")
         self._leaders = leaders
@@ -56,7 +58,7 @@ class Receipts:
             raise NotFound("this cluster did not issue that receipt, or has retired its secret; send the events again")
         content = decode(text.removeprefix(_PREFIX))
         cluster, positions = msgspec.msgpack.decode(content, type=tuple[str, dict[int, Positions]])
-        if cluster not in (self._cluster, self._source()[:_ID_CHARACTERS]):
+        if cluster != self._cluster and all(cluster != each[:_ID_CHARACTERS] for each in self._source()):
             raise Conflict("this receipt is of another cluster that had the same secret; send the events again")
         return positions
 
