@@ -14,3 +14,6 @@ A partition that is already stuck needs `--trust-clocks` once, as its status say
 
 **Tests.** `test_one_slow_clock_at_the_creation_stops_nothing` in `tests/simulator/test_clocks.py`, where 11 of 12 seeds failed
 before, and one in `tests/log/test_logtime.py`.
+
+The simulator's random stories now also begin with one clock a month wrong, in a fifth of the seeds from 1,000 on. It still jumps
+*most* clocks only once each log holds a time: replicas that start on empty logs have nothing to compare those clocks with.
