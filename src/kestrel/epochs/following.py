@@ -159,8 +159,10 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
         return False
     await _hold_lists(node, partition, replay.epoch)
     if not replay.rounds:
-        await staging.first_round(node, partition, replay)
+        await staging.next_round(node, partition, replay)
         return True
+    if staging.is_falling_behind(timeline, replay):
+        await staging.next_round(node, partition, replay)
     if not order.activated or replay.governs is None or timeline.exact_until < replay.governs:
         return False
     if not partition.state.able_to_replay:

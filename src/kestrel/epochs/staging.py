@@ -104,7 +104,7 @@ async def run_task(node: Host, task: Task, lane: Lane = "replay") -> Staged:
     return Staged(task.epoch.number, task.after, task.through, task.start, task.end, files, events, exempt, caught)
 
 
-async def first_round(node: Host, partition: Partition, replay: Replay) -> None:
+async def next_round(node: Host, partition: Partition, replay: Replay) -> None:
     async with partition.replaying:
         await _Round(node, partition, replay).run()
 
@@ -182,12 +182,18 @@ async def _run_round(node: Host, partition: Partition, replay: Replay, through: 
         raise Conflict(f"epoch {replay.epoch.number} was paused or ended while it was catching up")
 
 
+def is_falling_behind(timeline: Timeline, replay: Replay) -> bool:
+    """Whether minutes will soon expire whose late events it may not have counted. It could not keep those minutes."""
+    soon = timeline.expirable() - longest_hold(timeline.settings) // 2
+    return bool(timeline.books) and max(replay.start, replay.final_until) < soon
+
+
 def describe_hold(timeline: Timeline) -> list[str]:
     """For status. A replay that reaches back to the floor holds it from the start, which is not worth a warning."""
     replay, most = timeline.replay, longest_hold(timeline.settings)
     if replay is None or (held := timeline.expirable() - replay.start) <= min(HOLD_WARNING_MINUTES, most // 2):
         return []
-    what = "is expiring the oldest minutes of" if held >= most else "is waiting for"
+    what = "is expiring the oldest raw records of" if held >= most else "is waiting for"
     return [
         f"retention {what} the unfinished epoch {replay.epoch.number}, which can hold it back by "
         f"{format_duration(most * MINUTE_MS)} at most; activate, resume or cancel the epoch"
@@ -214,6 +220,8 @@ class _Round:
         self.replay = replay
         self.after = replay.counted
         self.through = replay.through if replay.done else through or partition.timeline.archived
+        is_newest = self.through == partition.timeline.archived
+        self._final_until = partition.timeline.expirable() if is_newest else 0
         self._order = orders.known(node.view, replay.epoch.number)
         self._avoid_until: dict[str, float] = {}
         self._timeout = TASK_TIMEOUT_S
@@ -320,6 +328,6 @@ class _Round:
         return replace(task, explain=previewed, draft=draft)
 
     async def _publish(self, staged: Staged) -> None:
-        if not await self.partition.propose(staged):
+        if not await self.partition.propose(replace(staged, final_until=self._final_until)):
             raise Conflict(f"the replay of epoch {staged.epoch} moved on while a task ran; planning it again")
         self.partition.trouble.clear(DUTY)

@@ -116,13 +116,13 @@ async def expire(node: Host, partition: Partition) -> bool:
     timeline = partition.timeline
     floor = timeline.expirable()
     if timeline.change and timeline.floor < (cut := min(floor, timeline.change.floor)):
-        return await partition.propose(Expire(cut, overtakes=True))
+        return await partition.propose(Expire(cut, overtakes=True, spares=True))
     if timeline.replay:
         floor = min(floor, max(timeline.replay.start, floor - longest_hold(timeline.settings)))
     stride = min(60, max(1, timeline.settings.retention_ms // MINUTE_MS // 100))
     earned = int(EXPIRY_SPEED * (node.now().monotonic - partition.expired_at) / 60)
     floor = min(floor, timeline.floor + earned)
-    return floor >= timeline.floor + stride and await partition.propose(Expire(floor, overtakes=True))
+    return floor >= timeline.floor + stride and await partition.propose(Expire(floor, overtakes=True, spares=True))
 
 
 async def _spread(node: Host, partition: Partition, files: Iterable[FileRef], urgency: Urgency) -> tuple[FileRef, ...]:

@@ -16,7 +16,7 @@ from kestrel.slowpath.replay import count_range, plan_tasks
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.absences import Absence, joined, outside
 from kestrel.timeline.files import FileRef
-from kestrel.timeline.records import AcceptLoss, Backfill, Found, Missing, Record, Rewrite
+from kestrel.timeline.records import AcceptLoss, Backfill, Forgo, Found, Missing, Record, Rewrite
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
 
@@ -142,12 +142,21 @@ class Backfiller:
         timeline, start = self._partition.timeline, max(draft.start, self._partition.timeline.floor)
         if not (timeline.replay and draft.name in timeline.files and is_draft(timeline, draft)):
             return False
+        if await self._forgo([draft]):
+            return True
         blocks = ()
         if start < draft.end:
             archives = [file for file in timeline.archives_around(start, draft.end) if file.first <= draft.last]
             job = self._partition.number, timeline.settings, archives, timeline.replay.epoch
             blocks, _, _ = await self._run(count_range, *job, draft.first - 1, draft.last, start, draft.end)
         return await self._partition.propose(Rewrite((draft.name,), await self._spread(blocks)))
+
+    async def _forgo(self, lost: Sequence[FileRef]) -> bool:
+        """Staged counts of expired minutes can't be made again, and without them the switch would erase those."""
+        timeline = self._partition.timeline
+        if (replay := timeline.replay) and any(max(file.start, replay.start) < timeline.floor for file in lost):
+            return await self._partition.propose(Forgo(replay.epoch.number))
+        return False
 
     async def _stage_again(self) -> bool:
         """Counts what the unfinished replay has covered, and its blocks that are left don't hold."""
@@ -161,6 +170,8 @@ class Backfiller:
             return False
         if not (replay := timeline.replay) or not timeline.files.keys() >= set(lost):
             return False
+        if await self._forgo([timeline.files[name] for name in lost]):
+            return True
         end, schedule = replay.governs or END_OF_TIME, [(0, replay.epoch)]
         ranges = joined(
             (max(timeline.files[name].start, replay.start), min(timeline.files[name].end, end)) for name in lost

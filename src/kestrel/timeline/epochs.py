@@ -45,6 +45,8 @@ class Replay(Struct):
     caught: Caught = {}
     """Among those events, until the epoch was activated."""
     catches_up: bool = False
+    final_until: int = 0
+    """Finished rounds have covered every record that the minutes before this will ever have."""
 
     def cover(self, start: int, end: int) -> None:
         start = next((low for low, high in self.done if high == start), start)

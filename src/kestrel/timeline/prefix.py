@@ -128,6 +128,11 @@ class Prefix(Struct):
     def in_force(self) -> Epoch:
         return self.schedule[-1][1]
 
+    @property
+    def final_until(self) -> int:
+        """The counts of earlier minutes can never change: they have expired, and no replay has staged others."""
+        return min(self.floor, self.replay.start) if self.replay else self.floor
+
     def closed_at(self, entry: Entry) -> int:
         """The first minute that is open for the next entry, or was for an earlier one; `exact_until` at least."""
         if entry.position > self.position:

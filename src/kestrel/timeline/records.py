@@ -68,6 +68,8 @@ class Staged(_Record, frozen=True):
     exempt: tuple[Exemption, ...] = ()
     caught: dict[str, tuple[int, int]] = {}
     """Invalid impressions and clicks, by rule."""
+    final_until: int = 0
+    """The minutes before this can get no records after `through`, since they are older than retention."""
 
 
 class Exempt(_Record, frozen=True):
@@ -138,6 +140,12 @@ class Switch(_Record, frozen=True):
     """The advertisers whose counts it changes, if it has a notice for them."""
     restated: Restatement | None = None
     needs_lists: bool = False
+
+
+class Forgo(_Record, frozen=True):
+    """The replay gives up its expired minutes, since a block of theirs is lost and can't be counted again."""
+
+    epoch: int
 
 
 class Cancel(_Record, frozen=True):
@@ -222,6 +230,8 @@ class Expire(_Record, frozen=True):
     floor: int
     overtakes: bool = False
     """Whether it may pass the start of an unfinished replay, which then begins at the floor."""
+    spares: bool = False
+    """That replay keeps the minutes for which it has all counts, so that invoices still get its credit."""
 
 
 class Book(_Record, frozen=True):
@@ -273,7 +283,7 @@ class Restore(_Record, frozen=True):
     state: bytes
 
 
-_EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Staged | Activate | Switch | Cancel
+_EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Staged | Activate | Switch | Forgo | Cancel
 _RuleRecord = Exempt | AcceptUnjudged
 _FileRecord = Rewrite | Emptied | Placed | Uploading | Uploaded | Deleted
 _LossRecord = Missing | Found | AcceptLoss | Backfill

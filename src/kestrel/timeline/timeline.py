@@ -165,6 +165,9 @@ class Timeline(Prefix):
                 return self._activate(self.replay)
             case records.Switch():
                 return self._may_take(record, self.replay.epoch) and self._switch(self.replay, record)
+            case records.Forgo():
+                self.replay.begin_at(max(self.replay.start, self.floor))
+                return True
             case records.Cancel():
                 return self._cancel(self.replay, record.abandons)
 
@@ -377,6 +380,8 @@ class Timeline(Prefix):
         self._add(record.files)
         if not replay.gaps():
             replay.end_round()
+            if self.configured <= record.through:
+                replay.final_until = max(replay.final_until, record.final_until)
         return True
 
     def _activate(self, replay: Replay) -> bool:
@@ -405,7 +410,7 @@ class Timeline(Prefix):
         self._note_changed(number, record.changed)
         if record.restated and record.restated.counts:
             self.restated = dict([*self.restated.items(), (number, record.restated)][-RESTATEMENTS:])
-        for low, high in outside(frozen, start, until):
+        for low, high in outside(frozen, max(start, self.floor), until):
             self._mark(low, high, self.archived, "epoch")
         self.replay, self.switched = None, self.position
         if not replay.catches_up:
@@ -458,6 +463,8 @@ class Timeline(Prefix):
             return False
         self.settings = self.settings.after(change, self.closed_until)
         self.change, self.configured = change, self.position
+        if self.replay:  # A longer retention may admit late events to those minutes again.
+            self.replay.final_until = 0
         return True
 
     def _expire(self, record: records.Expire) -> bool:
@@ -467,9 +474,9 @@ class Timeline(Prefix):
         # An event that is not yet archived was accepted after `archived_time`, so it lies above this limit.
         if not self.floor < floor <= self.expirable():
             return False
-        self.floor = floor
-        if self.replay and self.replay.start < floor:
+        if self.replay and self.replay.start < floor and not (record.spares and self._has_staged(self.replay, floor)):
             self.replay.begin_at(floor)
+        self.floor = floor
         if not self.books:
             self.kept = floor
         # Records just below the floor still decide which ones above it are duplicates.
@@ -483,6 +490,15 @@ class Timeline(Prefix):
             self.schedule[:2] = [(0, self.schedule[1][1])]
         self._forget_epochs()
         return True
+
+    def _has_staged(self, replay: Replay, floor: int) -> bool:
+        """Whether the minutes that are about to expire could be switched without their raw records."""
+        if not (self.books and replay.rounds) or any(
+            low < floor and replay.start < high for low, high in self.frozen()
+        ):
+            return False
+        expiring = self.select("archive", max(self.floor, replay.start), floor)
+        return floor <= replay.final_until or all(file.last <= replay.counted for file in expiring)
 
     def _forget_epochs(self) -> None:
         oldest, reach = self.schedule[0][1].number, self.settings.dedup_start(self.floor)
@@ -521,7 +537,7 @@ class Timeline(Prefix):
         """Any other invoice that was booked meanwhile begins at `record.settled` or later, so nothing here meets it."""
         if record.seen is not None and record.seen < self.billed_expired:
             return False
-        if not self.kept <= record.kept <= record.settled or not self.settled <= record.settled <= self.floor:
+        if not self.kept <= record.kept <= record.settled or not self.settled <= record.settled <= self.final_until:
             return False
         if not self.files.keys() >= set(record.removed):
             return False
