@@ -14,6 +14,7 @@ import argparse
 import sys
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -148,7 +149,8 @@ def _wait(args: argparse.Namespace) -> None:
             waited_ms = 1000 * (time.monotonic() - began)
             status = _status(client)
             lacking = [f"node {name} lacks that secret" for name in status.lacking_secret(secret) if secret]
-            return _unsettled(status, waited_ms) or _first(lacking or client.call("POST", "/v1/census")["obstacles"])
+            census = partial(client.call, "POST", "/v1/census", {"waited_ms": int(waited_ms)})
+            return _unsettled(status, waited_ms) or _first(lacking or census()["obstacles"])
 
     _poll(obstacle, parse_duration(args.timeout, "--timeout"))
     say("Every partition has all its copies.")

@@ -8,8 +8,9 @@ from collections.abc import Collection, Sequence
 from functools import partial
 from importlib.metadata import version
 from pathlib import Path
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 from msgspec.structs import replace
 from prometheus_client import Gauge
 
@@ -29,6 +30,11 @@ from kestrel.metrics import REGISTRY
 
 _HOLDINGS_S = 1.0
 _BUILD = Gauge("kestrel_build_info", "1, with this node's release as a label.", ["release"], registry=REGISTRY)
+
+
+class Census(Struct, forbid_unknown_fields=True):
+    waited_ms: Annotated[int, Meta(ge=0, le=10**12)] | None = None
+    """Since the first time of asking. Files that were read since then needn't be read again."""
 
 
 class DrainCheck(Struct, forbid_unknown_fields=True):
@@ -76,7 +82,9 @@ def _for_folder(problem: Problem, folder: Path) -> Problem:
 
 
 async def _census(node: "Host", request: Request) -> Response:
-    return json_response({"obstacles": await find_obstacles(node.view, node.network, node.leaders)})
+    waited_ms = request.json(Census).waited_ms if request.body else None
+    waited_s = None if waited_ms is None else waited_ms / 1000
+    return json_response({"obstacles": await find_obstacles(node.view, node.network, node.leaders, waited_s)})
 
 
 async def _check_drain(node: "Host", request: Request) -> Response:

@@ -20,7 +20,8 @@ _ASK_S = 2.0
 _COUNT_S = 10.0
 
 
-async def find_obstacles(view: ClusterView, network: Network, leaders: Leaders) -> list[str]:
+async def find_obstacles(view: ClusterView, network: Network, leaders: Leaders, waited_s: float | None) -> list[str]:
+    """Reading every file can take hours, so the question may have been asked `waited_s` ago."""
     routes = dict(view.routes)
     if len(routes) < view.settings.partitions:
         return ["the cluster is forming"]
@@ -28,7 +29,7 @@ async def find_obstacles(view: ClusterView, network: Network, leaders: Leaders) 
     obstacles = await _of_store(view) or await _of_replicas(network, routes.values())
     obstacles = obstacles or await _of_saving(network, routes.values())
     if not obstacles:
-        counted = await asyncio.gather(*(_of_files(leaders, number) for number in sorted(routes)))
+        counted = await asyncio.gather(*(_of_files(leaders, number, waited_s) for number in sorted(routes)))
         obstacles = [obstacle for found in counted for obstacle in found]
     return obstacles or [
         f"partition {number} has just changed its leader or replicas"
@@ -86,9 +87,9 @@ async def _of_saving(network: Network, routes: Iterable[Route]) -> list[str]:
     return list(filter(None, await asyncio.gather(*map(ask, names))))
 
 
-async def _of_files(leaders: Leaders, partition: int) -> list[str]:
+async def _of_files(leaders: Leaders, partition: int, waited_s: float | None) -> list[str]:
     try:
-        shortfall = await leaders.call(partition, TakeCensus(partition), Shortfall, _COUNT_S)
+        shortfall = await leaders.call(partition, TakeCensus(partition, waited_s), Shortfall, _COUNT_S)
     except KestrelError as error:
         return [str(error)]
     return [f"{problem.subject}: {problem.what}" for problem in advice.about_copies(partition, shortfall)]

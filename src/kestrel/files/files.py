@@ -293,4 +293,4 @@ class Files:
         return True
 
     async def _take_census(self, request: TakeCensus) -> Shortfall:
-        return (await self._replicator(request.partition).census()).brief()
+        return (await self._replicator(request.partition).census(request.within_s)).brief()

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Iterable, Iterator
+from collections.abc import Awaitable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain
@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from kestrel.errors import KestrelError
 from kestrel.files.enrolment import Enrolment
 from kestrel.files.host import Host
+from kestrel.files.rereading import Reread, Rereader
 from kestrel.files.transfer import Suspect, Transfers, Urgency
 from kestrel.limits import MIB
 from kestrel.storage.copies import CHECKED_BYTES, Copies
@@ -85,7 +86,9 @@ class Holdings:
         self._suspects: dict[str, FileRef] = {}
         self._work = asyncio.Event()
         self._alarm = asyncio.Event()
+        self._rereader = Rereader(partial(self._verify, urgency=Urgency.REPAIR))
         node.network.handle(Assign, self._assign)
+        node.network.handle(Reread, self._reread)
         node.network.listen(Suspect, self._suspect)
 
     @property
@@ -130,7 +133,7 @@ class Holdings:
         except UnreadableFile:
             self.lacks(ref.name)
             raise
-        await self.set_aside(ref.name, stamp)
+        await self.set_aside(ref.name, None if await self._copies.run(self._copies.is_arriving, ref) else stamp)
         return False
 
     async def set_aside(self, name: str, stamp: int | None) -> None:
@@ -142,6 +145,12 @@ class Holdings:
         self.lacks(name)
 
     async def repair(self) -> None:
+        try:
+            await self._repair()
+        finally:
+            self._rereader.cancel()
+
+    async def _repair(self) -> None:
         while True:
             await self._work.wait()
             self._work.clear()
@@ -166,7 +175,7 @@ class Holdings:
             self._alarm.clear()
             held = chain.from_iterable(list(holding.refs.values()) for holding in list(self.of.values()))
             for refs in _together(ref for ref in held if self.ref(ref.name)):
-                await _logged(self._scrub_some(refs))
+                await _logged(self._verify(refs, Urgency.MOVE))
                 self.scrubbed_bytes += sum(ref.size for ref in refs)
                 seconds = sum(map(_effort, refs)) / SCRUB_BYTES_PER_S
                 await (
@@ -178,13 +187,20 @@ class Holdings:
             async with asyncio.timeout(seconds):
                 await self._alarm.wait()
 
-    async def _scrub_some(self, refs: list[FileRef]) -> None:
+    async def _verify(self, refs: Sequence[FileRef], urgency: Urgency) -> None:
         if all(ref.size <= CHECKED_BYTES for ref in refs):
-            await self._transfers.pace(Urgency.MOVE, sum(ref.size for ref in refs))
+            await self._transfers.pace(urgency, sum(ref.size for ref in refs))
             refs = await self._copies.run(self._copies.doubtful, refs)
         for ref in refs:
             if self.ref(ref.name):
-                await _logged(self.check(ref, Urgency.MOVE))
+                with contextlib.suppress(UnreadableFile):
+                    await self.check(ref, urgency)
+
+    async def _reread(self, request: Reread) -> int:
+        if (holding := self.of.get(request.partition)) is None or not holding.whole:
+            return 1
+        unread = await self._rereader.unread(request, lambda: [*_together(holding.refs.values())])
+        return unread + len(self.of.get(request.partition, holding).missing)
 
     async def _restore(self, holding: Holding, name: str) -> None:
         if ref := holding.refs.get(name):

@@ -25,6 +25,7 @@ from kestrel.files.holdings import Assigned
 from kestrel.files.host import Host
 from kestrel.files.objects import Objects
 from kestrel.files.ownership import Ownership
+from kestrel.files.rereading import ANSWER_S, Reread
 from kestrel.files.slices import in_slices, summaries
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
@@ -159,8 +160,11 @@ class FileReplicator:
                 verdicts.unknown.append(name)
         return verdicts
 
-    async def census(self) -> Shortfall:
-        """What is missing, by a look that every holder took at its disk after this call began."""
+    async def census(self, within_s: float | None = None) -> Shortfall:
+        """What is missing, by a look that every holder took at its disk after this call began.
+
+        If nothing is, the copies that their holders have not read through `within_s` are unconfirmed.
+        """
         await self._partition.confirm()
         await self.objects.recount()
         await self._review_all()
@@ -170,8 +174,16 @@ class FileReplicator:
         moved_to = [name for name, holder in holders.items() if holder.untold and not holder.silent]
         await asyncio.gather(*(self._recount(name) for name in moved_to if name not in self._gone))
         await self._review_all()
+        names = [name for name, holder in holders.items() if holder.names and name not in self._gone]
+        asked = () if self.shortfall.missing else names
+        unread = sum(await asyncio.gather(*(self._reread(name, within_s) for name in asked)))
         await self._partition.confirm()
-        return self.shortfall
+        return replace(self.shortfall, unconfirmed=self.shortfall.unconfirmed + unread)
+
+    async def _reread(self, name: str, within_s: float | None) -> int:
+        with contextlib.suppress(KestrelError):
+            return await self._node.network.call(name, Reread(self._partition.number, within_s), int, 2 * ANSWER_S)
+        return 1
 
     async def enrol(self, name: str, voter: Voter | None) -> None:
         """Tells a node that has started, or has been promoted, all that it must hold."""

@@ -7,3 +7,5 @@ class TakeCensus(Struct, frozen=True):
     """Answered by a partition's leader with a `Shortfall`, for which every holder has looked at its disk afresh."""
 
     partition: int
+    within_s: float | None = None
+    """As in `Reread`."""

@@ -224,9 +224,21 @@ class Transfers:
         return stored
 
     async def _serve(self, request: ReadChunk) -> bytes:
-        chunk = await self._copies.read(request.ref, request.offset, request.size)
+        try:
+            chunk = await self._copies.read(request.ref, request.offset, request.size)
+        except (Damaged, NotFound):
+            if await self._is_arriving(request.ref):
+                raise Unavailable("it is being copied there") from None
+            if not await self._copies.take_back(request.ref, partial(self.pace, Urgency.NOW)):
+                raise
+            chunk = await self._copies.read(request.ref, request.offset, request.size)
         await self._pace_briefly(request.urgency, len(chunk))
         return chunk
+
+    async def _is_arriving(self, ref: FileRef) -> bool:
+        with contextlib.suppress(Unavailable):
+            return await self._copies.run(self._copies.is_arriving, ref)
+        return False
 
     async def _pace_briefly(self, urgency: Urgency, size: int) -> None:
         try:
@@ -264,7 +276,12 @@ class Transfers:
     async def _try_sources(self, ref: FileRef, urgency: Urgency, sources: set[str]) -> KestrelError | None:
         if ref.bucket:
             return await self._from_bucket(ref)
+        with contextlib.suppress(Unavailable, Unreadable):
+            if await self._copies.take_back(ref, partial(self.pace, urgency)):
+                return None
         failures, outcome = [], Unfetchable
+        if await self._is_arriving(ref):
+            failures, outcome = [f"{self._node.name}: it is being copied there"], Withheld
         async with self._turns[urgency]:
             while sources:
                 source = self._best_of(sources)

@@ -204,7 +204,13 @@ OPERATIONS = {
     ),
     "GET /v1/token": Operation("Describe the caller's token", ref("Claims")),
     "GET /v1/status": Operation("Show the cluster's state", ref("Status"), optional={"nodes": choice("all")}),
-    "POST /v1/census": Operation("Check afresh that the cluster can lose a machine", record(obstacles=array(TEXT))),
+    "POST /v1/census": Operation(
+        "Check afresh that the cluster can lose a machine",
+        record(obstacles=array(TEXT)),
+        body=record(
+            optional={"waited_ms": said(COUNT, "Since you first asked. Files read since then are not read again.")}
+        ),
+    ),
     "POST /v1/drain-check": Operation(
         "Ask why draining nodes could not finish", record(obstacles=array(TEXT)), body=record(nodes=array(TEXT))
     ),
@@ -255,7 +261,9 @@ OPERATIONS = {
     "PUT /v1/restore/file": Operation("Upload a piece of a file, as the body", record(received=COUNT), required=_PIECE),
     "POST /v1/restore/timeline": Operation("Restore one partition", record(restored=FLAG), required={"file": TEXT}),
     "POST /v1/restore/finish": Operation(
-        "End a restore, and open the cluster", record(done=FLAG), body=record(backup=TEXT, orders=TEXT)
+        "End a restore, and open the cluster",
+        record(done=FLAG),
+        body=record(backup=TEXT, orders=TEXT, optional={"more": FLAG}),
     ),
     "GET /healthz": Operation("Ask whether this node holds all that it should", record(ready=FLAG)),
     "GET /readyz": Operation("Ask whether this gateway is a good place to send requests", record(ready=FLAG)),

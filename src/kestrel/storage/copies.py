@@ -8,6 +8,8 @@ import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import BinaryIO, TypeVar
 
+from msgspec.structs import replace
+
 from kestrel.errors import NotFound, Unavailable
 from kestrel.limits import MIB
 from kestrel.python import Threads
@@ -30,6 +32,8 @@ _UPLOAD = ".upload"
 _SENT = ".sent"
 _HOT_MINUTES = 60
 _SCANNED_AT_ONCE = 512
+_ARRIVING_S = 5.0
+"""A copy that is too short, and was written this lately, is taken to be on its way."""
 
 
 class Copies:
@@ -37,6 +41,8 @@ class Copies:
         self.store = store
         self._threads = Threads(4, "files")
         self._scanning = asyncio.Lock()
+        self._still_damaged: dict[str, int] = {}
+        """The stamps of the copies that were set aside, and have been read again since."""
         self._naming = threading.Lock()
         """Orders a deletion against the arrival or the claim of the same name."""
 
@@ -78,6 +84,30 @@ class Copies:
         except (NotFound, DamagedFile):
             return False
         return digest.digest() == ref.checksum
+
+    async def take_back(self, ref: FileRef, pace: Callable[[int], Awaitable[None]]) -> bool:
+        """Whether a copy that was set aside has proved intact. Whoever was writing it may have finished since."""
+        aside = replace(ref, name=ref.name + DAMAGED)
+        if (stamp := await self.run(self.stamp, aside.name)) in (None, self._still_damaged.get(ref.name)):
+            return False
+        if not await self.intact(aside, pace):
+            self._still_damaged[ref.name] = stamp or 0
+            return False
+        await self.run(self._rename_back, ref.name)
+        return True
+
+    def _rename_back(self, name: str) -> None:
+        disk.sync_path(aside := self.store.path(name + DAMAGED))
+        with self._naming:
+            aside.replace(self.store.path(name))
+        disk.sync_path(aside.parent)
+
+    def is_arriving(self, ref: FileRef) -> bool:
+        """Blocks. Whether someone seems to be copying the file here, as an operator does with a lost one."""
+        with contextlib.suppress(UnreadableFile):
+            if found := look_up(self.store.path(ref.name), ref.name):
+                return found.st_size < ref.size and abs(time.time() - found.st_mtime) < _ARRIVING_S
+        return False
 
     async def write(self, ref: FileRef, chunk_at: Callable[[int], Awaitable[memoryview]]) -> None:
         """The copy appears only once it is whole, verified and durable. Raises `DamagedFile` if the chunks are not."""

@@ -2,16 +2,13 @@
 
 import { Problem } from "../shared/api.js";
 import { backOff, pauseAfter, sleep } from "../shared/pace.js";
-import { hasEvents } from "./ledger.js";
+import { LABELS_ONLY, Parts } from "./parts.js";
 import { STEP_MS, roundDown, startOfDay } from "./ranges.js";
 
 const POLL_MS = 1500;
 const STALE_PATIENCE_MS = 5000;
 const REFUSED_MS = 15_000;
 const EXPIRED = 410;
-
-/** Versions and causes are those of the whole window, so asking for one campaign gives them without the bulk. */
-export const LABELS_ONLY = { campaign: "-" };
 
 /** The page holds this many campaigns at a time. The server adds up the rest, and pages and searches them. */
 export const TOP = 200;
@@ -68,7 +65,7 @@ async function* minutes({ api, advertiser, cursor }, range, scope, signal) {
 /** Each answer holds the whole range. Adding a fresh end to an older start could show half of a replay. */
 async function* rollUps(account, range, scope, signal) {
   const { api, advertiser, cursor, times } = account;
-  const divided = new Map();
+  const parts = new Parts(account, scope.campaign);
   const read = (query) => api.get("/v1/counts", { advertiser, after: cursor.after, ...scope, ...query }, { signal });
   // A minute that never expires gives the cluster's time and floor, so the browser's clock plays no part.
   let answer = await read({ from: "2200-01-01T00:00:00Z", to: "2200-01-01T00:01:00Z", ...LABELS_ONLY });
@@ -77,7 +74,7 @@ async function* rollUps(account, range, scope, signal) {
     const began = performance.now();
     const bounds = (range.days ? exactly : around)(range, Date.parse(answer.as_of), Date.parse(answer.floor), times);
     answer = await read({ ...bounds, step: range.step, tz: times.zone });
-    for (const window of answer.windows) await divide(window, account, read, divided);
+    await parts.divide(answer.windows, signal);
     const took = performance.now() - began;
     // One slow answer is a failover, not the range's cost, and must not put off the next read or the banner.
     const cost = Math.min(took, tookBefore);
@@ -89,25 +86,11 @@ async function* rollUps(account, range, scope, signal) {
 }
 
 /** One ranking of the campaigns between `from` and `to`, as an answer with a single window. */
-export async function readRanking(account, { from, to, offset, search }, signal) {
-  const { api, advertiser, cursor } = account;
-  const scope = { advertiser, top: TOP, offset, search: search || null };
-  const read = (query) => api.get("/v1/counts", { ...scope, after: cursor.after, ...query }, { signal });
-  const answer = await read({ from, to, step: "total" });
-  await divide(answer.windows[0], account, read, new Map());
+export async function readRanking({ api, advertiser, cursor }, { from, to, offset, search }, parts, signal) {
+  const query = { advertiser, from, to, step: "total", top: TOP, offset, search: search || null, after: cursor.after };
+  const answer = await api.get("/v1/counts", query, { signal });
+  await parts.divide(answer.windows, signal);
   return answer;
-}
-
-/** If a price changes inside the window, gives it `earlier`: the windows of its minutes before the last such change. */
-async function divide(window, account, read, divided) {
-  const changes = account.changesWithin(Date.parse(window.start), Date.parse(window.end));
-  if (!changes.length || !hasEvents(window)) return;
-  const key = `${window.start} ${window.version}`;
-  if (divided.get(changes.at(-1))?.key !== key) {
-    const { windows } = await read({ from: window.start, to: changes.at(-1), step: changes[1] ? "minute" : "total" });
-    divided.set(changes.at(-1), { key, windows });
-  }
-  window.earlier = divided.get(changes.at(-1)).windows;
 }
 
 /** The bounds of a range of calendar days, less what has expired or is far ahead. */

@@ -6,6 +6,7 @@ import { repeat } from "../shared/pace.js";
 import { plainly } from "./errors.js";
 import { TOP, readRanking } from "./feed.js";
 import { Ledger } from "./ledger.js";
+import { Parts } from "./parts.js";
 
 const POLL_MS = 2000;
 
@@ -13,6 +14,7 @@ export class Ranking {
   #account;
   #onChange;
   #hurry;
+  #parts;
   #span = null;
   #offset = 0;
   #search = "";
@@ -25,6 +27,7 @@ export class Ranking {
   constructor(account, onChange) {
     this.#account = account;
     this.#onChange = onChange;
+    this.#parts = new Parts(account);
     this.#hurry = repeat(
       () => POLL_MS,
       () => this.#read(),
@@ -75,7 +78,7 @@ export class Ranking {
     if (!this.active) return;
     const { signal } = (this.#request = new AbortController());
     const query = { ...this.#span, offset: this.#offset, search: this.#search };
-    const answer = await readRanking(this.#account, query, signal).catch((error) => {
+    const answer = await readRanking(this.#account, query, this.#parts, signal).catch((error) => {
       if (!signal.aborted) throw error;
     });
     // The feed's cursor stays where it is: moving it on would make the feed's next messages look old.

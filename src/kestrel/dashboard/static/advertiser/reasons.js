@@ -1,6 +1,6 @@
 // Why a window last changed, in words.
 
-import { LABELS_ONLY } from "./feed.js";
+import { LABELS_ONLY } from "./parts.js";
 
 const RETRY_MS = 5000;
 

@@ -1,0 +1,62 @@
+"""Reads all of a node's copies on request, since a name and a size say nothing of the bytes. Scrubbing takes days."""
+
+import asyncio
+import math
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from kestrel.timeline.files import FileRef
+
+ANSWER_S = 2.0
+_RECENT_S = 10.0
+
+
+class Reread(Struct, frozen=True):
+    """Answered with how many of the partition's copies here are not known to be sound. The reading goes on."""
+
+    partition: int
+    within_s: float | None
+    """A reading counts if it began this lately. None accepts any that has just ended."""
+
+
+@dataclass(slots=True)
+class _Reading:
+    began: float
+    left: int
+    ended: float = math.inf
+
+
+class Rereader:
+    def __init__(self, verify: Callable[[Sequence[FileRef]], Awaitable[None]]) -> None:
+        """`verify` has each unsound copy noted as missing, and raises if it can't tell."""
+        self._verify, self._turn = verify, asyncio.Lock()
+        self._readings: dict[int, tuple[_Reading, asyncio.Task[None]]] = {}
+
+    async def unread(self, request: Reread, groups: Callable[[], list[list[FileRef]]]) -> int:
+        now, (reading, task) = time.monotonic(), self._readings.get(request.partition, (None, None))
+        if reading is None or task is None or (task.done() and not _counts(reading, request.within_s, now)):
+            reading = _Reading(now, sum(map(len, listed := groups())))
+            self._readings[request.partition] = reading, (task := asyncio.create_task(self._read(reading, listed)))
+        await asyncio.wait([task], timeout=ANSWER_S)
+        if task.done():
+            task.result()
+        return 0 if _counts(reading, request.within_s, now) else max(1, reading.left)
+
+    def cancel(self) -> None:
+        for _, task in self._readings.values():
+            task.cancel()
+
+    async def _read(self, reading: _Reading, groups: list[list[FileRef]]) -> None:
+        for refs in groups:
+            async with self._turn:
+                await self._verify(refs)
+            reading.left -= len(refs)
+        reading.ended = time.monotonic()
+
+
+def _counts(reading: _Reading, within_s: float | None, now: float) -> bool:
+    is_fresh = reading.ended >= now - _RECENT_S if within_s is None else reading.began >= now - within_s
+    return reading.ended < math.inf and is_fresh

@@ -1,0 +1,48 @@
+"""A file's name and size say nothing of its bytes, and one that is still being copied is not damaged."""
+
+import time
+
+import pytest
+
+from tests.cluster import wait_until
+from tests.control.test_safe_to_go_on import EVENTS, problems, readable, replace_disk, save_old_events, settles
+
+
+def copies(cluster, nodes="012"):
+    return [*cluster.dir.glob(f"n[{nodes}]/files/0/*.parquet")]
+
+
+def test_the_wait_ends_only_once_rotten_copies_are_replaced(start_cluster):
+    cluster = start_cluster("--partitions", "1")
+    start = save_old_events(cluster, 3)
+    settles(cluster)
+    sound = {path: path.read_bytes() for path in copies(cluster, "12")}
+    for path, data in sound.items():
+        with path.open("r+b") as file:
+            file.seek(len(data) // 2)
+            file.write(bytes([data[len(data) // 2] ^ 1]))
+    settles(cluster)
+    assert sound and all(path.read_bytes() == data for path, data in sound.items() if path.exists())
+    replace_disk(cluster, 0)
+    wait_until(lambda: readable(cluster, start) == EVENTS, "the raw events")
+
+
+@pytest.mark.parametrize("how", ["slowly", "as a file that was set aside"])
+def test_a_lost_archive_that_is_put_back_is_used(start_cluster, how):
+    cluster = start_cluster("--partitions", "1")
+    start = save_old_events(cluster, 3)
+    settles(cluster)
+    target = copies(cluster, "0")[0]
+    data, name = target.read_bytes(), f"0/{target.name}"
+    for path in cluster.dir.glob(f"n*/files/{name}"):
+        path.unlink()
+    wait_until(lambda: f"no copy of {name}" in problems(cluster), "status to name the file", 120)
+    if how == "slowly":
+        for size in range(0, len(data), piece := len(data) // 600 + 1):
+            with target.open("ab") as file:
+                file.write(data[size : size + piece])
+            time.sleep(0.01)
+    else:
+        target.with_name(f"{target.name}.damaged").write_bytes(data)
+    assert cluster.cli("cluster", "accept-loss", name).returncode == 1
+    wait_until(lambda: readable(cluster, start) == EVENTS, "the raw events")

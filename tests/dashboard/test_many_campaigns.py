@@ -1,0 +1,46 @@
+"""With more campaigns than the page holds, and prices that change in the range, each row equals a dry-run invoice."""
+
+import random
+from collections import Counter
+from decimal import Decimal
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.cluster import wait_until
+from tests.dashboard.pages import DAY, HOUR, QUICK, events, minutes_ago, press, save, set_rates
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(*QUICK)
+
+
+@pytest.mark.parametrize("changes", [{3: "5"}, {20: "2", 9: "7"}], ids=["one change", "two far apart"])
+def test_every_row_has_its_invoices_amount(cluster, dashboard, changes):
+    name, today, chance = f"wide{len(changes)}", minutes_ago(0) // DAY * DAY, random.Random(1)
+    set_rates(cluster, name, cpc="1")
+    for days, cpc in changes.items():
+        set_rates(cluster, name, cpc=cpc, campaigns={"c7": {"cpc": "100"}}, **{"from": today - days * DAY + 12 * HOUR})
+    times = [today - days * DAY + hour * HOUR for days in changes for hour in (10, 14)]
+    save(
+        cluster,
+        [
+            each
+            for n in range(300)
+            for at in times
+            for each in events(chance.randrange(1, 7), name, f"c{n}", type="click", time=at)
+        ],
+    )
+    period = {"advertiser": name, "from": today - 25 * DAY, "to": today - DAY, "dry_run": True}
+    billed = Counter()
+    for line in wait_until(lambda: cluster.post("/v1/invoices", period).json().get("lines"), "the invoice"):
+        billed[line["campaign"]] += Decimal(line["amount"])
+
+    board, shown = dashboard(cluster, name, range="30d"), {}
+    for ranks in "1–200", "201–300":  # noqa: RUF001
+        expect(board.page.locator("body")).to_contain_text(f"{ranks} of 300 campaigns")
+        shown |= {row["campaign"]: Decimal(row["estimated_spend"]) for row in board.csv("table")}
+        if len(shown) < 300:
+            press(board.page, "Quieter campaigns")
+    assert shown == billed
