@@ -1,9 +1,12 @@
-# One `client.reader` goes from exact back to provisional
+# One reader went from exact back to provisional
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "clients".
-- **How it shows:** A `client.reader` can give a window as exact and then as provisional, if you call `counts()` between
-  the messages of its `stream()`.
-- **Suspected cause:** the stream's buffered messages are passed on without comparing them with the reader's cursor
-  (`client/reader.py`).
-- **Test:** `tests/known_bugs/test_056_reader_goes_back.py`, expected to fail.
+- **Status:** fixed.
+- **Found by** a model that tested the clients.
+- **How it showed:** `counts()` between a stream's messages gave an exact window, and the stream's next message gave it
+  as provisional.
+- **Cause:** buffered messages were not compared with the reader's cursor.
+- **Fix:** a message behind the cursor makes the stream reconnect after that cursor.
+- **Test:** `tests/client/test_reader_order.py`.
+- **Options and cost:** Skipping the message would lose its windows, since later ones hold only changes. Each
+  reconnection resends the range. The first message after one is compared with the cursor of its request, not with polls
+  that overlap it: else a thread that polls without pause could starve the stream.

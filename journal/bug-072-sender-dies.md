@@ -1,9 +1,12 @@
-# A sender stops for good after a passing error
+# A sender died of a passing error
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "clients".
-- **How it shows:** The Python client's sender stops for good after a moment without file descriptors or disk space, or
-  one 404 from a proxy.
-- **Suspected cause:** any error but overload or an outage ends its background task (`client/sender.py`,
-  `client/delivery.py`).
-- **Test:** `tests/known_bugs/test_072_sender_dies.py`, expected to fail.
+- **Status:** fixed.
+- **Found by** a model that tested the clients.
+- **How it showed:** after a moment without descriptors or disk space, or with a proxy's 404, every `put` raised.
+- **Cause:** any error in a background task ended them all.
+- **Fix:** only a gateway's own refusal of the token is final. Other answers are retried, a batch that can't be read is
+  tried again by itself, and a failed sync is repeated. A queue file that someone deleted is reported to `on_rejected`.
+- **Test:** `tests/client/test_passing_errors.py`.
+- **Options and cost:** A sender with a wrong address now retries, and `flush` names the answer when it times out.
+  `send` still raises at once. An unreadable batch waits outside the slots for requests, so that a bad file can't stop
+  the rest.

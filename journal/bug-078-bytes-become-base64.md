@@ -1,8 +1,11 @@
-# A name given as bytes is saved as base64
+# A name given as bytes was saved as base64
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "clients".
-- **How it shows:** The Python client saves a name that you give as `bytes` as its base64, so the event counts for
-  another advertiser or campaign.
-- **Suspected cause:** the JSON encoder writes bytes as base64 (`client/delivery.py`).
-- **Test:** `tests/known_bugs/test_078_bytes_become_base64.py`, expected to fail.
+- **Status:** fixed.
+- **Found by** a model that tested the clients.
+- **How it showed:** `b"acme"` counted for the advertiser `YWNtZQ==`.
+- **Cause:** the JSON encoder writes bytes as base64.
+- **Fix:** bytes as a key, in one of an event's own fields, or anywhere in the body of `call` or `set_rates` raise
+  `Invalid`.
+- **Test:** `tests/client/test_bytes.py`.
+- **Options and cost:** Decoding as UTF-8 was rejected: a packed address or a binary id can be valid UTF-8 by chance.
+  Extra fields may still hold bytes, as base64. Each event's members are looked at once more; the time was not measured.

@@ -1,9 +1,11 @@
-# One unanswerable receipt makes a sender refuse all events
+# One unanswerable receipt filled a sender's buffer
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "clients".
-- **How it shows:** One late event of a partition that then goes down can fill the Python sender's buffer, so that it
-  refuses every advertiser's events.
-- **Suspected cause:** receipts are settled only in order, so later pending events are never released
-  (`client/receipts.py`).
-- **Test:** `tests/known_bugs/test_080_one_receipt_blocks_sender.py`, expected to fail.
+- **Status:** fixed.
+- **Found by** a model that tested the clients.
+- **How it showed:** every advertiser's events were refused.
+- **Cause:** receipts were settled in order, up to the first that was not due.
+- **Fix:** each has its own time to be asked again: an eighth of its age, up to a minute or half the timeout. A sender
+  asks once a turn, and takes a passing error for "not yet".
+- **Test:** `tests/client/test_stuck_receipt.py`.
+- **Options and cost:** Asking all at each turn could mean 100,000 requests a second. A turn ends after 32 questions
+  without a result, where it ended after one. A receipt that covers a dead partition and others holds all of its events.

@@ -1,7 +1,10 @@
-# `flush()` times out while other threads `put`
+# `flush()` timed out while other threads put
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "clients".
-- **How it shows:** The Python sender's `flush()` times out on a healthy cluster while other threads keep calling `put`.
-- **Suspected cause:** it waits for an empty buffer, not for the events taken before the call (`client/sender.py`).
-- **Test:** `tests/known_bugs/test_082_flush_never_ends.py`, expected to fail.
+- **Status:** fixed.
+- **Found by** a model that tested the clients.
+- **How it showed:** on a healthy cluster it raised after its timeout.
+- **Cause:** it waited for an empty buffer.
+- **Fix:** each batch knows when it was begun, and copies inherit that. `flush` waits for those begun before its call.
+- **Test:** `tests/client/test_busy_flush.py`.
+- **Options and cost:** Numbering each event would cost memory and a new file format. Later events that share a batch or
+  a request with earlier ones are waited for too.

@@ -1,10 +1,9 @@
-# The client's endless stream raises after a week
+# The endless stream raised after a week
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "clients".
-- **How it shows:** The Python client's `reader.stream(start)` raises at its first reconnection once `start` is over a
-  week ago.
-- **Suspected cause:** it reconnects with the original `from`, which is then beyond a stream's 10,080 minutes
-  (`client/reader.py`).
-- **Test:** `tests/known_bugs/test_083_stream_not_endless.py`, expected to fail. A fake gateway stands for the week that
-  has passed.
+- **Status:** fixed.
+- **Found by** a model that tested the clients.
+- **How it showed:** its first reconnection was refused, since `from` lay too far back.
+- **Cause:** it reconnected with its first start, which may also have expired.
+- **Fix:** the start moves on with the cluster's time and floor. After a 410, a stream without a start learns the floor.
+- **Test:** `tests/client/test_long_stream.py`.
+- **Options and cost:** A reconnection asks for three minutes less than the limit, since the limit moves meanwhile.

@@ -1,8 +1,13 @@
-# The client's disk queue loses its last 0.1 s at a power cut
+# The disk queue loses its last 0.1 s at a power cut
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that read the docs, the journal and the code.
-- **How it shows:** At a power cut, the Python client's disk queue loses the events that `put` took in the last 0.1 s.
-- **Suspected cause:** the queue is synced only by a timer and by `close` (`client/sender.py`).
-- **Test:** `tests/known_bugs/test_124_queue_not_synced.py`, expected to fail. It watches the calls of `fsync`, after
-  `put` and after a `flush` that timed out.
+- **Status:** partly fixed.
+- **Found by** a model that tested the clients.
+- **How it showed:** the sync came 25 to 55 ms after `put` returned.
+- **Cause:** the queue is synced by a timer.
+- **Fix:** `flush` syncs however it ends, and `close` syncs and closes every backlog even if one fails. `put` and
+  `offer` still return before the sync.
+- **Test:** `tests/client/test_queue_folder.py`; for `put`, `tests/known_bugs/test_124_queue_not_synced.py`, expected to
+  fail.
+- **Options and cost:** A sync in each `put` would limit a thread to one event for each sync of the disk. That was not
+  built or measured. A first version synced inside `close` before it stopped the sender, so that `close(timeout=0)` went
+  on sending; two tests caught it.

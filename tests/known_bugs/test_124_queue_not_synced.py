@@ -2,26 +2,19 @@
 
 import os
 
-import pytest
-
 from kestrel.client import AsyncClient
-from kestrel.errors import KestrelError
 from tests.client.fake_gateway import FakeGateway, event
 from tests.known_bugs.expecting import known_bug, require
 
 
 @known_bug("the queue is synced by a timer")
-@pytest.mark.parametrize("flushes", [False, True], ids=["put", "flush"])
-async def test_a_queued_event_is_synced_when_the_call_returns(tmp_path, monkeypatch, flushes):
+async def test_a_queued_event_is_synced_when_put_returns(tmp_path, monkeypatch):
     synced = set()
     for name in "fsync", "fdatasync":
         monkeypatch.setattr(os, name, lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
     async with FakeGateway(lambda *_: "refused") as gateway, AsyncClient(gateway.url, "t") as client:
         sender = client.sender(queue_dir=tmp_path)
         await sender.put(event(1))
-        if flushes:
-            with pytest.raises(KestrelError):
-                await sender.flush(timeout=0)
         files = {path.stat().st_ino for path in tmp_path.rglob("*.events")}
         unsynced = files - synced
         await sender.close(timeout=0)

@@ -109,7 +109,7 @@ def _explain_duplicates(duplicates: Duplicates) -> None:
 
 def _pair(text: str, flag: str, shape: str) -> tuple[str, str]:
     left, equals, right = text.partition("=")
-    if not (left and equals):
+    if not (left and equals and right):
         raise Invalid(f"{flag} {text!r} should look like {flag} {shape}")
     return left, right
 

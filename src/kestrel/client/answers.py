@@ -27,6 +27,7 @@ class Window(TypedDict):
     epochs: NotRequired[list[int]]
     cause: NotRequired[str]
     through: NotRequired[int]
+    incomplete: NotRequired[bool]
     campaigns: dict[str, Tally]
     other: NotRequired[Tally]
 
@@ -34,9 +35,11 @@ class Window(TypedDict):
 class Counts(TypedDict):
     advertiser: str
     as_of: str
+    age_ms: int | None
     stale: bool
     cursor: int
     exact_until: str
+    floor: NotRequired[str]
     ranked: NotRequired[int]
     replayed_through: NotRequired[int]
     windows: list[Window]

@@ -11,7 +11,7 @@ import msgspec
 from kestrel.client.access import Access
 from kestrel.client.answers import BreakdownOptions, Changes, Counts, CountsOptions, Period, Rates, Time, time_text
 from kestrel.client.backoff import Backoff
-from kestrel.client.delivery import Delivery, Event, Parcel, encode_event
+from kestrel.client.delivery import Delivery, Event, Parcel, encode_event, refuse_bytes
 from kestrel.client.errors import Undelivered, error_for
 from kestrel.client.reader import AsyncReader
 from kestrel.client.receipts import Receipts, is_saved
@@ -48,12 +48,23 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        """Closes the senders that are still open, then the connections."""
+        """Closes the senders that are still open, then the connections. One `Undelivered` holds all their events."""
+        failures: list[Exception] = []
         try:
             if self._senders:
                 await self._senders.pop().close()
+        except Exception as error:
+            failures.append(error)
         finally:
-            await (self.close() if self._senders else self.transport.close())
+            try:
+                await (self.close() if self._senders else self.transport.close())
+            except Exception as error:
+                failures.append(error)
+            if events := [event for each in failures if isinstance(each, Undelivered) for event in each.events]:
+                reason = failures[0].__cause__ or failures[0]
+                raise Undelivered(f"{len(events):,} events were not delivered: {reason}", events) from reason
+        if failures:
+            raise failures[0]
 
     def sender(self, **options: Unpack[SenderOptions]) -> AsyncSender:
         """Starts a background sender on the running loop."""
@@ -170,6 +181,7 @@ class AsyncClient:
         With `version`, a write raises `Outdated` if what it changes is at another. Without, it asks for the current
         one first, so that a copy which was given up can't take effect after a later write.
         """
+        refuse_bytes(body)
         encoded = None if body is None else msgspec.json.encode(body)
         asks = version is None and method not in ("GET", "HEAD")
         request = Request(method, path, query, encoded, silence=silence, version=ASK_VERSION if asks else version)

@@ -1,8 +1,11 @@
 """A sender's waiting events, in batches, in memory. Not thread-safe: the sender holds a lock."""
 
+import time
 from collections import deque
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Iterable, Sequence, Set
 from dataclasses import dataclass, field
+from itertools import chain
+from pathlib import Path
 
 from kestrel.client.delivery import Rejection
 
@@ -16,6 +19,10 @@ class Batch:
     count: int = 0
     size: int = 0
     events: list[bytes] = field(default_factory=list)
+    since: float = field(default_factory=time.monotonic)
+    """None of its events was taken before this."""
+    files: set[Path] = field(default_factory=set)
+    """The queue files that must stay for as long as it does."""
 
 
 class Backlog:
@@ -69,17 +76,23 @@ class Backlog:
         self._taken.update(batches)
         return batches
 
-    def hold(self, events: Iterable[bytes]) -> Batch:
-        """Adds the events as one batch that is already taken. Not for a backlog that `add` fills."""
-        batch = Batch(self._next_number)
+    def hold(self, events: Sequence[bytes], sources: Sequence[Batch]) -> Batch:
+        """Copies events of other batches into one that is already taken. Not for a backlog that `add` fills."""
+        batch = Batch(self._next_number, len(events), sum(map(len, events)), since=min(each.since for each in sources))
         self._next_number += 1
+        self._store_copy(batch, events, sources)
         self._taken.add(batch)
-        try:
-            for event in events:
-                self._append(batch, event)
-        finally:
-            self._seal()
+        self.count += batch.count
+        self.size += batch.size
         return batch
+
+    def keep_files(self, batch: Batch, sources: Iterable[Batch]) -> None:
+        """The batch has no durable copy of its own, so the files that its events came from stay until it is dropped."""
+
+    def has_before(self, moment: float, ignored: Set[Batch]) -> bool:
+        """Whether any event taken by then may still be here."""
+        batches = chain(self._waiting, self._taken, [self._filling] if self._filling else [])
+        return any(batch.since <= moment and batch.count and batch not in ignored for batch in batches)
 
     def put_back(self, batch: Batch) -> None:
         self._taken.remove(batch)
@@ -113,6 +126,9 @@ class Backlog:
 
     def _store(self, batch: Batch, event: bytes) -> None:
         batch.events.append(event)
+
+    def _store_copy(self, batch: Batch, events: Sequence[bytes], sources: Sequence[Batch]) -> None:
+        batch.events = list(events)
 
     def _seal(self) -> None:
         if self._filling is not None:

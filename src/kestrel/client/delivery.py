@@ -7,11 +7,15 @@ from typing import Any
 import msgspec
 
 from kestrel.client.backoff import Backoff
-from kestrel.client.errors import TooLarge, Undelivered
+from kestrel.client.errors import TooLarge, Undelivered, may_pass
 from kestrel.client.transport import Request, Transport
 from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable, Unconfirmed
 
-Event = Mapping[str, Any]
+Event = Mapping[str, Any] | bytes
+"""Bytes are an event's JSON, as `Undelivered` and `Rejection` hold it."""
+
+_BINARY = (bytes, bytearray, memoryview)
+_FIELDS = {"id", "type", "advertiser", "campaign", "time", "user", "ip", "user_agent", "publisher", "server"}
 
 
 @dataclass(frozen=True)
@@ -39,9 +43,26 @@ class Delivery:
 
 def encode_event(event: Event) -> bytes:
     try:
-        return msgspec.json.encode(event if isinstance(event, dict) else dict(event))
-    except (TypeError, ValueError) as error:
+        if isinstance(event, bytes):
+            if not (line := msgspec.json.format(event, indent=-1)).startswith(b"{"):
+                raise ValueError("these bytes are not a JSON object")
+            return line
+        members = event if isinstance(event, dict) else dict(event)
+        for name, value in members.items():
+            if isinstance(name, _BINARY) or (isinstance(value, _BINARY) and name in _FIELDS):
+                raise Invalid(f"the field {name!r} is given in bytes; decode them to text")
+        return msgspec.json.encode(members)
+    except (TypeError, ValueError, msgspec.DecodeError) as error:
         raise Invalid(f"an event must be a mapping of values that JSON can hold: {error}") from error
+
+
+def refuse_bytes(value: object) -> None:
+    """JSON would hold them as base64, which is another name."""
+    if isinstance(value, _BINARY):
+        raise Invalid(f"{value!r} is given in bytes; decode them to text")
+    if isinstance(value, Mapping | list | tuple | set | frozenset):
+        for each in value.items() if isinstance(value, Mapping) else value:
+            refuse_bytes(each)
 
 
 class _Reason(msgspec.Struct):
@@ -69,6 +90,8 @@ class Parcel:
         """For each of the delivery's receipts, the indexes of its events. Each can be read once."""
         self.obstacle: KestrelError | None = None
         self.retry_after = 0.0
+        self.answered = False
+        """Whether a gateway has named the outcome of each event."""
 
     @classmethod
     def of(cls, events: Sequence[bytes]) -> "Parcel":
@@ -92,15 +115,22 @@ class Parcel:
                 raise Undelivered(message, self.unsent()) from self.obstacle
         return self.delivery
 
-    async def attempt(self, transport: Transport) -> None:
-        """One try. If anything is left over, `obstacle` says why. Raises what no retry can mend, like a bad token."""
+    async def attempt(self, transport: Transport, patient: bool = False) -> None:
+        """One try. If anything is left over, `obstacle` says why. Raises what no retry can mend, like a bad token.
+
+        If `patient`, an answer that suggests a wrong address is an obstacle too: a proxy may give it for a moment.
+        """
         self.retry_after = 0.0
         try:
             await self._post(transport)
         except TooLarge as error:
-            await self._post_halves(transport, str(error))
+            await self._post_halves(transport, str(error), patient)
         except (Unavailable, Overloaded) as error:
             self.obstacle = error
+        except (KestrelError, OSError) as error:
+            if not (patient and may_pass(error)):
+                raise
+            self.obstacle = Unavailable(str(error))
 
     async def _post(self, transport: Transport) -> None:
         request = Request("POST", "/v1/events", body=self.body, content_type="application/x-ndjson")
@@ -113,6 +143,7 @@ class Parcel:
         again = sorted(outcomes.refused + outcomes.unconfirmed)
         if outcomes.saved + len(outcomes.pending) + len(outcomes.rejected) + len(again) != len(self.indexes):
             raise Unconfirmed(f"{reply.gateway} did not give each of {len(self.indexes)} events one outcome")
+        self.answered = True
         events = self.unsent() if again or outcomes.rejected else []
         self.delivery.saved += outcomes.saved
         if outcomes.receipt is not None:
@@ -126,7 +157,7 @@ class Parcel:
         refusal = Overloaded("the cluster is overloaded or a partition has no leader; see `kestrel status`")
         self.obstacle = refusal if again else None
 
-    async def _post_halves(self, transport: Transport, reason: str) -> None:
+    async def _post_halves(self, transport: Transport, reason: str, patient: bool) -> None:
         events, self.obstacle = self.unsent(), None
         if len(events) == 1:
             self.delivery.rejected.append(Rejection(events[0], reason, self.indexes[0]))
@@ -136,7 +167,7 @@ class Parcel:
         for part in slice(len(events) // 2), slice(len(events) // 2, None):
             half = Parcel.of(events[part])
             half.indexes, half.delivery, half.receipted = self.indexes[part], self.delivery, self.receipted
-            await half.attempt(transport)
+            await half.attempt(transport, patient)
             if half.obstacle is not None:
                 self.obstacle, self.retry_after = half.obstacle, half.retry_after
                 halves.append(half)

@@ -6,8 +6,10 @@ digits. A file is only appended to, and is deleted once all its events have an o
 
 import fcntl
 import os
+import re
 import zlib
-from collections.abc import Callable, Set
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence, Set
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,25 +21,41 @@ MAGIC = b"kestrel-queue "
 HEADER = MAGIC + b"1\n"
 SUFFIX = ".events"
 
+_locks: set[int] = set()
+
+
+def _forget_locks() -> None:
+    """A forked child shares its parent's locks, and would keep them after the parent has gone."""
+    while _locks:
+        os.close(_locks.pop())
+
+
+os.register_at_fork(after_in_child=_forget_locks)
+
 
 def _checked(event: bytes) -> bytes:
     return b"%08x %b" % (zlib.crc32(event), event)
 
 
 class DiskBacklog(Backlog):
-    def __init__(self, batch_bytes: int, directory: Path) -> None:
+    def __init__(self, batch_bytes: int, directory: Path, users: Counter[Path]) -> None:
+        """`users` counts the batches that need each file, and is shared by a sender's backlogs."""
         super().__init__(batch_bytes)
+        self._users = users
         directory.mkdir(parents=True, exist_ok=True, mode=0o700)
         self._directory = directory
         self._file: int | None = None
         self._path_filling = directory
         self._unsynced: set[Path] = {directory.parent}
+        self._failed_syncs: set[Path] = set()
+        """Also those of a sync that has not ended yet."""
         self._lock = os.open(directory, os.O_RDONLY)
+        _locks.add(self._lock)
         try:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             self._recover()
         except BaseException as error:
-            os.close(self._lock)
+            self._unlock()
             if isinstance(error, BlockingIOError):
                 raise Conflict(f"another sender is using {directory.parent}; give each its own folder") from None
             raise
@@ -45,23 +63,50 @@ class DiskBacklog(Backlog):
     def _recover(self) -> None:
         for path in sorted(self._directory.glob(f"[0-9]*{SUFFIX}")):
             content = path.read_bytes()
-            if content.startswith(MAGIC) and not (content.startswith(HEADER) or HEADER.startswith(content)):
+            if _is_of_another_version(content):
                 raise Invalid(f"{path} was written by another version of Kestrel; send it with that version")
-            batch = Batch(int(path.stem), max(1, len(_lines(content))), len(content))
+            batch = Batch(int(path.stem), max(1, len(_lines(content))), len(content), since=0.0)
+            self._need(batch, {path})
             self._waiting.append(batch)
             self._next_number = batch.number + 1
             self.count += batch.count
             self.size += batch.size
 
+    def _unlock(self) -> None:
+        if self._lock in _locks:
+            _locks.remove(self._lock)
+            fcntl.flock(self._lock, fcntl.LOCK_UN)  # A child that is just being forked may still have a copy.
+            os.close(self._lock)
+
+    def _need(self, batch: Batch, files: Set[Path]) -> None:
+        self._users.update(files - batch.files)
+        batch.files |= files
+
+    def keep_files(self, batch: Batch, sources: Iterable[Batch]) -> None:
+        self._need(batch, {path for source in sources for path in source.files})
+
+    def _store_copy(self, batch: Batch, events: Sequence[bytes], sources: Sequence[Batch]) -> None:
+        try:
+            self._write(batch, b"".join(_checked(event) + b"\n" for event in events))
+        except OSError:  # A queue that has filled its disk must still drain.
+            with suppress(OSError):
+                self._path(batch).unlink()
+            batch.events = list(events)
+            self.keep_files(batch, sources)
+        self._seal()
+
     def _path(self, batch: Batch) -> Path:
         return self._directory / f"{batch.number:016}{SUFFIX}"
 
     def _store(self, batch: Batch, event: bytes) -> None:
-        line = _checked(event) + b"\n"
+        self._write(batch, _checked(event) + b"\n")
+
+    def _write(self, batch: Batch, line: bytes) -> None:
         try:
             if self._file is None:
                 self._path_filling = self._path(batch)
                 self._file = os.open(self._path_filling, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+                self._need(batch, {self._path_filling})
                 line = HEADER + line
             self._unsynced.add(self._path_filling)
             while line:
@@ -73,13 +118,20 @@ class DiskBacklog(Backlog):
     def _seal(self) -> None:
         super()._seal()
         if self._file is not None:
-            os.close(self._file)
-            self._file = None
+            file, self._file = self._file, None
+            with suppress(OSError):  # The next sync reports a failed write.
+                os.close(file)
 
     def read(self, batch: Batch) -> tuple[list[bytes], list[Rejection]]:
+        if batch.events or not batch.count:
+            return batch.events, []
         path = self._path(batch)
+        try:
+            content = path.read_bytes()
+        except FileNotFoundError:
+            return [], [Rejection(b"", f"deleted from the disk queue ({path.name}), so not sent")] * batch.count
         events, damaged = [], []
-        for line in _lines(path.read_bytes() if batch.count else b""):
+        for line in _lines(content):
             event = line[9:]
             if line == _checked(event):
                 events.append(event)
@@ -88,11 +140,17 @@ class DiskBacklog(Backlog):
         return events, damaged
 
     def drop(self, batch: Batch) -> None:
-        self._path(batch).unlink(missing_ok=True)
+        for path in batch.files:
+            self._users[path] -= 1
+            if not self._users[path]:
+                del self._users[path]
+                with suppress(OSError):  # The next sender repeats its events, which count once.
+                    path.unlink()
         super().drop(batch)
 
     def syncer(self) -> Callable[[], None] | None:
-        paths, self._unsynced = self._unsynced, set()
+        paths, self._unsynced = self._unsynced | self._failed_syncs, set()
+        self._failed_syncs = paths
 
         def sync() -> None:
             for path in [*paths, self._directory]:
@@ -102,6 +160,7 @@ class DiskBacklog(Backlog):
                         os.fsync(descriptor)
                     finally:
                         os.close(descriptor)
+            self._failed_syncs = set()
 
         return sync if paths else None
 
@@ -111,11 +170,19 @@ class DiskBacklog(Backlog):
             if sync := self.syncer():
                 sync()
         finally:
-            os.close(self._lock)
+            self._unlock()
         return []
+
+
+def _is_of_another_version(content: bytes) -> bool:
+    """A file with sound lines is this version's, whatever damage has made of its number."""
+    if content.startswith(HEADER) or not re.match(MAGIC + rb"\d+\n", content):
+        return False
+    return not any(line == _checked(line[9:]) for line in _lines(content))
 
 
 def _lines(content: bytes) -> list[bytes]:
     if HEADER.startswith(content):
         return []
-    return [line for line in content.removeprefix(HEADER).split(b"\n") if line]
+    has_header = sum(found != expected for found, expected in zip(content, HEADER, strict=False)) <= 1
+    return [line for line in content[len(HEADER) if has_header else 0 :].split(b"\n") if line]

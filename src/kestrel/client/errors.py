@@ -12,6 +12,15 @@ class Denied(KestrelError):
     title = "Denied"
 
 
+class DeniedByProxy(Denied):
+    """No gateway said so, and the token may be good."""
+
+
+def may_pass(error: BaseException) -> bool:
+    """Whether a sender should try again. Only a gateway's own refusal of the token is final."""
+    return isinstance(error, KestrelError | OSError) and type(error) is not Denied
+
+
 class TooLarge(Invalid):
     status = 413
 
@@ -55,6 +64,8 @@ def error_for(status: int, body: bytes, gateway: str) -> KestrelError:
         problem = msgspec.json.decode(body, type=_Problem)
     except msgspec.DecodeError:
         problem = _Problem()
+    if kind is Denied and not (problem.detail or problem.title):
+        kind = DeniedByProxy
     if status == Outdated.status and problem.version is not None:
         return Outdated(problem.detail, problem.version)
     if problem.type.endswith("/cursor-ahead-of-the-log"):

@@ -1,5 +1,7 @@
 """Reads one advertiser's counts, and never goes back in time."""
 
+import asyncio
+import math
 import time
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
@@ -11,13 +13,38 @@ from kestrel.client.answers import Counts, CountsOptions, Time, time_text
 from kestrel.client.backoff import Backoff
 from kestrel.client.errors import error_for
 from kestrel.client.transport import ANSWER_S, Request, Transport
-from kestrel.errors import Overloaded, Unavailable, Unconfirmed
-from kestrel.limits import STALE_AFTER_MS
+from kestrel.errors import Expired, Overloaded, Unavailable, Unconfirmed
+from kestrel.limits import STALE_AFTER_MS, WINDOWS_IN_ANSWER
+from kestrel.times import format_minute, parse_time, uptime
 
 SILENCE_S = STALE_AFTER_MS / 1000
 """A stream carries a message each second, so one that is silent for this long is dead."""
 STALE_GATEWAY_S = 5.0
 """A gateway that has only stale answers for this long may be cut off, and another may do better."""
+REACH_MINUTES = WINDOWS_IN_ANSWER - 3
+"""How far back a stream asks when it reconnects: a little within the limit, which moves with the cluster's clock."""
+
+
+class _Ageing:
+    """Adds to each message of one connection the time that it lay in buffers. The clocks need not agree."""
+
+    def __init__(self) -> None:
+        self._least_ms = math.inf
+
+    def is_too_old(self, message: Counts) -> bool:
+        if message["stale"] or (age := message.get("age_ms")) is None:
+            return False
+        since_sent = uptime() * 1000 - parse_time(message["as_of"]) - age
+        self._least_ms = min(self._least_ms, since_sent)
+        message["age_ms"] = age = age + round(since_sent - self._least_ms)
+        return age > STALE_AFTER_MS
+
+
+def _still_in_reach(start: str, latest: Counts, heard_at: float) -> str:
+    """A stream's start moves on as minutes expire, or grow older than a stream can hold."""
+    now_ms = parse_time(latest["as_of"]) + (uptime() - heard_at) * 1000
+    first = max(int(now_ms // 60_000) - REACH_MINUTES, parse_time(latest.get("floor") or 0) // 60_000)
+    return start if parse_time(start) >= first * 60_000 else format_minute(first)
 
 
 class AsyncReader:
@@ -45,32 +72,47 @@ class AsyncReader:
 
         It reconnects through any gateway. While it can't, it yields messages that are stale and hold no windows.
         """
-        query = {
-            "advertiser": self.advertiser,
-            "campaign": campaign,
-            "top": top,
-            "advice": "true",
-            "from": None if start is None else time_text(start),
-        }
+        query = {"advertiser": self.advertiser, "campaign": campaign, "top": top, "advice": "true"}
+        first = None if start is None else time_text(start)
         last: Counts | None = None
+        heard_at, is_catching_up, seeks_floor = 0.0, False, False
         backoff, silence = Backoff(self._timeout), SILENCE_S
         while True:
-            request = Request("GET", "/v1/counts/stream", {**query, "after": self.cursor}, silence=silence)
+            if first is not None and last is not None:
+                first = _still_in_reach(first, last, heard_at)
+            position = {"from": None if seeks_floor else first, "after": self.cursor}
+            request = Request("GET", "/v1/counts/stream", {**query, **position}, silence=silence)
             # A long range may take a while to start, so an attempt that brings nothing earns the next more time.
             silence, fresh_at = min(2 * silence, ANSWER_S), time.monotonic()
+            ageing, reopens = _Ageing(), False
             try:
                 async with aclosing(self._messages(request)) as messages:
                     async for message in messages:
-                        last, backoff, silence = message, Backoff(), SILENCE_S
+                        if seeks_floor and first is not None:
+                            first, seeks_floor, reopens = _still_in_reach(first, message, uptime()), False, True
+                            break
+                        # Such a message can't just be skipped, since later ones hold only what changes. The first
+                        # after catching up is behind only the polls that overlap it, which must not starve the stream.
+                        is_behind = message["cursor"] < (self.cursor or 0) and not is_catching_up
+                        reopens = is_catching_up = is_behind or ageing.is_too_old(message)
+                        if reopens:
+                            break
+                        last, heard_at, backoff, silence = message, uptime(), Backoff(), SILENCE_S
                         yield self._seen(message)
                         if not message["stale"]:
                             fresh_at = time.monotonic()
                         elif time.monotonic() - fresh_at > STALE_GATEWAY_S and len(self._transport.gateways) > 1:
                             break
-                raise Unconfirmed("the gateway's stream ended, or stayed stale")
+                if not reopens:
+                    raise Unconfirmed("the gateway's stream ended, or stayed stale")
+            except Expired:
+                if last is None or first is None or seeks_floor:
+                    raise
+                seeks_floor = True
+                await asyncio.sleep(backoff.next_delay())
             except (Unavailable, Overloaded) as error:
                 if last is not None:
-                    yield {**last, "stale": True, "windows": []}
+                    yield {**last, "cursor": self.cursor or 0, "stale": True, "age_ms": None, "windows": []}
                 if not await self._transport.pause(error, backoff):
                     raise
 

@@ -1,15 +1,19 @@
 """Follows pending events until they are saved."""
 
 import asyncio
+import heapq
 import time
-from collections import deque
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 
+from kestrel.client.errors import may_pass
 from kestrel.client.transport import Request, Transport, segment
 from kestrel.errors import Conflict, NotFound, Unavailable
 
 POLL_S = 0.5
-ASKED_AT_ONCE = 16
+ASKED_AT_ONCE = 32
+LONGEST_WAIT_S = 60.0
+"""A receipt that is not due is asked about again after an eighth of its age, or this."""
 OUTSTANDING = 50_000
 """With this many receipts open, a sender waits for the cluster to catch up."""
 
@@ -19,16 +23,27 @@ Ended = Callable[[bool], None]
 
 async def is_saved(transport: Transport, receipt: str, timeout: float) -> bool:
     reply = await transport.call(Request("GET", f"/v1/receipts/{segment(receipt)}"), timeout)
-    return bool(reply.json()["saved"])
+    if not isinstance(answer := reply.json(), dict) or "saved" not in answer:
+        raise Unavailable(f"{reply.gateway} did not answer about a receipt; is it a Kestrel gateway?")
+    return bool(answer["saved"])
+
+
+@dataclass(eq=False)
+class _Open:
+    receipt: str
+    count: int
+    ended: Ended | None
+    since: float = field(default_factory=time.monotonic)
+    ask_at: float = 0.0
 
 
 class Receipts:
-    """Open receipts, oldest first, which is about the order in which they come due."""
+    """Open receipts, each followed by itself: one of a partition that is down must not hold up the others."""
 
     def __init__(self, transport: Transport, timeout: float) -> None:
         self._transport = transport
         self._timeout = timeout
-        self._open: deque[tuple[str, int, Ended | None]] = deque()
+        self._open: dict[_Open, None] = {}
         self.pending = 0
         self.saved = 0
 
@@ -39,30 +54,40 @@ class Receipts:
     def add(self, receipts: Iterable[tuple[str, int]], ended: Ended | None = None) -> None:
         """Without `ended`, a lost receipt is an error."""
         for receipt, count in receipts:
-            self._open.append((receipt, count, ended))
+            self._open[_Open(receipt, count, ended)] = None
             self.pending += count
 
     async def collect(self) -> None:
-        """Settles the receipts that are due, up to the first that is not. One call at a time."""
-        asked = 1
-        while self._open:
-            oldest = [self._open[index] for index in range(min(asked, len(self._open)))]
-            answers = await asyncio.gather(
-                *(is_saved(self._transport, receipt, self._timeout) for receipt, *_ in oldest), return_exceptions=True
-            )
-            for (_, count, ended), answer in zip(oldest, answers, strict=True):
-                lost = ended is not None and isinstance(answer, Conflict | NotFound)
-                if isinstance(answer, BaseException) and not lost:
+        """Settles receipts, until a round of questions finds none that is due. One call at a time."""
+        began = time.monotonic()
+        while ready := [each for each in self._open if each.ask_at < began]:
+            # New ones first, then those that have waited longest for their turn.
+            asked = heapq.nsmallest(ASKED_AT_ONCE, ready, key=lambda each: each.ask_at)
+            answers = await asyncio.gather(*map(self._ask, asked), return_exceptions=True)
+            for answer in answers:
+                if isinstance(answer, BaseException):
                     raise answer
-                if not answer:
-                    return
-                self._open.popleft()
-                self.pending -= count
-                if not lost:
-                    self.saved += count
-                if ended:
-                    ended(not lost)
-            asked = ASKED_AT_ONCE
+            if not any(answers):
+                return
+
+    async def _ask(self, each: _Open) -> bool:
+        """Whether the receipt has ended."""
+        try:
+            saved = ended = await is_saved(self._transport, each.receipt, 0.0 if each.ended else self._timeout)
+        except Exception as error:
+            if each.ended is None or not may_pass(error):
+                raise
+            saved, ended = False, isinstance(error, Conflict | NotFound)
+        if not ended:
+            now = time.monotonic()
+            each.ask_at = now + min((now - each.since) / 8, LONGEST_WAIT_S, self._timeout / 2)
+            return False
+        del self._open[each]
+        self.pending -= each.count
+        self.saved += each.count if saved else 0
+        if each.ended:
+            each.ended(saved)
+        return True
 
     async def settle(self) -> None:
         """Waits for them all, for as long as some come due within each timeout."""

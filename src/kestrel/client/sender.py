@@ -1,9 +1,10 @@
 """Takes events one at a time, and delivers them in batches in the background.
 
-Events wait in one of three backlogs, each with requests of its own:
+Events wait in one of four backlogs, each with requests of its own:
 
 - Fresh ones get one try. The newest go first, so that live counts don't wait for what piled up during an outage.
-- What is left over moves to the retries, which back off and try for as long as it takes. So a partition that is down
+- What is left over moves to the retries, which back off and try until a gateway answers.
+- What a gateway refuses again moves to the refused, which try for as long as it takes. So a partition that is down
   delays only its own advertisers' events.
 - Pending ones are held until their receipt says saved, and are sent again if it is lost.
 """
@@ -13,12 +14,15 @@ import logging
 import os
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Self, TypedDict
+
+import msgspec
 
 from kestrel.client.backlog import Backlog, Batch
 from kestrel.client.backoff import Backoff
@@ -27,7 +31,7 @@ from kestrel.client.diskqueue import DiskBacklog
 from kestrel.client.errors import BufferFull, Undelivered
 from kestrel.client.receipts import POLL_S, Receipts
 from kestrel.client.transport import Transport
-from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable
+from kestrel.errors import Invalid, KestrelError, Unavailable
 from kestrel.limits import KIB, MIB
 
 log = logging.getLogger("kestrel.client")
@@ -35,6 +39,9 @@ log = logging.getLogger("kestrel.client")
 SYNC_S = 0.1
 CHECK_S = 0.005
 LAST_LOOK_S = 1.0
+REREAD_S = 0.5
+REFUSED_FOR_S = 10.0
+"""For this long after an advertiser's retry was refused, its leftovers go straight to the refused."""
 NEW_IN_A_ROW = 3
 """Then the oldest fresh events get a request, so they have at least a quarter of them."""
 IDLE_S = 0.05
@@ -86,7 +93,9 @@ class AsyncSender:
         self._queue_dir = queue_dir
         self._linger = linger
         self._concurrency = concurrency
-        self._backlogs = self._fresh, self._retries, self._held = _open_backlogs(batch_bytes, queue_dir)
+        self._backlogs = _open_backlogs(batch_bytes, queue_dir)
+        self._fresh, self._retries, self._refused, self._held = self._backlogs
+        self._refused_at: dict[bytes, float] = {}
         self._pending: set[Batch] = set()
         self._pending_count = 0
         self._lock = threading.Lock()  # `offer` and `stats` are called from any thread.
@@ -94,8 +103,8 @@ class AsyncSender:
         self._collecting = asyncio.Lock()
         self._receipts = Receipts(transport, timeout)
         self._saved = self._rejected = self._flushing = 0
-        self._retry_at = 0.0
-        self._obstacle: KestrelError | None = None
+        self._retry_at = dict.fromkeys(self._backlogs, 0.0)
+        self._obstacle: Exception | None = None
         self._failure: BaseException | None = None
         self.closed = False
         self._task = asyncio.get_running_loop().create_task(self._run())
@@ -120,7 +129,7 @@ class AsyncSender:
                 raise KestrelError("this sender is closed")
             if self._failure is not None:
                 raise self._failure
-            size = self._fresh.size + self._retries.size + self._held.size
+            size = self._fresh.size + self._retries.size + self._refused.size + self._held.size
             if size and size + len(encoded) > self._buffer_bytes:
                 return False
             self._fresh.add(encoded)
@@ -132,8 +141,24 @@ class AsyncSender:
             raise BufferFull(f"the sender's buffer is full{self._why()}")
 
     async def flush(self, timeout: float | None = None, saved: bool = False) -> None:
-        """Waits until no event is waiting; with `saved`, until none is pending either. On a timeout they stay here."""
-        if not await self._until(lambda: not (self.stats.waiting or (saved and self.stats.pending)), timeout):
+        """Waits until the events taken so far are durable in the cluster or rejected; with `saved`, counted.
+
+        On a timeout they stay here, synced if there is a disk queue.
+        """
+        try:
+            await self._flush(timeout, saved)
+        finally:
+            await self._sync()
+
+    async def _flush(self, timeout: float | None, saved: bool = False) -> None:
+        began = time.monotonic()
+
+        def is_done() -> bool:
+            with self._lock:
+                ignored = frozenset() if saved else self._pending
+                return not any(backlog.has_before(began, ignored) for backlog in self._backlogs)
+
+        if not await self._until(is_done, timeout):
             stats = self.stats
             raise Unavailable(f"{stats.waiting:,} events still wait and {stats.pending:,} are pending{self._why()}")
 
@@ -146,13 +171,16 @@ class AsyncSender:
         problem: Exception | None = None
         try:
             await self._look_for_lost_receipts(timeout)
-            await self.flush(timeout)
+            await self._flush(timeout)
         except Exception as error:
             problem = error
         finally:
             self._task.cancel()
             await asyncio.wait([self._task])
-            lost = self._held.close(self._pending) + self._retries.close() + self._fresh.close()
+            lost: list[bytes] = []
+            with ExitStack() as closing:  # A failed sync of one must not leave the others open.
+                for backlog in self._backlogs:
+                    closing.callback(lambda each: lost.extend(each.close(self._pending)), backlog)
             if lost and problem is None:
                 log.error("closing was interrupted, and %d events were not delivered", len(lost))
         if lost:
@@ -207,12 +235,13 @@ class AsyncSender:
                     elif backlog is self._fresh:
                         batches, are_new = self._take_fresh(unfilled, new_in_a_row, is_last_slot=slots.locked())
                     else:
-                        batches, are_new = backlog.take_oldest(unfilled) if now >= self._retry_at else [], True
+                        batches, are_new = backlog.take_oldest(unfilled) if now >= self._retry_at[backlog] else [], True
                 if batches:
                     break
                 await asyncio.sleep(min(due - now if now < due else self._linger, IDLE_S))
             due, new_in_a_row = (now + self._linger, new_in_a_row + 1) if are_new else (due, 0)
-            tasks.create_task(self._try(backlog, batches, backoff)).add_done_callback(lambda _: slots.release())
+            attempt = tasks.create_task(self._try(backlog, batches, backoff, tasks))
+            attempt.add_done_callback(lambda _: slots.release())
 
     def _take_fresh(self, unfilled: bool, new_in_a_row: int, is_last_slot: bool) -> tuple[list[Batch], bool]:
         """Also whether they are the newest. Out of their turn, old events leave the last free slot to new ones."""
@@ -224,20 +253,36 @@ class AsyncSender:
                 return [], False
         return fresh.take_oldest(False), False
 
-    async def _try(self, backlog: Backlog, batches: list[Batch], backoff: Backoff) -> None:
-        contents, sent_at = [backlog.read(batch) for batch in batches], time.monotonic()
+    async def _try_later(self, backlog: Backlog, batch: Batch, backoff: Backoff, tasks: asyncio.TaskGroup) -> None:
+        await asyncio.sleep(REREAD_S)
+        await self._try(backlog, [batch], backoff, tasks)
+
+    async def _try(self, backlog: Backlog, taken: list[Batch], backoff: Backoff, tasks: asyncio.TaskGroup) -> None:
+        batches, contents, sent_at = [], [], time.monotonic()
+        for batch in taken:
+            try:
+                contents.append(backlog.read(batch))
+                batches.append(batch)
+            except OSError as error:
+                self._obstacle = error
+                tasks.create_task(self._try_later(backlog, batch, backoff, tasks))
+        if not batches:
+            return
         events = [event for sound, _ in contents for event in sound]
         parcel = Parcel.of(events)
         if events:
-            await parcel.attempt(self._transport)
+            await parcel.attempt(self._transport, patient=True)
         self._obstacle = parcel.obstacle
         left = parcel.unsent()
-        progressed = len(left) < len(events) or not events
+        progressed = len(left) < len(events) or not events or (backlog is self._retries and parcel.answered)
         if progressed:
             backoff.reset()
         delay = backoff.next_delay(parcel.retry_after, sent_at) if left else 0.0
-        if left and (backlog is not self._fresh or not self._retries.count):
-            self._retry_at = time.monotonic() + delay
+        for each in (self._retries, self._refused) if left else ():
+            if each is backlog or not each.count:
+                self._retry_at[each] = time.monotonic() + delay
+        if left and backlog is self._held:
+            self._retry_at[backlog] = time.monotonic() + delay
         if backlog is not self._fresh and not progressed:
             with self._lock:
                 for batch in batches:
@@ -257,14 +302,23 @@ class AsyncSender:
                 self._on_rejected(rejection)
             except Exception:
                 log.exception("on_rejected failed for %r", rejection)
-        if left := parcel.unsent():
-            with self._lock:
-                for event in left:
-                    self._retries.add(event)
-            await self._sync()
+        sorted_out = self._sort_out(backlog, parcel)
         with self._lock:
+            copies = [(target, target.hold(left, batches)) for target, left in sorted_out.items() if left]
+        try:
+            synced = not copies or await self._sync()
+        except asyncio.CancelledError:
+            with self._lock:  # The originals are still there.
+                for target, copy in copies:
+                    target.drop(copy)
+            raise
+        with self._lock:
+            for target, copy in copies:
+                if not synced:
+                    target.keep_files(copy, batches)
+                target.put_back(copy)
             for receipt, indexes in zip(parcel.delivery.receipts, parcel.receipted, strict=True):
-                held = self._held.hold(events[index] for index in indexes)
+                held = self._held.hold([events[index] for index in indexes], batches)
                 self._pending.add(held)
                 self._pending_count += held.count
                 self._receipts.add([receipt], partial(self._receipt_ended, held))
@@ -273,12 +327,31 @@ class AsyncSender:
             self._saved += parcel.delivery.saved
             self._rejected += len(rejected)
 
-    async def _sync(self) -> None:
+    def _sort_out(self, source: Backlog, parcel: Parcel) -> dict[Backlog, list[bytes]]:
+        """Where each of the parcel's leftovers waits next."""
+        now, left = time.monotonic(), [(_advertiser(event), event) for event in parcel.unsent()]
+        if not left:
+            return {}
+        self._refused_at = {name: at for name, at in self._refused_at.items() if now - at < REFUSED_FOR_S}
+        if parcel.answered and source is not self._fresh:
+            self._refused_at.update((name, now) for name, _ in left)
+        targets: dict[Backlog, list[bytes]] = {self._retries: [], self._refused: []}
+        for name, event in left:
+            targets[self._refused if name in self._refused_at else self._retries].append(event)
+        return targets
+
+    async def _sync(self) -> bool:
+        """Whether all is durable. What is not is tried again at the next call."""
+        synced = True
         async with self._syncing:
             with self._lock:
                 jobs = [backlog.syncer() for backlog in self._backlogs]
             for job in filter(None, jobs):
-                await asyncio.to_thread(job)
+                try:
+                    await asyncio.to_thread(job)
+                except OSError as error:
+                    self._obstacle, synced = error, False
+        return synced
 
     async def _follow_receipts(self) -> None:
         while True:
@@ -286,9 +359,8 @@ class AsyncSender:
             await self._collect()
 
     async def _collect(self) -> None:
-        with suppress(Unavailable, Overloaded):
-            async with self._collecting:
-                await self._receipts.collect()
+        async with self._collecting:
+            await self._receipts.collect()
 
     async def _look_for_lost_receipts(self, timeout: float | None) -> None:
         """The last chance to send their events again."""
@@ -307,14 +379,24 @@ class AsyncSender:
                 self._held.put_back(batch)
 
 
-def _open_backlogs(batch_bytes: int, queue_dir: str | os.PathLike[str] | None) -> tuple[Backlog, Backlog, Backlog]:
+class _Named(msgspec.Struct):
+    advertiser: msgspec.Raw = msgspec.Raw()
+
+
+def _advertiser(event: bytes) -> bytes:
+    """As JSON, since the event may be invalid."""
+    return bytes(msgspec.json.decode(event, type=_Named).advertiser)
+
+
+def _open_backlogs(batch_bytes: int, queue_dir: str | os.PathLike[str] | None) -> list[Backlog]:
+    names = "fresh", "retries", "refused", "pending"
     if queue_dir is None:
-        return Backlog(batch_bytes), Backlog(batch_bytes), Backlog(batch_bytes)
+        return [Backlog(batch_bytes) for _ in names]
+    backlogs: list[Backlog] = []
+    users: Counter[Path] = Counter()
     with ExitStack() as undo:
-        fresh = DiskBacklog(batch_bytes, Path(queue_dir, "fresh"))
-        undo.callback(fresh.close)
-        retries = DiskBacklog(batch_bytes, Path(queue_dir, "retries"))
-        undo.callback(retries.close)
-        held = DiskBacklog(batch_bytes, Path(queue_dir, "pending"))
+        for name in names:
+            backlogs.append(DiskBacklog(batch_bytes, Path(queue_dir, name).absolute(), users))
+            undo.callback(backlogs[-1].close)
         undo.pop_all()
-    return fresh, retries, held
+    return backlogs

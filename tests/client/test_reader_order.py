@@ -1,4 +1,4 @@
-"""One `client.reader` goes from exact back to provisional."""
+"""One reader never goes from exact back to provisional."""
 
 import contextlib
 import json
@@ -7,7 +7,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from kestrel.client import AsyncClient
-from tests.known_bugs.expecting import known_bug, require
+from tests.client.fake_gateway import FakeGateway
 
 
 def answer(version):
@@ -23,7 +23,6 @@ async def gateway(request):
     return web.Response(text="".join(f"data: {json.dumps(each)}\n\n" for each in messages))
 
 
-@known_bug("buffered messages are not compared with the cursor")
 async def test_a_stream_gives_nothing_older_than_the_same_readers_poll():
     async with RawTestServer(gateway) as server, AsyncClient(f"http://127.0.0.1:{server.port}", "t") as client:
         reader = client.reader("a1")
@@ -32,4 +31,21 @@ async def test_a_stream_gives_nothing_older_than_the_same_readers_poll():
             assert (await reader.counts(0, 60_000))["windows"][0]["kind"] == "exact"
             while not (windows := (await anext(stream))["windows"]):
                 pass
-    require(windows[0]["kind"] == "exact", f"after the exact window came {windows[0]}")
+    assert windows[0]["kind"] == "exact", f"after the exact window came {windows[0]}"
+
+
+async def test_a_message_that_lay_in_buffers_is_not_called_fresh(monkeypatch):
+    def message(second):
+        fields = {"cursor": second, "stale": False, "age_ms": 5, "as_of": f"2027-01-01T00:00:{second:02}Z"}
+        return f"data: {json.dumps(fields)}\n\n".encode()
+
+    clock = 0
+    monkeypatch.setattr("kestrel.client.reader.uptime", lambda: clock, raising=False)
+    async with FakeGateway() as fake, AsyncClient(fake.url, "t") as client:
+        fake.streams = [[message(0), message(1), message(2)], [message(20)]]
+        async with contextlib.aclosing(client.reader("a1").stream()) as stream:
+            await anext(stream)
+            clock = 2
+            assert (await anext(stream))["age_ms"] == 1005
+            clock = 20
+            assert (await anext(stream))["cursor"] == 20

@@ -1,4 +1,4 @@
-"""The client's endless stream raises after a week."""
+"""A stream outlives the range that it began with."""
 
 import contextlib
 import json
@@ -10,11 +10,9 @@ from kestrel.client import AsyncClient
 from kestrel.errors import Invalid
 from kestrel.times import format_time, now_ms, parse_time
 from tests.backup.story import DAY
-from tests.known_bugs.expecting import Broken, known_bug
 from tests.serving.reading import this_minute
 
 
-@known_bug("it reconnects with its first start")
 async def test_a_stream_that_began_over_a_week_ago_reconnects():
     starts = []
 
@@ -36,4 +34,25 @@ async def test_a_stream_that_began_over_a_week_ago_reconnects():
             while (await anext(stream))["cursor"] < 2:
                 pass
         except Invalid as error:
-            raise Broken(f"the stream raises {error!r}") from None
+            raise AssertionError(f"the stream raises {error!r}") from None
+
+
+async def test_a_stream_whose_start_expired_in_an_outage_goes_on_from_the_floor():
+    start, starts = this_minute() - DAY, []
+
+    async def gateway(request):
+        floor = start + 60_000 * bool(starts)
+        starts.append(parse_time(request.query.get("from", this_minute())))
+        if starts[-1] < floor:
+            return web.json_response({"detail": "expired"}, status=410)
+        message = {"cursor": len(starts), "stale": False, "as_of": format_time(now_ms()), "floor": format_time(floor)}
+        return web.Response(text=f"data: {json.dumps(message)}\n\n")
+
+    async with (
+        RawTestServer(gateway) as server,
+        AsyncClient(f"http://127.0.0.1:{server.port}", "t") as client,
+        contextlib.aclosing(client.reader("a1").stream(start)) as stream,
+    ):
+        while (await anext(stream))["cursor"] < 2:
+            pass
+    assert starts[-1] == start + 60_000

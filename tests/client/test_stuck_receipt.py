@@ -1,4 +1,4 @@
-"""One unanswerable receipt makes a sender refuse all events."""
+"""An unanswerable receipt holds up only its own events."""
 
 import json
 
@@ -7,7 +7,6 @@ from aiohttp.test_utils import RawTestServer
 
 from kestrel.client import AsyncClient, BufferFull
 from tests.client.fake_gateway import event
-from tests.known_bugs.expecting import Broken, known_bug
 
 
 async def gateway(request):
@@ -19,7 +18,6 @@ async def gateway(request):
     return web.json_response(outcomes | {"receipt": events[0]["advertiser"]}, status=202)
 
 
-@known_bug("receipts are settled only in order")
 async def test_counted_events_leave_the_buffer_behind_one_that_is_not_counted():
     async with RawTestServer(gateway) as server, AsyncClient(f"http://127.0.0.1:{server.port}", "t") as client:
         sender = client.sender(buffer_bytes=5000)
@@ -29,4 +27,4 @@ async def test_counted_events_leave_the_buffer_behind_one_that_is_not_counted():
             for number in range(100):
                 await sender.put(event(number, "up"), timeout=5)
         except BufferFull:
-            raise Broken(f"the buffer stays full of events that are counted: {sender.stats}") from None
+            raise AssertionError(f"the buffer stays full of events that are counted: {sender.stats}") from None

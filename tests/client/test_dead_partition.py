@@ -1,10 +1,11 @@
-"""A dead partition delays a sender's other advertisers."""
+"""A dead partition doesn't delay a sender's other advertisers."""
 
 import asyncio
+import time
 
 from kestrel.client import AsyncClient
 from tests.client.fake_gateway import FakeGateway, event
-from tests.known_bugs.expecting import known_bug, require, within
+from tests.cluster import wait_until
 
 
 class Waiting(FakeGateway):
@@ -22,15 +23,16 @@ def verdict(each, seen):
     return "refused" if each["advertiser"] == "down" or (each["id"] == "e-1" and not seen) else "saved"
 
 
-@known_bug("all retries wait in one queue")
 async def test_a_healthy_advertisers_retry_passes_a_dead_partitions_backlog(tmp_path):
     async with Waiting(verdict) as gateway, AsyncClient(gateway.url, "t") as client:
         sender = client.sender(queue_dir=tmp_path, batch_bytes=1000)
         for number in range(2000):
             await sender.put(event(number, "down" if number % 2 else "up"))
-        assert await asyncio.to_thread(within, 60, lambda: len(gateway.seen) == number + 1)
+        await asyncio.to_thread(wait_until, lambda: len(gateway.seen) == number + 1)
         gateway.wait_s = 2.5
         await sender.put(event(-1, "up"))
-        is_saved = await asyncio.to_thread(within, 8, lambda: "e-1" in gateway.written)
+        deadline = time.monotonic() + 8
+        while not (is_saved := "e-1" in gateway.written) and time.monotonic() < deadline:
+            await asyncio.sleep(0.02)
         await sender.close(timeout=0)
-    require(is_saved, "the event still waits after 8 s")
+    assert is_saved, "the event still waits after 8 s"

@@ -1,14 +1,12 @@
-"""A disk queue that filled its disk can never be sent."""
+"""A disk queue that filled its disk is still sent."""
 
 import errno
 import os
 
 from kestrel.client import AsyncClient
 from tests.client.fake_gateway import FakeGateway, event
-from tests.known_bugs.expecting import Broken, known_bug
 
 
-@known_bug("draining needs room for a second copy")
 async def test_a_queue_on_a_full_disk_drains(tmp_path, monkeypatch):
     def used():
         return sum(path.stat().st_size for path in tmp_path.rglob("*.events"))
@@ -30,5 +28,5 @@ async def test_a_queue_on_a_full_disk_drains(tmp_path, monkeypatch):
             async with client.sender(queue_dir=tmp_path, batch_bytes=500) as sender:
                 await sender.flush(saved=True)
         except OSError as error:
-            raise Broken(f"after {len(set(gateway.written))} of 200 events, the sender raises {error!r}") from None
+            raise AssertionError(f"the sender raises {error!r}") from None
     assert len(set(gateway.written)) == 200

@@ -1,14 +1,12 @@
-"""`flush()` times out while other threads `put`."""
+"""`flush()` ends while other threads `put`."""
 
 import itertools
 
 from kestrel.client import AsyncClient
 from kestrel.errors import Unavailable
 from tests.client.fake_gateway import FakeGateway, event
-from tests.known_bugs.expecting import Broken, known_bug
 
 
-@known_bug("flush waits for an empty buffer")
 async def test_flush_waits_only_for_earlier_events():
     def show_an_ad(*_):
         if is_serving:
@@ -21,6 +19,6 @@ async def test_flush_waits_only_for_earlier_events():
         try:
             await sender.flush(timeout=3)
         except Unavailable:
-            raise Broken(f"flush timed out, while {sender.stats.saved} events were saved") from None
+            raise AssertionError(f"flush timed out, while {sender.stats.saved} events were saved") from None
         finally:
             is_serving = False

@@ -1,4 +1,4 @@
-"""A sender stops for good after a passing error."""
+"""A sender outlives passing errors."""
 
 import asyncio
 import contextlib
@@ -9,7 +9,6 @@ import threading
 from kestrel.client import AsyncClient
 from kestrel.errors import KestrelError
 from tests.client.fake_gateway import FakeGateway, event
-from tests.known_bugs.expecting import Broken, known_bug
 
 
 async def require_delivery(sender, gateway):
@@ -19,11 +18,10 @@ async def require_delivery(sender, gateway):
     except (OSError, KestrelError) as error:
         with contextlib.suppress(OSError, KestrelError):
             await sender.close(timeout=0)
-        raise Broken(f"the sender raises {error!r}") from None
+        raise AssertionError(f"the sender raises {error!r}") from None
     assert set(gateway.written) == {"e1", "e2"}
 
 
-@known_bug("a 404 ends the sender")
 async def test_a_sender_outlives_a_proxys_stray_404():
     async with FakeGateway() as gateway, AsyncClient(gateway.url, "t") as client:
         gateway.problems, sender = [404], client.sender()
@@ -33,7 +31,6 @@ async def test_a_sender_outlives_a_proxys_stray_404():
         await require_delivery(sender, gateway)
 
 
-@known_bug("a failed sync of the queue ends the sender")
 async def test_a_sender_outlives_a_lack_of_descriptors(tmp_path, monkeypatch):
     def open_file(*arguments, real=os.open, **options):
         if is_short:
