@@ -1,11 +1,13 @@
-# URL-encoded publishers and user agents miss their blocks
+# Encoded publishers and user agents missed their blocks
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "inputs".
-- **How it shows:** The nginx pixel recipe stores `publisher` URL-encoded, and W3C import keeps `%20` in user agents, so
-  blocks of the plain values miss them. Lists loaded under 0.2.0 with comments or quotes block nothing, and nothing says
-  so.
-- **Suspected cause:** nginx's `$arg_publisher` is not decoded (`docs/shippers.md`), nor are the cells in
-  `loading/w3c.py`.
-- **Test:** `tests/known_bugs/test_053_encoded_values_miss_blocks.py`, expected to fail. It covers the recipe, in real
-  nginx, and the import. The old lists have no test.
+- **Status:** fixed for the recipe and the import.
+- **Found by** a model that tested inputs.
+- **How it showed:** the pixel recipe logged `Daily%20News`, and W3C import kept `%20` in user agents. Lists loaded
+  under 0.2.0 with comments or quotes block nothing, and nothing says so.
+- **Cause:** nginx doesn't decode `$arg_publisher`, and W3C cells were taken as written.
+- **Fix:** the recipe passes an encoded publisher through a path, which nginx does decode
+  ([how](bug-172-pixel-with-slash.md)). W3C user agents and publishers are decoded after ids are made, so that importing
+  a file again still counts once.
+- **Test:** `tests/docs/test_shippers.py`, in the real programs. `tests/loading/test_w3c_encoding.py`.
+- **Options and cost:** nginx has no way to replace every `+`, so a pixel's spaces must be `%20`. Other W3C columns stay
+  as written, since another name or id would count again. The lists of 0.2.0 are not mended by this.

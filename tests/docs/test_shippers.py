@@ -52,6 +52,11 @@ class Site:
     def nginx(self, settings):
         self.run("nginx", ("-p", self.folder, "-e", "stderr", "-c"), NGINX % settings)
 
+    def syslog_ng(self):
+        flags = [f"--module-path={modules}" for modules in UNPACKED.glob("usr/lib/syslog-ng/[0-9]*")]
+        flags += "-F", "--no-caps", "-R", self.folder / "persist", "-p", self.folder / "pid", "-c", "control", "-f"
+        return self.run("syslog-ng", flags, "@version: 3.35\n" + examples(PAGE, "text")[0])
+
     def connect(self):
         def listens():
             with socket.socket() as probe:
@@ -82,10 +87,7 @@ def site(start_cluster, tmp_path):
 def test_every_pixel_counts_once_through_bad_lines_outages_and_a_killed_shipper(site):
     cluster, advertiser = site.cluster, 'Müller & "Söhne"'
     site.nginx(examples(PAGE, "nginx")[0])
-    flags = [f"--module-path={modules}" for modules in UNPACKED.glob("usr/lib/syslog-ng/[0-9]*")]
-    flags += "-F", "--no-caps", "-R", site.folder / "persist", "-p", site.folder / "pid", "-c", "control", "-f"
-    settings = "@version: 3.35\n" + examples(PAGE, "text")[0]
-    browser, shipper = site.connect(), site.run("syslog-ng", flags, settings)
+    browser, shipper = site.connect(), site.syslog_ng()
 
     served = now_ms()
 
@@ -104,7 +106,7 @@ def test_every_pixel_counts_once_through_bad_lines_outages_and_a_killed_shipper(
     wait_until(lambda: b'outcome="refused"} 0.0' not in cluster.get("/metrics").body, "a refusal")
     shipper.send_signal(signal.SIGKILL)
     shipper.wait()
-    site.run("syslog-ng", flags, settings)
+    site.syslog_ng()
     cluster.restart(0, 1)
     cluster.wait_healthy()
     cluster.kill(2)
@@ -124,6 +126,36 @@ def test_a_pixel_that_is_fetched_again_seven_minutes_later_counts_once(site):
     first, clocks = re.subn(r"\d{4}-\d\d-\d\dT[^\"]+", format_time(served), first)
     assert clocks == 1 and site.cluster.send(map(json.loads, (first, second))).json()["saved"] == 2
     assert site.impressions("acme") == 1
+
+
+def test_a_pixel_is_logged_with_its_plain_names(site):
+    site.nginx(examples(PAGE, "nginx")[0])
+    browser, log = site.connect(), site.folder / "kestrel.ndjson"
+    names = [("acme", "spring", "e1"), ("A/S", "Spring//Summer 50%", "a/b+c=="), ("Müller", "a?b", "e2")]
+    publishers = {quote(each, safe=""): each for each in ("", "p1", "Daily News", "https://ü.example/a?b&c", '"\n')}
+    publishers |= {each: each for each in ("100%", "a%00", "a%2F..%2F..%2Fb")}
+    expected = []
+    for fields in names:
+        advertiser, campaign, name = (quote(each, safe="") for each in fields)
+        for written, publisher in publishers.items():
+            browser.request("GET", f"/click/{advertiser}/{campaign}/1799064000000/{name}.gif?publisher={written}")
+            assert browser.getresponse().read().startswith(b"GIF"), (fields, written)
+            expected.append((*fields, publisher, "127.0.0.1"))
+    lines = wait_until(lambda: len(lines := log.read_text().splitlines()) == len(expected) and lines)
+    keys = "advertiser", "campaign", "id", "publisher", "ip"
+    assert [tuple(map(json.loads(line).get, keys)) for line in lines] == expected
+
+
+def test_a_run_of_pixels_with_long_headers_does_not_stop_the_shipper(site):
+    site.nginx(examples(PAGE, "nginx")[0])
+    browser, served = site.connect(), now_ms()
+    for number in range(1100):
+        browser.request("GET", f"/impression/acme/spring/{served}/{number}.gif", headers={"User-Agent": "\x01" * 4000})
+        assert browser.getresponse().read().startswith(b"GIF")
+    browser.request("GET", f"/impression/last/spring/{served}/1.gif")
+    assert browser.getresponse().read().startswith(b"GIF")
+    site.syslog_ng()
+    wait_until(lambda: site.impressions("last") == 1, "the pixel behind them")
 
 
 @pytest.mark.parametrize("balancer", ["nginx", "haproxy"])
