@@ -74,7 +74,7 @@ def mapped(events: Events, mapping: Mapping) -> Events:
     if not mapping.is_identity:
         return mapping.convert(to_rows(events, mapping))
     events = _with_field_names(events)
-    return events if mapping.verbatim else cleaned(events)
+    return events if mapping.verbatim else cleaned(events, mapping.respelled)
 
 
 def _other_spellings(field: str) -> str:
@@ -116,7 +116,7 @@ def garbled(events: Events, names: tuple[str, ...], advice: str) -> dict[int, st
     }
 
 
-def cleaned(events: Events) -> Events:
+def cleaned(events: Events, respelled: set[str]) -> Events:
     """The events with their fields spelled as mapping would spell them. Only the lines that change are parsed here."""
     columns, indexes, _ = events.decoded()
     changes: dict[int, dict[str, str]] = {}
@@ -128,6 +128,8 @@ def cleaned(events: Events) -> Events:
             values.refuse_rewritten_numbers(name, clean, faults, whole_too=False)
         if not clean.equals(sent):
             differs = mask_of(pc.not_equal(sent, clean))
+            if name == "advertiser":
+                respelled.update(sent.filter(differs).unique().to_pylist())
             for index, text in zip(indexes[differs].tolist(), clean.filter(differs).to_pylist(), strict=True):
                 changes.setdefault(index, {})[name] = text
     if changes:

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing
 
-from kestrel.client import AsyncClient
+from kestrel.client import AsyncClient, Denied
 from kestrel.client.delivery import Parcel
 from kestrel.client.receipts import POLL_S, Receipts
 from kestrel.client.tasks import task_group
@@ -15,7 +15,7 @@ from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading.duplicates import Duplicates
 from kestrel.loading.rejects import Rejects
-from kestrel.loading.rows import Reject
+from kestrel.loading.rows import Reject, shown
 from kestrel.loading.source import Part, Source
 
 BODY_BYTES = 2 * MIB
@@ -68,6 +68,8 @@ class Loader:
         self._receipts = Receipts(client.transport, patience)
         self._duplicates = duplicates
         self._knows_window = False
+        self._known: set[str] | None = None
+        self._listing = asyncio.Lock()
         self._saved = 0
         self._unfinished: list[tuple[int, int]] = []
         self._next = (0, 1)
@@ -124,8 +126,26 @@ class Loader:
             self._duplicates.set_window(reply.json()["milliseconds"])
             self._knows_window = True
 
+    async def _refuse_renaming(self, source: Source) -> None:
+        """Events that another route has sent as written would count again under the cleaned name."""
+        if not source.respelled:
+            return
+        async with self._listing:
+            if self._known is None:
+                try:
+                    reply = await self._client.transport.call(Request("GET", "/v1/advertisers"), self._patience)
+                    self._known = {each["advertiser"] for each in reply.json()["advertisers"]}
+                except Denied:  # An ingest token may not list them.
+                    self._known = set()
+        if names := self._known & source.respelled:
+            raise Invalid(
+                f"{source.name}: the cluster knows the advertiser {shown(min(names))} with its odd spaces or accents, "
+                "and cleaning them would make another; pass --verbatim, or mend the name in the file"
+            )
+
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
         events = (await asyncio.to_thread(part.convert)).since(start[1])
+        await self._refuse_renaming(source)
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):
             lines, decoded = batch.lines, await asyncio.to_thread(batch.decoded)

@@ -43,6 +43,8 @@ class Mapping:
     drop_unmapped: bool = False
     verbatim: bool = False
     make_ids: bool = False
+    respelled: set[str] = field(default_factory=set, compare=False, repr=False)
+    """The advertisers, as written, whose names have been cleaned so far."""
 
     def __post_init__(self) -> None:
         if "id" in self.constants:
@@ -100,6 +102,7 @@ class Mapping:
             return Events(rows.lines, pa.array([], pa.string()), rows.rejects)
         faults = Faults()
         plain = {name: values.plain(column) for name, column in rows.columns.items()}
+        plain |= {name: values.each(plain[name], decode) for name, decode in rows.decoders.items()}
         members = self._fields({column_key(name): column for name, column in plain.items()}, rows, faults)
         if not self.drop_unmapped:
             read = self.read_keys
@@ -159,7 +162,10 @@ class Mapping:
         return text
 
     def _spelled(self, name: str, text: pa.Array) -> pa.Array:
-        return self._clean(text) if self.verbatim else values.one_spelling(name, self._clean(text))
+        spelled = self._clean(text) if self.verbatim else values.one_spelling(name, self._clean(text))
+        if name == "advertiser" and not spelled.equals(text):
+            self.respelled.update(text.filter(pc.not_equal(text, spelled)).unique().to_pylist())
+        return spelled
 
     def _clean(self, text: pa.Array) -> pa.Array:
         if not self.verbatim:

@@ -34,6 +34,8 @@ class Rows:
     """If they are made from the file and row."""
     paths: Collection[str] = ()
     """The columns that are not the file's own, but parts of them that flags name."""
+    decoders: dict[str, Callable[[str], str]] = field(default_factory=dict)
+    """For the columns that the format escapes. Ids are made from the cells as written."""
 
     @classmethod
     def of_cells(

@@ -87,6 +87,11 @@ class Source:
             self.size = status.st_size if stat.S_ISREG(status.st_mode) else None
 
     @property
+    def respelled(self) -> set[str]:
+        """The advertisers, as written, whose names have been cleaned so far."""
+        return self._mapping.respelled
+
+    @property
     def warnings(self) -> list[str]:
         """What was read in a way that the file's writer may not have meant."""
         if not self._bad_line:

@@ -2,12 +2,13 @@
 
 import csv
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import groupby
+from urllib.parse import unquote
 
 from kestrel.errors import Invalid
 from kestrel.loading.mapping import Mapping
-from kestrel.loading.rows import Reject, Rows, distinct_keys
+from kestrel.loading.rows import Reject, Rows, column_key, distinct_keys
 from kestrel.loading.text import Text
 
 OPENING = re.compile(r"\s*(?:#.*\n\s*)*?#(?:Version: *1\.\d\s*\n(?=#|\Z)|Fields:)", re.IGNORECASE)
@@ -28,8 +29,8 @@ def read_w3c(text: Text, mapping: Mapping) -> Iterator[Rows]:
             elif line.strip() and not line.startswith("#"):
                 if not names:
                     raise Invalid(f"line {number:,} comes before any #Fields line")
-                entries.append((names, number, line))
-        for fields, run in groupby(entries, key=lambda entry: entry[0]):
+                entries.append(((names, "\t" in line), number, line))
+        for (fields, has_tabs), run in groupby(entries, key=lambda entry: entry[0]):
             numbers, rows, rejects = [], [], []
             for _, number, line in run:
                 if len(cells := _cells(line)) == len(fields):
@@ -37,7 +38,23 @@ def read_w3c(text: Text, mapping: Mapping) -> Iterator[Rows]:
                     rows.append(["" if cell == "-" else cell for cell in cells])
                 else:
                     rejects.append(Reject(number, f"has {len(cells)} fields, not {len(fields)}", line))
-            yield Rows.of_cells(numbers, fields, rows, rejects)
+            batch = Rows.of_cells(numbers, fields, rows, rejects)
+            batch.decoders = {} if mapping.verbatim else _decoders(fields, mapping, has_tabs)
+            yield batch
+
+
+def _decoders(names: tuple[str, ...], mapping: Mapping, has_tabs: bool) -> dict[str, Callable[[str], str]]:
+    """Rules name plain values. CloudFront, with tabs, percent-encodes them; IIS writes an agent's spaces as `+`."""
+    by_key: dict[str, Callable[[str], str]] = dict.fromkeys(mapping.sources.get("publisher", ()), unquote)
+    by_key |= dict.fromkeys(mapping.sources.get("user_agent", ()), unquote if has_tabs else _spaced)
+    return {name: by_key[column_key(name)] for name in names if column_key(name) in by_key}
+
+
+def _spaced(agent: str) -> str:
+    """An agent that was quoted, or whose spaces are encoded, has its own plus signs."""
+    if " " in agent:
+        return agent
+    return unquote(agent) if "%20" in agent else re.sub(r"(?<![+(])\+", " ", agent)
 
 
 def _cells(line: str) -> list[str]:

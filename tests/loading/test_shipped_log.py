@@ -1,19 +1,18 @@
-"""`kestrel send` of a rotated log counts shipped pixels again."""
+"""`kestrel send` of a rotated log does not count shipped pixels again."""
 
 import json
 
 from tests.cluster import event
-from tests.known_bugs.expecting import known_bug, require
 from tests.serving.reading import ok, save
 
 
-@known_bug("send cleans a name that the cluster knows uncleaned")
 def test_sending_a_shipped_log_counts_nothing_twice(start_cluster, tmp_path):
     cluster, log = start_cluster("--partitions", "1"), tmp_path / "kestrel.ndjson.1"
     events = [event(f"e{n}", "Acme\u00a0Ltd") for n in range(10)]
     save(cluster, events[:5])
     log.write_text("".join(json.dumps(each) + "\n" for each in events))
     result = cluster.cli("send", log)
-    assert result.returncode == 0 or "--verbatim" in result.stderr, result.stderr
+    assert result.returncode != 0 and "--verbatim" in result.stderr, result.stderr
+    assert cluster.cli("send", "--verbatim", log).returncode == 0
     names = [each["advertiser"] for each in ok(cluster.get("/v1/advertisers"))["advertisers"]]
-    require(len(names) == 1, f"one advertiser's events are counted for {names}")
+    assert names == ["Acme\u00a0Ltd"]

@@ -1,0 +1,22 @@
+"""A W3C log's user agents come out as they were sent, so that rules catch them."""
+
+import pytest
+
+HEAD = "#Fields: type advertiser campaign time cs(User-Agent)\n"
+FLAGS = "--make-ids", "--map", "user_agent=cs(User-Agent)"
+
+
+@pytest.mark.parametrize(
+    ("separator", "written", "agent"),
+    [
+        ("\t", "Bad%20Bot%20(+http://b.example)", "Bad Bot (+http://b.example)"),
+        (" ", "Bad%20Bot", "Bad Bot"),
+        (" ", "Bad+Bot+(1.0;++http://b.example)", "Bad Bot (1.0; +http://b.example)"),
+        (" ", '"Bad Bot+"', "Bad Bot+"),
+    ],
+)
+def test_an_agent_is_decoded_and_keeps_its_made_id(read, separator, written, agent):
+    log = HEAD + separator.join(["click", "a1", "c1", "1799064000000", written]) + "\n"
+    (click,) = read(log, *FLAGS, name="access.log").events
+    (as_written,) = read(log, *FLAGS, "--verbatim", name="access.log").events
+    assert click["user_agent"] == agent and click["id"] == as_written["id"]
