@@ -8,5 +8,7 @@ at that command.
 **Fix.** Edits store no such change, and pass those that are stored. A price that did change there when it was set still ends a
 backdated one. The design, and what else was tried, is in [bug 34](bug-034-edits-of-rates.md).
 
+That went too far for edits with a date: see [bug 178](bug-178-dated-price-dropped.md).
+
 **Test.** `test_a_correction_outlasts_whatever_changed_no_price` and
 `test_a_scheduled_price_outlasts_one_that_was_dated_back_to_meet_it` in `tests/billing/test_edits.py`.

@@ -16,13 +16,13 @@ which also left out a file's own. Nested columns were left out as types whose te
 
 ## Fix
 
-Parquet's reader names the columns that it added. If a file has a dotted or nested column of its own, or a required field comes
-from a column of floats, bytes or the like, all its columns are hashed: times and floats by their bits, structs, lists and maps by
+Parquet's reader names the columns that it added. If a file has a dotted or nested column of its own,
+all its columns are hashed: times and floats by their bits, structs, lists and maps by
 their members. Every other file keeps its ids.
 
 ## Test
 
-`tests/loading/test_nothing_dropped.py`: nine kinds of column, which all failed before; flags change no id; a flat file keeps the
+`tests/loading/test_nothing_dropped.py`: eight kinds of column, which all failed before; flags change no id; a flat file keeps the
 id that 0.3.0 gave.
 
 ## Options and wrong guesses

@@ -14,14 +14,12 @@ Only text, integers and timestamps were hashed.
 
 ## Fix
 
-Partly. If a required field comes from such a column, all columns are hashed: see bug 67. The tester's script then holds. Two flat
-files whose first rows are equal in every column of text, integers and timestamps, and differ only in an optional column of
-another type, still give equal rows the same id.
+None. Hashing all columns where a required field has such a type was tried, and undone: it was
+[bug 182](bug-182-made-ids-changed-for-flat-files.md).
 
 ## Test
 
-`tests/loading/test_nothing_dropped.py::test_files_that_differ_in_any_kind_of_column_get_different_ids` has the fixed part, and
-`tests/known_bugs/test_155_made_ids_ignore_optional_floats.py` the rest.
+`tests/known_bugs/test_155_made_ids_ignore_optional_floats.py`, expected to fail.
 
 ## Options and wrong guesses
 
@@ -31,4 +29,4 @@ can both keep its ids and differ from another file's equal ones.
 
 ## Cost
 
-As for bug 67.
+None.

@@ -87,6 +87,23 @@ def test_a_correction_outlasts_whatever_changed_no_price(desk):
     assert desk.cpc(-11, -10, 5, 25, 35) == ["0.40", *["0.90"] * 4]
 
 
+@pytest.mark.parametrize("later", [{"cpc": "0.4"}, DOLLARS | {"replaces": True}])
+def test_a_price_that_was_given_a_date_holds_from_then_although_it_changed_nothing(desk, later):
+    desk.edit(DOLLARS)
+    desk.edit(later | {"from": 20})
+    (note,) = desk.edit({"from": 10, "cpc": "0.10"})
+    assert f"ends at {format_minute(START + 20)}" in note
+    assert desk.cpc(9, 19, 20) == ["0.40", "0.10", later["cpc"]]
+
+
+def test_a_second_load_of_dated_prices_confirms_none(desk):
+    for _ in range(2):
+        desk.edit({"from": 0, "currency": "USD", "cpc": "0.40"}, {"from": 20, "cpc": "0.40", "cpm": "1"})
+    desk.edit({"from": 30, "cpm": "1"})
+    desk.edit({"from": 10, "cpc": "0.10"})
+    assert desk.cpc(9, 10, 20, 30) == ["0.40", *["0.10"] * 3]
+
+
 def test_a_scheduled_price_outlasts_one_that_was_dated_back_to_meet_it(desk):
     desk.edit({"currency": "USD", "cpc": "0.40"})
     for minute, cpc in (20, "0.50"), (10, "0.50"), (10, "0.45"):
@@ -128,12 +145,19 @@ class Model:
     def __init__(self):
         self.prices, self.changes, self.tz = dict.fromkeys(MINUTES), set(), "UTC"
 
-    def edit(self, edits):
+    def edit(self, edits, is_dated):
         is_new, was = not any(self.prices.values()), dict(self.prices)
         ends = self.changes | {each for minute in MINUTES[1:] for each in self._steps(minute)}
         for start, currency, named, replaces in edits:
             before = self.prices[start]
             is_whole = replaces or (before and before["currency"] != currency)
+            changing = {key for at, key in ends if at == start}
+            until_now = before or FREE | {"currency": currency}
+            if is_dated and until_now == (FREE if replaces else until_now) | named | {"currency": currency}:
+                if replaces and not changing:
+                    self.changes.add((start, "currency"))
+                elif not replaces and not changing & {*named, "currency"}:
+                    self.changes |= {(start, key) for key in named}
             for key in [None] if is_whole else named:
                 for minute in range(start, MINUTES.stop):
                     if minute > start and any(at == minute and (is_whole or k in (key, "currency")) for at, k in ends):
@@ -190,7 +214,7 @@ def test_edits_change_only_what_they_name(desk, seed):
             bodies.append(body)
         zone = {"tz": rng.choice(("UTC", "Asia/Tokyo", "America/Havana"))} if rng.random() < 0.3 else {}
         model.tz = zone.get("tz", model.tz)
-        model.edit(edits)
+        model.edit(edits, not is_undated)
         desk.edit(*bodies, **zone, dry_run=True)
         desk.edit(*bodies, **zone)
         tariff = desk.tariff

@@ -27,10 +27,10 @@ class Warehouse:
     def export(self, cluster):
         return cluster.cli("export", "--changes", "--state", self.state, "--step", self.step, "-o", self.file)
 
-    def update(self, cluster, status=0):
+    def update(self, cluster):
         """Returns the number of rows that came, and the warnings."""
         result = self.export(cluster)
-        assert result.returncode == status, result.stderr
+        assert result.returncode == 0, result.stderr
         self.db.execute(LOAD.replace("changes.parquet", str(self.file)))
         ((rows,),) = self.db.execute(f"SELECT count(*) FROM '{self.file}'").fetchall()
         self.file.unlink()
@@ -135,8 +135,9 @@ def test_an_unavailable_partition_is_named_and_keeps_its_place(start_cluster, tm
     table.update(cluster)
     save(cluster, [event("late", "a1", time=start + 5 * MINUTE)])
     cluster.kill(1, 2)
-    rows, warnings = table.update(cluster, status=1)
-    assert rows == 0 and "Partition 0 is unavailable" in warnings and "Partition 1 is unavailable" in warnings
+    failed = table.export(cluster)
+    assert (failed.returncode, table.file.exists()) == (1, False)
+    assert "partition 0: " in failed.stderr and "partition 1: " in failed.stderr
     cluster.restart(1, 2)
     cluster.wait_healthy()
     assert table.update(cluster)[0] == 1

@@ -118,6 +118,6 @@ def test_a_second_run_of_one_feed_is_refused_while_the_first_lasts(export_change
     assert export_changes(run_again) == 0
 
 
-def test_a_feed_that_lacks_a_partition_keeps_what_it_got_and_fails(export_changes, tmp_path):
+def test_a_feed_that_lacks_a_partition_fails_and_leaves_nothing(export_changes, tmp_path):
     assert export_changes(lambda: [{"partition": 3, "reason": "no leader"}]) == 1
-    assert (tmp_path / "changes.csv").exists() and b'"c"' in (tmp_path / "state").read_bytes()
+    assert os.listdir(tmp_path) == [".state.lock"]

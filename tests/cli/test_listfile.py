@@ -84,7 +84,7 @@ def test_a_domain_with_words_after_it_gets_a_warning(tmp_path, capsys):
         ('"reason", "publisher"\n"farm", "a, b"\n', ["a, b"]),
         (
             'publisher,reason\n="00731",x\n"=""00732""",x\n“a”,x\n\'b\',x\n"\'c\'",x\n',
-            ["00731", "00732", "a", "b", "'c'"],
+            ["00731", "00732", "a", "“a”", "b", "'b'", "'c'"],
         ),
         ('reason,publisher\n"two\n#lines",Channel #5\n', ["Channel #5"]),
         ("publisher,clicks\n'-a,1\n\"'=b,c\",2\n't Hoekje,3\n", ["'-a", "-a", "'=b,c", "=b,c", "'t Hoekje"]),
@@ -99,3 +99,8 @@ def test_quotes_and_guards_mean_in_a_table_what_they_do_in_a_list(tmp_path, text
 def test_a_row_that_may_hold_a_comment_is_an_error(tmp_path, row):
     with pytest.raises(Invalid, match=r"line 3: .*comment"):
         read(tmp_path, "publishers.csv", f"ticket,publisher\n7,b.example\n{row}\n")
+
+
+def test_a_full_row_that_begins_with_a_hash_is_not_taken_for_a_comment(tmp_path):
+    with pytest.raises(Invalid, match=r"line 2: .*comment"):
+        read(tmp_path, "publishers.csv", "publisher,clicks\n#1 Deals,7\n")

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import re
 from types import SimpleNamespace
 
 import confluent_kafka
@@ -11,7 +12,7 @@ from confluent_kafka import KafkaError
 
 from kestrel.client import AsyncClient
 from kestrel.counting.decode import Router
-from kestrel.errors import Invalid, KestrelError
+from kestrel.errors import Invalid
 from kestrel.loading import kafka, messages, relay
 from kestrel.loading.kafka import Topic
 from kestrel.loading.mapping import Mapping
@@ -123,16 +124,42 @@ def test_a_library_that_skips_messages_after_a_pause_is_refused(monkeypatch):
     assert confluent_kafka.libversion()[1] >= kafka.OLDEST_LIBRARY
 
 
+def message_at(partition, offset, error=None):
+    place = {"topic": lambda: "events", "partition": lambda: partition, "offset": lambda: offset}
+    return SimpleNamespace(error=lambda: error, **place)
+
+
 @pytest.mark.parametrize("code", [KafkaError._BAD_MSG, KafkaError._BAD_COMPRESSION, KafkaError._NOT_IMPLEMENTED])
 async def test_a_batch_that_the_library_could_not_read_stops_it(brokers, code):  # noqa: F811
     topic = Topic("events", {"bootstrap.servers": brokers.address, "group.id": "g"})
     async with contextlib.aclosing(SimpleNamespace(aclose=topic.close)):
-        place = {"topic": lambda: "events", "partition": lambda: 0, "offset": lambda: 7}
-        flawed = SimpleNamespace(error=lambda: KafkaError(code, "it failed its check"), **place)
+        flaw = KafkaError(code, "it failed its check")
+        polled = [message_at(0, 6), message_at(0, 7, flaw), message_at(0, 8), message_at(1, 3)]
         consumer, topic._paused = topic._consumer, False
-        topic._consumer = SimpleNamespace(consume=lambda *_: [flawed], close=consumer.close)
-        with pytest.raises(KestrelError, match=r"offset 7 of events/0.*failed its check"):
-            await topic.poll(False)
+        topic._consumer = SimpleNamespace(consume=lambda *_: polled, close=consumer.close)
+        assert {key.number: each.following for key, each in (await topic.poll(False)).items()} == {0: 7, 1: 4}
+        assert re.search(r"offset 7 of events/0.*failed its check", str(topic.unreadable))
+
+
+async def test_what_precedes_an_unreadable_batch_is_sent_and_committed(brokers, tmp_path, monkeypatch):  # noqa: F811
+    def poll(topic, paused, real=Topic._poll):
+        stretches, gaps = real(topic, paused)
+        if any(each.following == 2 for each in stretches.values()):
+            topic.unreadable = Invalid("offset 2 is damaged")
+        return stretches, gaps
+
+    monkeypatch.setattr(Topic, "_poll", poll)
+    brokers.produce([event("0"), event("1")], partition=0)
+    async with relaying(brokers, tmp_path) as run:
+        with pytest.raises(Invalid, match=r"offset 2 is damaged$"):
+            await run.task
+    assert (run.gateway.written, brokers.committed()) == (["0", "1"], 2)
+
+
+@pytest.mark.parametrize("text", [b'{"id": "e1", "ty', b'[ {"id": "e1"}, {', b"null"])
+def test_framed_json_that_is_cut_short_is_rejected_and_stops_nothing(text):
+    assert not messages.is_binary(value := b"\0\0\0\0\7" + text)
+    assert messages.to_events([value], Mapping()).decoded().reasons
 
 
 async def test_a_message_is_kept_once_however_many_of_its_events_are_rejected(brokers, tmp_path):  # noqa: F811

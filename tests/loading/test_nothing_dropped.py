@@ -63,7 +63,6 @@ DIFFERING = {
     "a struct's float": lambda n: {"host": [{"load": n / 2}]},
     "a list": lambda n: {"hosts": [[{"name": "a"}, {"name": f"web{n}"}]]},
     "a map": lambda n: {"tags": pa.array([{"host": n}], pa.map_(pa.string(), pa.int8()))},
-    "a name stored as bytes": lambda n: {"campaign": [b"c%d" % n]},
 }
 
 
@@ -83,6 +82,31 @@ def test_a_flat_file_keeps_the_ids_of_earlier_releases(read, tmp_path):
     content = {"id": [0], "price": [0.5], "clicked": [False], "user": [b"u"], "day": [moment(0).date()], "title": [""]}
     pq.write_table(pa.table({name: [value] for name, value in event().items()} | content), tmp_path / "e.parquet")
     assert values(read(tmp_path / "e.parquet", "--make-ids"), "id") == ["516fb748ab3eaad6a12707bb9327909c-1"]
+
+
+def test_a_flat_file_keeps_its_ids_whatever_type_its_time_has(read, tmp_path):
+    assert ids_of(read, tmp_path, {"time": [NOON / 1000]}, "--time-format", "s") == [
+        "97f0fba4035ed11ff4fc932aaf8c7f5b-1"
+    ]
+
+
+def test_a_title_with_a_date_is_no_row(read):
+    flags = "--make-ids", "--set", "advertiser=a", "--set", "type=click"
+    result = read(f"Report for,7 Jan 2027\ncampaign,time,note\nc1,{NOON},x\n", *flags)
+    assert (result.status, values(result, "id")[0][-2:]) == (0, "-1")
+    result = read(f"Report for,7 Jan 2027,draft\ncampaign,time,note\nc1,{NOON},x\n", *flags)
+    assert (list(result.rejects), values(result, "id")[0][-2:]) == ([1], "-2")
+
+
+@pytest.mark.parametrize("second", [{"ua": '"a, b"'}, {"time": "2027-13-45"}])
+def test_a_stray_quote_hides_no_row_that_has_quotes_or_flaws_of_its_own(read, second):
+    rows = (
+        event(1, title='"Open day', ua="a"),
+        event(2, title='Monitor 27"', ua="a") | second,
+        event(3, title="", ua="a"),
+    )
+    result = read("".join(",".join(map(str, cells)) + "\n" for cells in [rows[0], *map(dict.values, rows)]))
+    assert (result.status, values(result, "id"), "opens a quote" in result.rejects[2]) == (1, ["3"], True)
 
 
 def test_rows_above_the_header_are_named_although_some_cells_are_empty(read):

@@ -14,7 +14,7 @@ from kestrel.billing.indexes import indexed
 from kestrel.billing.late import late_events
 from kestrel.billing.money import RATES_KEY, NewRates, Rates
 from kestrel.billing.stored import encode
-from kestrel.billing.tariff import NewPrices, Tariff, next_minute, read_tariff, revise
+from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_tariff, revise
 from kestrel.billing.volumes import write_volume
 from kestrel.errors import Conflict, Expired, Invalid, Unavailable
 from kestrel.http.messages import decode_json
@@ -79,7 +79,7 @@ def book_rates(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
     new.check()
     rates, tariff = Rates(new.currency, new.tz, new.cpm, new.cpc, new.campaigns), _tariff(store, job)
     minute = _first_minute(job, tariff, new.start)
-    entries = revise(tariff, [(minute, rates)], job.by, job.now, job.floor, job.books.invoices(store, Heading))
+    entries = revise(tariff, [Change(minute, rates)], job.by, job.now, job.floor, job.books.invoices(store, Heading))
     until = tariff.next_change(minute) if tariff else None
     answer = documents.new_rates(NewPrices(rates, None if new.start is None else minute), until)
     return Booking(_rates_record(store, job, tariff, entries, minute), answer)
@@ -106,7 +106,8 @@ def book_edits(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
     if tariff and not entries and zone != tariff.tz:
         # A zone has no date, so the last rates are stated again. A new change would end prices dated before it.
         last = tariff.starts()[-1]
-        entries = revise(tariff, [(last, replace(tariff.rates_at(last), tz=zone))], job.by, job.now, job.floor, issued)
+        restated = Change(last, replace(tariff.rates_at(last), tz=zone))
+        entries = revise(tariff, [restated], job.by, job.now, job.floor, issued)
     answer = documents.as_json({"notes": editor.notes})
     if order.dry_run:
         return Booking(None, answer, is_dry_run=True)

@@ -1,7 +1,7 @@
 """Turns edits of some prices into revisions of the rates. Pure.
 
 A price holds from its edit until the next change of that same price, or of the currency. A whole set of rates holds
-until the next change of any price.
+until the next change of any price. A dated edit that changes nothing confirms its prices, which counts as a change.
 """
 
 from bisect import bisect_left, insort
@@ -16,15 +16,13 @@ from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.billing.money import PRICES, CampaignRates, Rates, check_terms
-from kestrel.billing.tariff import Revision, Tariff
+from kestrel.billing.tariff import Change, Field, Revision, Tariff
 from kestrel.errors import Invalid
 from kestrel.times import format_minute
 
 _NAMED = 5
-_Field = tuple[str | None, str]
-"""A campaign or None for the default, and `cpm` or `cpc`."""
-_CURRENCY: _Field = None, "currency"
-_DEFAULTS: frozenset[_Field] = frozenset((None, name) for name in PRICES)
+_CURRENCY: Field = None, "currency"
+_DEFAULTS: frozenset[Field] = frozenset((None, name) for name in PRICES)
 
 
 class RatesEdit(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -59,33 +57,44 @@ class Editor:
         self._read_table = lru_cache(4)(tariff.read_table) if tariff else lambda _: {}
         self._written = _with_predecessors(tariff.revisions if tariff else ())
         self._whole: Rates | None = None
-        self._held: dict[_Field, str] = {}
+        self._held: dict[Field, str] = {}
         self._currency = ""
         """Of `_held`."""
         self._since = 0
 
-    def revisions(self, edits: Mapping[int, RatesEdit]) -> Iterator[tuple[int, Rates]]:
-        """The rates to store, by first minute and in order. An edit that changes no price has none."""
+    def revisions(self, edits: Mapping[int, RatesEdit]) -> Iterator[Change]:
+        """What to store, in order. An edit that neither changes nor confirms a price has nothing."""
         first, last = min(edits), max(edits)
         starts = {start for start in self._written if start >= first}
         rates, carried = self._stored(first), []
         for minute in sorted(starts | edits.keys()):
             if not (self._whole or self._held) and minute > last:
                 break
-            before = rates
+            before, confirms = rates, list[Field]()
             if minute in starts:
                 before = self._stored(minute)
                 rates = self._pass(minute, before, rates, is_edited=minute in edits) if before and rates else before
             if minute in edits:
-                rates, self._since = self._apply(edits[minute], rates, minute), minute
+                unedited, rates, self._since = rates, self._apply(edits[minute], rates, minute), minute
+                if rates and not _differences(unedited or Rates(rates.currency), rates):
+                    confirms = self._confirmed(edits[minute], minute)
             elif rates != before:
                 carried.append(format_minute(minute))
-            if rates and rates != before:
-                yield minute, rates
+            if rates and (confirms or rates != before):
+                yield Change(minute, rates, confirms)
         if carried:
             more = f" and {len(carried) - _NAMED:,} more dates" if len(carried) > _NAMED else ""
             dates = ", ".join(carried[:_NAMED]) + more
             self.notes.insert(0, f"the change also holds after {dates}, where these prices did not change")
+
+    def _confirmed(self, edit: RatesEdit, minute: int) -> list[Field]:
+        """Of an edit that changes nothing. One that only repeats the change of its minute is being loaded again."""
+        if edit.start is None:
+            return []
+        changed = self._changed_at(minute) if minute in self._written else set()
+        if edit.replaces:
+            return [] if changed else [_CURRENCY]
+        return [] if changed & {*(named := _prices(edit)), _CURRENCY} else [*named]
 
     def _pass(self, minute: int, stored: Rates, until_now: Rates, is_edited: bool) -> Rates:
         """What applies from a stored change on."""
@@ -104,7 +113,7 @@ class Editor:
             self.notes.append(f"the change from {since} ends at {end}, where a later change sets other prices")
         return _with(self._whole or stored, self._held)
 
-    def _lasting(self, changed: set[_Field], rates: Rates) -> dict[_Field, str]:
+    def _lasting(self, changed: set[Field], rates: Rates) -> dict[Field, str]:
         if _CURRENCY in changed or rates.currency != self._currency:
             return {}
         return {each: text for each, text in self._held.items() if each not in changed}
@@ -126,15 +135,16 @@ class Editor:
         self._held, self._currency = self._held | named, currency
         return _with(before or free, named)
 
-    def _changed_at(self, start: int) -> set[_Field]:
+    def _changed_at(self, start: int) -> set[Field]:
         """What changes there, or did when it was set: a price that was dated back to meet it doesn't void it."""
         if self._tariff is None:
             return set()
-        changed: set[_Field] = set()
+        changed: set[Field] = set()
         for before, after in [*self._written[start], (self._tariff.at(start - 1), self._tariff.at(start))]:
             if after.number == 1:
                 changed |= _DEFAULTS
             own = self._rates(after)
+            changed.update(after.confirms)
             changed |= _differences(self._rates(before) if before and before.has_prices else Rates(own.currency), own)
         return changed
 
@@ -176,12 +186,12 @@ def _require_every_price(edit: RatesEdit, before: Rates, currency: str) -> None:
         )
 
 
-def _prices(rates: Rates | RatesEdit) -> dict[_Field, str]:
+def _prices(rates: Rates | RatesEdit) -> dict[Field, str]:
     owners = [(None, rates), *rates.campaigns.items()]
     return {(owner, name): text for owner, own in owners for name in PRICES if (text := getattr(own, name)) is not None}
 
 
-def _with(rates: Rates, prices: Mapping[_Field, str]) -> Rates:
+def _with(rates: Rates, prices: Mapping[Field, str]) -> Rates:
     campaigns, defaults = dict(rates.campaigns), {}
     for (campaign, name), text in prices.items():
         if campaign is None:
@@ -191,7 +201,7 @@ def _with(rates: Rates, prices: Mapping[_Field, str]) -> Rates:
     return replace(rates, campaigns=campaigns, **defaults)
 
 
-def _differences(one: Rates, other: Rates) -> set[_Field]:
+def _differences(one: Rates, other: Rates) -> set[Field]:
     if one.campaigns == other.campaigns:
         one, other = replace(one, campaigns={}), replace(other, campaigns={})
     first, second = _prices(one), _prices(other)

@@ -4,6 +4,7 @@ import hashlib
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
+from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -20,6 +21,8 @@ from kestrel.times import format_minute
 
 TABLE_BYTES = 4 * limits.KIB
 """Campaigns' prices of this size get an entry of their own, which is read only when they are needed."""
+Field = tuple[str | None, str]
+"""A campaign or None for the default, and `cpm`, `cpc` or `currency`."""
 
 
 class Revision(Struct, frozen=True, array_like=True):
@@ -34,6 +37,8 @@ class Revision(Struct, frozen=True, array_like=True):
     by: Author | None = None
     table: str = ""
     """If set, the key of the entry that holds the campaigns of `rates`."""
+    confirms: list[Field] = []
+    """The prices that were set for this date although they held already. The currency stands for all."""
 
     @property
     def key(self) -> str:
@@ -175,9 +180,15 @@ class NewPrices(Struct, frozen=True):
     start: int | None
 
 
+class Change(NamedTuple):
+    start: int
+    rates: Rates
+    confirms: Sequence[Field] = ()
+
+
 def revise(
     tariff: Tariff | None,
-    changes: Iterable[tuple[int, Rates]],
+    changes: Iterable[Change],
     by: Author | None,
     now: int,
     floor: int,
@@ -186,15 +197,15 @@ def revise(
     """The entries that set these rates, each from its minute. There are none for those that the books have already."""
     revisions, entries = ([*tariff.revisions], {}) if tariff else ([], {RATES_KEY: encode(floor)})
     tables, set_at = {"", *(each.table for each in revisions)}, max(now, (tariff and tariff.latest.set_at) or 0)
-    for start, whole in changes:
+    for start, whole, confirms in changes:
         rates, table, campaigns = split_table(whole)
-        if tariff:
+        if tariff and not confirms:
             before = tariff.at(start)
             stored = before.has_prices, before.start, replace(before.rates, tz=tariff.tz), before.table
             if stored == (True, start, rates, table):
                 continue
         number, digits = revisions[-1].number + 1 if revisions else 1, _digits(revisions, rates.currency)
-        revisions.append(revision := Revision(number, start, set_at, rates, digits, by, table))
+        revisions.append(revision := Revision(number, start, set_at, rates, digits, by, table, [*confirms]))
         entries |= {revision.key: encode(revision)} | ({} if table in tables else {table: campaigns})
         tables.add(table)
     if not entries:

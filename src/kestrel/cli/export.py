@@ -146,15 +146,13 @@ async def _export_changes(args: argparse.Namespace) -> None:
                     cursor = changes["cursor"]
                     if not changes["more"]:
                         break
+                if missing := [f"partition {each['partition']}: {each['reason']}" for each in changes["unavailable"]]:
+                    raise Unavailable(f"some changes are unavailable, so the state stays; {'; '.join(missing)}")
             if args.output:
                 disk.sync_path(Path(args.output).absolute().parent)
             state.write(msgspec.json.encode(_State(cursor)) + b"\n")
     if args.output:
         note(f"Wrote {plural(written, 'row')} to {args.output}.")
-    for each in changes["unavailable"]:
-        note(f"Partition {each['partition']} is unavailable, so a later run will have its changes: {each['reason']}")
-    if changes["unavailable"]:
-        raise Unavailable("only the other partitions' changes were written; load them as usual, and run this again")
 
 
 def _read_state(path: Path) -> str | None:

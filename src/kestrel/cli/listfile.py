@@ -24,6 +24,8 @@ _COMMENT_IN_ADDRESS = re.compile(r"[#;]|\s//")
 _DOUBTFUL_COMMENT = re.compile(r"\s#|#\s")
 _UNUSUAL = re.compile(r"""^['“=]|["#;,\t]|//|E\+""")
 _DOMAIN_AND_MORE = re.compile(r"[\w-]+(?:\.[\w-]+)+[,:]?\s")
+_COUNTED = re.compile(r"^#\d|[,;\t]\d+(?:[,;\t]|$)")
+"""A report's row, whose name may begin with #."""
 _ROUNDED = re.compile(r"\d[.,]\d+E\+\d+")
 
 
@@ -84,27 +86,31 @@ def _cells(path: Path, lines: list[str], at: int, delimiter: str, column: int, w
         try:
             if not line.startswith("#"):
                 row, used = _row(lines, at, delimiter)
-            elif column and line[1:2].isalnum() and line.count(delimiter) >= width - 1:
+            elif line[1:2].isalnum() and line.count(delimiter) >= width - 1 and (column or _COUNTED.search(line)):
                 raise csv.Error(
                     "it may or may not be a comment; put a space after #, or its first cell in double quotes"
                 )
             if any(row[width:]):
                 raise csv.Error("it has more cells than the heading; put its values in double quotes")
             if len(row) > column:
-                yield _cell(row[column], "\n".join(lines[at : at + used]), is_last=len(row) == column + 1)
+                yield from _cell(row[column], "\n".join(lines[at : at + used]), is_last=len(row) == column + 1)
         except csv.Error as error:
             raise Invalid(f"{path}, line {at + 1}: {error}") from None
         at += used
 
 
-def _cell(cell: str, row: str, is_last: bool) -> str:
-    """Double quotes keep a cell as it is, but for a formula that only keeps a number's leading zeros."""
+def _cell(cell: str, row: str, is_last: bool) -> list[str]:
+    """Double quotes keep a cell as it is, but for a formula that only keeps a number's leading zeros.
+
+    CSV has no other quotes, so those may belong to the name.
+    """
     value, is_kept = _INVISIBLE.sub("", cell).strip(), '"{}"'.format(cell.replace('"', '""')) in row
     if (quoted := _QUOTED.fullmatch(value)) and (value.startswith("=") or not is_kept):
-        return quoted[quoted.lastindex or 0].replace('""', '"').strip()
+        inner = quoted[quoted.lastindex or 0].replace('""', '"').strip()
+        return [inner] if value.startswith(("=", '"')) else [inner, value]
     if is_last and not is_kept and _COMMENT_IN_AGENT.search(value):
         raise csv.Error("its last cell may or may not have a comment; remove that, or put the cell in double quotes")
-    return value
+    return [value]
 
 
 def _lines(rule: str, path: Path, lines: Sequence[tuple[int, str]]) -> Iterator[str]:

@@ -44,13 +44,7 @@ def read_delimited(text: Text, mapping: Mapping, delimiter: str | None, has_head
         mapping.check_columns(names, "in a file without a header")
     text.give_back(head.split("\n", skipped)[-1])
     table = _Table(text, delimiter, names, mapping, _usual_width(lines[skipped:], delimiter))
-    # A title is skipped, but a row above the header that has every needed cell is probably data.
-    needed = [index for index, name in enumerate(names) if column_key(name) in mapping.needed_keys]
-    above = [
-        _misplaced(Reject(number, f"lies above the header, which is on line {skipped}", line), mapping)
-        for number, line in enumerate(lines[: max(0, skipped - 1)], 1)
-        if _looks_like_data(_cells(line, delimiter), needed, len(names))
-    ]
+    above = [*table.rows_among_titles(lines[: max(0, skipped - 1)])]
     while True:
         first, piece = text.line, text.read_lines()
         if not piece:
@@ -78,9 +72,8 @@ def _other_headers(piece: str, first: int, delimiter: str, names: list[str], nee
             yield number
 
 
-def _looks_like_data(cells: list[str], needed: list[int], width: int) -> bool:
-    filled = {index for index, cell in enumerate(cells) if cell}
-    return filled.issuperset(needed) and len(filled) >= min(2, width) and any(map(str.isdigit, "".join(cells)))
+def _has_digit(cells: list[str]) -> bool:
+    return any(map(str.isdigit, "".join(cells)))
 
 
 def _misplaced(reject: Reject, mapping: Mapping) -> Reject:
@@ -139,7 +132,17 @@ class _Table:
         self._most_width = max(len(names), usual_width)
         """Empty cells past the header's are harmless only if most rows have them. Else a comma has moved the rest."""
         self._names = distinct_keys(names)
+        self._needed = [index for index, name in enumerate(names) if column_key(name) in mapping.needed_keys]
         self._quotes = Quotes(delimiter)
+
+    def rows_among_titles(self, lines: list[str]) -> Iterator[Reject]:
+        """Of the lines above the header. Which are rejected must not change, as each has a number in made ids."""
+        for number, line in enumerate(lines, 1):
+            reject = Reject(number, f"lies above the header, which is on line {len(lines) + 1}", line)
+            if self._is_event(cells := _cells(line, self._delimiter)):
+                yield _misplaced(reject, self._mapping)
+            elif sum(map(bool, cells)) == len(self._names) and _has_digit(cells):
+                yield reject
 
     def parse(self, piece: str, first: int) -> Rows:
         data, numbers = piece.encode(), np.arange(first, self._text.line)
@@ -224,10 +227,19 @@ class _Table:
         return (cells + [""] * len(self._names))[: len(self._names)]
 
     def _holds_an_event(self, waiting: deque[str], used: int) -> bool:
-        """Whether one of a row's later lines would be a valid event by itself."""
-        later = [self._padded(self._quotes.literally(line)) for line in islice(waiting, 1, used)]
-        rows = Rows.of_cells(range(len(later)), self._names, later, [])
-        rows.ids = pa.repeat("id", len(later)) if self._mapping.make_ids else None
+        """Whether one of a row's later lines would be an event by itself, or has the cells of a flawed one."""
+        return any(
+            _has_digit(needed := [cells[index].strip() for index in self._needed]) and all(needed)
+            for cells in map(self._padded, self._later_rows(waiting, used))
+        )
+
+    def _later_rows(self, waiting: deque[str], used: int) -> Iterator[list[str]]:
+        for line in islice(waiting, 1, used):
+            yield from filter(self._fits, (self._quotes.literally(line), _cells(line, self._delimiter)))
+
+    def _is_event(self, cells: list[str]) -> bool:
+        rows = Rows.of_cells([0], self._names, [self._padded(cells)], [])
+        rows.ids = pa.array(["id"]) if self._mapping.make_ids else None
         return bool(len(self._mapping.convert(rows).lines))
 
     def _fits(self, cells: list[str]) -> bool:
@@ -269,5 +281,5 @@ class _Table:
     def _swallows_rows(self, cells: list[str], waiting: deque[str], used: int) -> bool:
         """Whether a cell holds a row's worth of delimiters, and one of its later lines could be a row by itself."""
         return any("\n" in cell and cell.count(self._delimiter) >= self._least_width - 1 for cell in cells) and any(
-            self._fits(line.split(self._delimiter)) for line in islice(waiting, 1, used)
+            self._later_rows(waiting, used)
         )

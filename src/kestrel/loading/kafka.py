@@ -83,6 +83,8 @@ class Topic:
         self._name = name
         self.trouble = ""
         """The last thing that went wrong with the brokers, until they answer again."""
+        self.unreadable: Invalid | None = None
+        """Why it must not be polled again. What came before the batch has been returned."""
         self.cluster: str | None = None
         """Kafka's id for itself, once `learn_cluster` has succeeded."""
         self._reading, self._asking = ThreadPoolExecutor(1, "kestrel-kafka"), ThreadPoolExecutor(1, "kestrel-offsets")
@@ -161,12 +163,16 @@ class Topic:
             (self._consumer.pause if paused else self._consumer.resume)(assignment)
             self._assigned = list(map(_key, assignment))
         arrived: dict[tuple[Any, Any], list[Message]] = defaultdict(list)
+        stopped: set[tuple[Any, Any]] = set()
         for message in self._consumer.consume(BATCH_MESSAGES, POLL_S):
+            if stopped and (message.topic(), message.partition()) in stopped:
+                continue
             if (error := message.error()) is None or error.code() == KafkaError._PARTITION_EOF:
                 arrived[message.topic(), message.partition()].append(message)
             elif error.code() in _UNREADABLE:
                 where = f"offset {message.offset()} of {message.topic()}/{message.partition()}"
-                raise Invalid(f"Kafka's client can't read {where}, which is not committed: {error.str()}")
+                self.unreadable = Invalid(f"Kafka's client can't read {where}, which is not committed: {error.str()}")
+                stopped.add((message.topic(), message.partition()))
             else:
                 self._note(error)
         self.trouble = "" if arrived else self.trouble

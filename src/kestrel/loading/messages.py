@@ -21,6 +21,8 @@ SEARCHED_MESSAGES = 10_000
 _FRAME_BYTES = 5
 _BOM = "\ufeff".encode()
 _STRING = rb'"(?:[^"\\]++|\\.)*+"'
+_is_like_json = re.compile(rb'[{[].*[}\]]|(?:\[\s*)?\{\s*"[^\0-\x08].*|null', re.DOTALL).fullmatch
+"""Also if it is cut short."""
 _to_bracket = re.compile(rb'(?:[^"\[\]{}]++|%b)*+[\[\]{}]' % _STRING, re.DOTALL).match
 _to_bracket_or_comma = re.compile(rb'(?:[^"\[\]{},]++|%b)*+[\[\]{},]' % _STRING, re.DOTALL).match
 
@@ -43,7 +45,7 @@ def to_events(values: Sequence[bytes], mapping: Mapping, names: Sequence[str] = 
 
 def is_binary(value: bytes) -> bool:
     """Whether it has a schema registry's framing around something other than JSON, such as Avro or Protobuf."""
-    return _is_framed(value) and not ((text := _text(value)).startswith((b"{", b"[")) and text.endswith((b"}", b"]")))
+    return _is_framed(value) and not _is_like_json(_text(value))
 
 
 def _is_framed(value: bytes) -> bool:

@@ -133,6 +133,8 @@ class Relay:
                     task.cancel()
         finally:
             await self._commit()
+        if error and (self._piles or self._sending or self._durable):
+            raise Invalid(f"{error}. Earlier messages are not committed either, so first run this again")
         if error:
             raise error
 
@@ -158,7 +160,7 @@ class Relay:
             lacks_cluster = bool(held) and self._mapping.make_ids and self._topic.cluster is None
             self.paused = lacks_cluster or not self._has_room()
             stretches = await self._topic.poll(self.paused)
-            error = _cut_at_binary(stretches)
+            error = _cut_at_binary(stretches) or self._topic.unreadable
             # A committed offset is what shows a later deletion, also if the cluster takes nothing until then.
             self._durable = {
                 key: each.began_at for key, each in stretches.items() if each.began_at >= 0

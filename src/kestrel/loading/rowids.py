@@ -11,14 +11,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from kestrel.counting.text import Text, hash_keys
-from kestrel.loading.mapping import REQUIRED, Mapping
-from kestrel.loading.rows import Events, Rows, column_key
+from kestrel.loading.rows import Events, Rows
 from kestrel.loading.values import each, plain
 
 
 class RowIds:
-    def __init__(self, mapping: Mapping) -> None:
-        self._required = {key for name in REQUIRED for key in mapping.sources.get(name, ())}
+    def __init__(self) -> None:
         self._file = ""
         self._rows = 0
 
@@ -29,24 +27,24 @@ class RowIds:
         self._rows += count + len(rejected)
         if not count:
             return pa.array([], pa.string())
-        contents = _contents(batch, self._required) if isinstance(batch, Rows) else _bytes(batch.json)
+        contents = _contents(batch) if isinstance(batch, Rows) else _bytes(batch.json)
         self._file = self._file or sha256(contents[0].as_py()).hexdigest()
         keys = hash_keys(Text.from_arrow(pa.repeat(self._file, count)), Text.from_arrow(contents))
         digits = np.frombuffer(keys.astype("<u8").tobytes().hex().encode(), "S32")
         return pc.binary_join_element_wise(pa.array(digits).cast(pa.string()), pa.array(numbers).cast(pa.string()), "-")
 
 
-def _contents(rows: Rows, required: set[str]) -> pa.Array:
+def _contents(rows: Rows) -> pa.Array:
     """The file's own columns, whatever the flags, in a form that no release of Arrow will spell differently.
 
     Columns of text, integers and times tell the rows of a flat file apart, and such files' ids hash nothing else. All
-    columns count if one is nested or has a dotted name, or if a required field comes from one of another type.
+    columns count if one is nested or has a dotted name.
     """
     own = {name: plain(column) for name, column in rows.columns.items() if name not in rows.paths}
     others = {name: column for name, column in own.items() if "." in name or not _is_simple(column.type)}
     simple = [_as_integers(column) for name, column in own.items() if name not in others]
     texts = [*map(_bytes, simple)]
-    if any("." in name or pa.types.is_nested(own[name].type) or column_key(name) in required for name in others):
+    if any("." in name or pa.types.is_nested(own[name].type) for name in others):
         texts += map(_spelled, others.values())
     return _joined(texts, len(rows.lines))
 

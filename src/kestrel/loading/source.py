@@ -104,7 +104,7 @@ class Source:
         return reader.bad_line if reader and not self._layout.replace_bad_bytes else None
 
     def parts(self) -> Generator[Part]:
-        row_ids = RowIds(self._mapping) if self._mapping.make_ids else None
+        row_ids = RowIds() if self._mapping.make_ids else None
         is_stdin = self.name == "-"
         with (
             io.BufferedReader(Blocking(sys.stdin.fileno() if is_stdin else self.name, closefd=not is_stdin)) as file,
