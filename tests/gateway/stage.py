@@ -10,6 +10,7 @@ from pathlib import Path
 
 from kestrel import limits
 from kestrel.cluster.leaders import AskRoute, KnownRoute, Leaders
+from kestrel.cluster.unreached import Knock
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import partition_of
 from kestrel.errors import NotLeader, Unconfirmed, Unreachable
@@ -133,6 +134,8 @@ class Stage:
         await asyncio.sleep(0.001)
         if isinstance(request, AskRoute):
             return KnownRoute(self.truth[request.partition])
+        if isinstance(request, Knock):
+            return False
         assert isinstance(request, Archived)
         if self.truth[request.partition].leader != node:
             raise NotLeader(f"{node} does not lead")

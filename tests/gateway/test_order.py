@@ -88,3 +88,14 @@ def test_large_bodies_wait_no_longer_for_a_leader_than_small_ones(monkeypatch):
     stage.ingest._clock = time.monotonic
     with stage.running() as web, ThreadPoolExecutor(4) as pool:
         assert max(pool.map(wait, range(4))) < 7.5
+
+
+def test_requests_behind_a_large_body_wait_for_a_leader_only_once(monkeypatch):
+    monkeypatch.setattr(limits, "INGEST_DEADLINE_S", 5)
+    (stage := Stage()).down.add("y")
+    stage.ingest._clock = time.monotonic
+    posts = [*[POSTS["zipped"](b"")] * 2, POSTS["small"](ndjson(event("last", 2)))]
+    with stage.running() as web:
+        began, client = time.monotonic(), web.connect().send(b"".join(posts))
+        assert [client.read().status for _ in posts] == [429] * 3
+        assert time.monotonic() - began < 9.5

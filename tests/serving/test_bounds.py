@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 
 from kestrel import limits
+from kestrel.errors import Invalid
 from kestrel.serving import publish, streaming
 from kestrel.serving.messages import Fetches, Load
 from kestrel.serving.stream import difference
@@ -123,6 +124,17 @@ async def test_a_large_advertiser_advances_although_more_changes_between_its_tur
         for number, reader in enumerate(readers, 1):
             await site.open_stream(f"large{number}", reader, from_=(START - 5) * MINUTE_MS)
     await all_advance(site, readers)
+
+
+async def test_a_stream_that_is_too_wide_ends_no_narrower_one(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:
+    for name, value in ("LARGE_BYTES", 1000), ("_LARGE_ROWS", 10), ("STREAMED_ROWS", 300):
+        monkeypatch.setattr(publish, name, value)
+    keep_changing(site, ["large"], 200)
+    narrow = await site.open_stream("large", reader := Reader(), from_=START * MINUTE_MS)
+    with pytest.raises(Invalid, match="a stream holds at most"):
+        await site.open_stream("large", Reader(), from_=(START - 5) * MINUTE_MS)
+    assert not narrow.closed
+    await all_advance(site, [reader])
 
 
 async def test_a_stream_that_can_never_catch_up_is_told_so(site: Site, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -94,6 +94,8 @@ class Dispatcher:
         self._congested: set[int] = set()
         self.sendable: set[int] = set()
         """The partitions that have waiting batches."""
+        self.overdue: set[int] = set()
+        """The partitions that have not answered since a batch ran into its deadline."""
         self.queued_bytes = 0
         self.cut_off = False
         """A gateway that is cut off can't expect a new leader, so it soon gives events back to be sent elsewhere."""
@@ -167,6 +169,7 @@ class Dispatcher:
                 if (sent := batch.inflight) and sent.session.peer != leader and now > sent.sent_at + _HANDOVER_S:
                     self._requeue(queue, batch, sent.session.peer, now)
                 if batch.offered_at - batch.stalled_s <= due_before and batch in queue.unsettled:
+                    self.overdue.add(partition)
                     self._settle(queue, batch, batch.result or _REFUSED, "deadline")
 
     def _answered(self, attempt: _Attempt, result: Result, credit: int, now: float) -> None:
@@ -180,6 +183,7 @@ class Dispatcher:
                 self._settle(queue, batch, batch.result)
         elif result.status in ("done", "refused"):
             queue.answered_at, queue.credit = now, min(credit, self._capacity)
+            self.overdue.discard(batch.chunk.partition)
             (self._congested.add if queue.credit < self._capacity else self._congested.discard)(batch.chunk.partition)
             batch.inflight, queue.inflight_bytes = None, queue.inflight_bytes - batch.chunk.size
             batch.result = result

@@ -17,7 +17,7 @@ from kestrel.http.messages import Caller, Request, problem
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.unzip import unzip_small
 from kestrel.ingest import bodies
-from kestrel.ingest.admission import REQUEST_WORK, Admission, Arrival
+from kestrel.ingest.admission import REQUEST_WORK, Admission
 from kestrel.ingest.answers import Context, Invalid, RequestGroup
 from kestrel.ingest.bodies import Form
 from kestrel.ingest.dispatch import Dispatcher, PartitionBatch, Routes
@@ -70,11 +70,11 @@ class Ingest:
         self._overload, self._context, self._connections, self._clock = node.overload, context, connections, clock
         self._runnable_s = runnable_s
         self._linger, self._window, self._admission = Linger(), Window(), Admission(self._decode, is_relayed)
-        self._large = LargeBodies(context, node.overload, self._start_group, self._offer)
+        self._large = LargeBodies(context, node.overload, self._start_group, self._offer, self.dispatcher.overdue)
         self._router = Router(context.settings.partitions)
         self._arrived: tuple[list[Exchange], list[bytes]] = [], []
-        self._behind_large: dict[int, deque[Arrival]] = {}
-        """For each connection with a large body under way, its later requests that have been admitted."""
+        self._behind_large: dict[int, deque[tuple[Exchange, bytes, float]]] = {}
+        """For each connection with a large body under way, its later requests that have been admitted, and when."""
         self._freed: list[int] = []
         """Those connections whose large body has ended since the last turn."""
         self._decoded: tuple[list[Exchange], list[int], dict[int, Invalid]] = [], [], {}
@@ -127,7 +127,7 @@ class Ingest:
 
     # Large bodies, which take another way than their connection's other requests
 
-    def _start_large(self, exchange: Exchange, body: bytes, junk: bool = False) -> None:
+    def _start_large(self, exchange: Exchange, body: bytes, held_s: float = 0.0, junk: bool = False) -> None:
         def free(_: object) -> None:
             if self._behind_large[connection]:
                 self._freed.append(connection)
@@ -135,14 +135,23 @@ class Ingest:
             else:
                 del self._behind_large[connection]
 
-        self._large.start(exchange, body, bodies.is_document(exchange, body), junk).add_done_callback(free)
+        held_s = self._waited_s(exchange, held_s)
+        self._large.start(exchange, body, bodies.is_document(exchange, body), junk, held_s).add_done_callback(free)
         connection = exchange.head.sender.connection
         self._behind_large[connection] = deque()
 
-    def _decode_freed(self) -> None:
+    def _waited_s(self, exchange: Exchange, held_s: float) -> float:
+        """It may also have lain unread behind a large body. That takes a system call, and matters only in an outage."""
+        return max(held_s, exchange.waited_s()) if self.dispatcher.overdue else held_s
+
+    def _decode_freed(self, now: float) -> float:
+        """Returns the longest time for which one of them was held."""
+        longest_s = 0.0
         while self._freed:
-            for arrival in self._behind_large.pop(self._freed.pop()):
-                self._decode(*arrival)
+            for exchange, sent, held_at in self._behind_large.pop(self._freed.pop()):
+                self._decode(exchange, sent, now - held_at)
+                longest_s = max(longest_s, now - held_at)
+        return longest_s
 
     # Turns
 
@@ -173,7 +182,7 @@ class Ingest:
         offered = sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
         self._linger.update(exchanges, offered, self._connections(), is_dear, now)
         self._review(now)
-        self._decode_freed()
+        held_s = self._decode_freed(now)
         allowances, arrivals = self.dispatcher.allowances(now), zip(exchanges, arrived, strict=True)
         work, refused = self._admission.turn(arrivals, self._window.room, self._overload.level, bool(allowances), now)
         if self._decoded[0]:
@@ -183,7 +192,10 @@ class Ingest:
             group = RequestGroup(self._context, *decoded, self._router.drain(first_bytes=allowances))
             self._inflight[group] = work
             self._window.inflight += work
-            self.dispatcher.offer(self._start_group(group, now), now)
+            batches = self._start_group(group, now)
+            for batch in batches if held_s else ():
+                batch.stalled_s = held_s if batch.chunk.partition in self.dispatcher.overdue else 0.0
+            self.dispatcher.offer(batches, now)
         self._send_turn(now)
         if refused:
             self.batch.respond([exchange for exchange, _ in refused], bodies.refusals(refused))
@@ -205,25 +217,25 @@ class Ingest:
         for session in self._awaited_by if linger_s else by_session:
             session.send(Submit(by_session.get(session, []), linger_s))
 
-    def _decode(self, exchange: Exchange, sent: bytes) -> int:
+    def _decode(self, exchange: Exchange, sent: bytes, held_s: float = 0.0) -> int:
         if self._behind_large and (behind := self._behind_large.get(exchange.head.sender.connection)) is not None:
             exchange.pause_reading()
-            behind.append((exchange, sent))
+            behind.append((exchange, sent, self._clock() - self._waited_s(exchange, held_s)))
             return 0
         body, document = sent, False
         try:
             if len(sent) > _SMALL_ZIPPED_BYTES and _is_large(exchange, sent):
-                self._start_large(exchange, sent)
+                self._start_large(exchange, sent, held_s)
                 return _SMALL_BODY_BYTES
             if exchange.form is not _LINES:
                 document = bodies.is_document(exchange, sent)
                 if sent and (coding := exchange.head.request.coding):
                     if (unzipped := unzip_small(sent, coding, _SMALL_BODY_BYTES)) is None:
-                        self._start_large(exchange, sent)
+                        self._start_large(exchange, sent, held_s)
                         return _SMALL_BODY_BYTES
                     body = unzipped
             if len(body) > _HARMLESS_BYTES and bodies.is_junk(body, document):
-                self._start_large(exchange, sent, junk=True)
+                self._start_large(exchange, sent, held_s, junk=True)
                 return len(body)
             events, invalid = self._router.add(body, document)
         except KestrelError as error:

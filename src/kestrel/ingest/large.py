@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 from kestrel import limits, metrics
 from kestrel.counting.decode import Chunk, Router
@@ -35,8 +35,10 @@ class LargeBodies:
         overload: Overload,
         start_group: Callable[[RequestGroup], list[PartitionBatch]],
         offer: Callable[[list[PartitionBatch]], None],
+        overdue: Container[int],
     ) -> None:
         self._context, self._overload, self._start_group, self._offer = context, overload, start_group, offer
+        self._overdue = overdue
         self._decoder = asyncio.Lock()
         self._junk = asyncio.Lock()
         """Bodies that look mostly invalid take turns of their own, so that they hold up no import."""
@@ -51,11 +53,11 @@ class LargeBodies:
             size = limits.LARGE_BODY_BYTES
         self._check_room(size)
 
-    def start(self, exchange: Exchange, body: bytes, document: bool, junk: bool = False) -> asyncio.Task[None]:
-        """The task ends once all its events are settled."""
+    def start(self, exchange: Exchange, body: bytes, document: bool, junk: bool, held_s: float) -> asyncio.Task[None]:
+        """The task ends once all its events are settled. The body has waited `held_s` behind another."""
         unzipped = min(claimed_size(body, exchange.head.request.coding), limits.BODY_BYTES_UNZIPPED)
         self.admit(size := max(len(body), limits.MIB, unzipped))
-        task = asyncio.create_task(self._ingest(exchange, [body], document, junk))
+        task = asyncio.create_task(self._ingest(exchange, [body], document, junk, held_s))
         self._sizes[task] = size
         task.add_done_callback(self._sizes.pop)
         return task
@@ -70,7 +72,7 @@ class LargeBodies:
             metrics.SHED_REQUESTS.labels("large_bodies").inc()
             raise Overloaded("this gateway holds as many large bodies as it can; send it again shortly")
 
-    async def _ingest(self, exchange: Exchange, body: list[bytes], document: bool, junk: bool) -> None:
+    async def _ingest(self, exchange: Exchange, body: list[bytes], document: bool, junk: bool, held_s: float) -> None:
         """The body comes in a list, so that it can be let go once it is decoded."""
         request, rejections = exchange.head.request, self._context.rejections
         try:
@@ -102,7 +104,7 @@ class LargeBodies:
                 waiter.set_result(result.status == "done")
 
         group.on_settled = settled
-        await asyncio.gather(*(self._deliver(batches, taken) for batches in pieces.values()))
+        await asyncio.gather(*(self._deliver(batches, taken, held_s) for batches in pieces.values()))
         self._offer([])  # It answers a group whose last pieces were never offered.
 
     def _decode(self, body: bytes, coding: Coding | None, document: bool) -> tuple[int, Invalid, list[Chunk], bytes]:
@@ -116,11 +118,14 @@ class LargeBodies:
         text = bytes((content if coding else body)[:SEARCHED_BYTES]) if invalid else b""
         return events, Invalid(causes_of(invalid), invalid), router.drain(_PIECE_BYTES), text
 
-    async def _deliver(self, batches: list[PartitionBatch], taken: dict[PartitionBatch, asyncio.Future[bool]]) -> None:
+    async def _deliver(
+        self, batches: list[PartitionBatch], taken: dict[PartitionBatch, asyncio.Future[bool]], held_s: float
+    ) -> None:
         """Sends one partition's pieces in order. After one fails, the rest are refused without waiting."""
-        partition, unsent, began = batches[0].chunk.partition, batches[::-1], time.monotonic()
+        partition, unsent = batches[0].chunk.partition, batches[::-1]
+        began = time.monotonic() - (stalled_s := held_s if partition in self._overdue else 0.0)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(limits.INGEST_DEADLINE_S) as deadline, self._places[partition]:
+            async with asyncio.timeout(limits.INGEST_DEADLINE_S - stalled_s) as deadline, self._places[partition]:
                 deadline.reschedule(None)
                 batches[0].stalled_s = time.monotonic() - max(began, self._taken_at.get(partition, began))
                 while unsent:

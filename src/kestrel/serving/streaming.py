@@ -210,9 +210,9 @@ class StreamChannel(Channel):
             view.shortfalls = past = [*view.shortfalls, left] if left else []
             if len(past) > _FUTILE_FETCHES and min(past[-_FUTILE_FETCHES:]) >= min(past[:-_FUTILE_FETCHES]):
                 refused.append(view)
-        for view in refused:
-            view.shortfalls = []
-            for stream in list(view.streams):
+        for view in refused:  # Its streams are fetched together, so the narrower ones may fit without the widest.
+            view.shortfalls, first = [], min((stream.start for stream in view.streams), default=0)
+            for stream in [stream for stream in view.streams if stream.start == first]:
                 stream.fail(Invalid(TOO_LARGE))
 
     def _pass_on(self, effects: Effects, cache: Cache) -> None:
