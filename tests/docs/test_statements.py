@@ -1,7 +1,8 @@
-"""The documents contradict each other."""
+"""The manual keeps its limits, and none of the contradictions that it once had."""
 
-from tests.known_bugs.documents import says
-from tests.known_bugs.expecting import known_bug, require
+import re
+
+from tests.known_bugs.documents import says, sentences
 
 CONTRADICTIONS = [
     (("README.md", "400,000 events/s on 3 cores"), ("docs/performance.md", "2.8 s")),
@@ -13,7 +14,23 @@ CONTRADICTIONS = [
 ]
 
 
-@known_bug("pages were changed one at a time")
 def test_no_known_pair_of_sentences_is_left():
     left = [pair for pair in CONTRADICTIONS if all(says(*each) for each in pair)]
-    require(not left, left)
+    assert not left
+
+
+LIMITS = [
+    ("docs/client.md", "memory|without (a|one)", "crash", "los[est]"),
+    ("docs/deploy.md", "cut.off", "secret"),
+    ("docs/reading.md", "plugin|custom rule", "bug"),
+    ("README.md", "resen[dt]", "`time`"),
+]
+
+
+def test_the_manual_states_each_limit():
+    lacking = [
+        (page, *words)
+        for page, *words in LIMITS
+        if not any(all(re.search(word, each, re.IGNORECASE) for word in words) for each in sentences(page))
+    ]
+    assert not lacking
