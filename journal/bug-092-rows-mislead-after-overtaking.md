@@ -1,9 +1,12 @@
-# Both rows mislead after a block overtakes a replay
+# Both rows misled after a block overtook a replay
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the web pages in Chromium.
-- **How it shows:** On the operators' page, after a block has overtaken a staged replay, the block's row claims to lift
-  the replay's rules, and the replay's row suggests that they apply to new traffic.
-- **Suspected cause:** `#baseOf` in `admin/replays.js` takes a replay that corrected only history for the rules in
-  force.
-- **Test:** `tests/known_bugs/test_092_rows_mislead_after_overtaking.py`, expected to fail. It covers the block's row.
+**Found by** a model that tested the web pages in Chromium. The block's row claimed to lift the replay's rules. The replay's row
+read as if they were in force, and its preview listed catches in current traffic.
+
+**Cause.** The page took the activated epoch with the next lower number for the base. A replay that was activated for history
+alone has such a number, but was never in force.
+
+**Fix.** Such a replay is nobody's base. Its row names the epoch at which it stops, and its preview lists only replayed events.
+Always using `based_on` was the other option, but orders from before 0.3.0 lack it.
+
+**Test.** `tests/dashboard/test_epoch_rows.py`. The fix costs nothing.

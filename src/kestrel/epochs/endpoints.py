@@ -17,6 +17,7 @@ from kestrel.counting.epoch import Exemption
 from kestrel.epochs import accepting, holding, lists, notices, orders, previews, progress
 from kestrel.epochs.creating import create
 from kestrel.epochs.describing import all_orders, describe, describe_each, describe_rules, find_order, rules_at
+from kestrel.epochs.differences import PastChanges
 from kestrel.epochs.host import Host
 from kestrel.epochs.ordering import Activation, activate, in_force_among
 from kestrel.epochs.orders import Order
@@ -40,9 +41,10 @@ def install(node: Host) -> None:
         module.install(node)
     if node.api is None:
         return
+    past = PastChanges(node)
     node.api.route("POST", "/v1/epochs", partial(create, node), body_bytes=limits.ORDER_BYTES)
-    node.api.route("GET", "/v1/epochs", partial(_list, node, {}))
-    node.api.route("GET", "/v1/epochs/{epoch}", partial(_show, node))
+    node.api.route("GET", "/v1/epochs", partial(_list, node, past, {}))
+    node.api.route("GET", "/v1/epochs/{epoch}", partial(_show, node, past))
     node.api.route("GET", "/v1/epochs/{epoch}/exemptions", partial(_exemptions, node))
     node.api.route("POST", "/v1/epochs/{epoch}/activate", partial(_activate, node), body_bytes=ACTION_BYTES)
     node.api.route("POST", "/v1/epochs/{epoch}/accept", partial(_accept, node), body_bytes=ACTION_BYTES)
@@ -52,7 +54,7 @@ def install(node: Host) -> None:
     node.api.route("GET", "/v1/files", partial(_files, node))
 
 
-async def _list(node: Host, spelled_out: dict[int, bytes], request: Request) -> Download:
+async def _list(node: Host, past: PastChanges, spelled_out: dict[int, bytes], request: Request) -> Download:
     """`spelled_out` keeps the rules of the epoch in force, so that a poll reads none of its files."""
     everything = await all_orders(node.view, to_describe=True)
     in_force, rendered = in_force_among(everything).epoch, []
@@ -63,14 +65,14 @@ async def _list(node: Host, spelled_out: dict[int, bytes], request: Request) -> 
             if rules != lists.UNREADABLE:
                 spelled_out[in_force.number] = rules
             each["rules"] = msgspec.Raw(rules)
-        rendered.append(msgspec.json.encode(each))
+        rendered.append(msgspec.json.encode(each | await past.describe(everything[each["epoch"] - 1])))
     return _download(_array("epochs", rendered))
 
 
-async def _show(node: Host, request: Request) -> Response | Download:
+async def _show(node: Host, past: PastChanges, request: Request) -> Response | Download:
     whole = request.flag("lists", True)
     order, _ = await find_order(node.view, request.params["epoch"])
-    described, epoch = await _described(node, request, order), order.epoch
+    described, epoch = await _described(node, request, order) | await past.describe(order), order.epoch
     if "at" in request.query or "advertiser" in request.query:
         partition = partition_of(
             check_name(request.required("advertiser"), "advertiser"), node.view.settings.partitions

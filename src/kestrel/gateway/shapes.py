@@ -148,6 +148,16 @@ SCHEMAS: dict[str, Schema] = {
             "based_on": said(nullable(COUNT), "The epoch that was in force when it was ordered."),
             "rules_until": said(nullable(TIME), "With `at`: the first later minute that it gives other rules."),
             "edits_history": said(FLAG, "Each replayed minute keeps its own rules, but for the order's change."),
+            "past_changes": said(
+                nullable(
+                    array(
+                        record(
+                            rule=TEXT, change=choice("added", "removed", "replaced"), values=array(TEXT), total=COUNT
+                        )
+                    )
+                ),
+                "Until a replay is activated: what else it changes where minutes had other rules than `based_on`.",
+            ),
             **dict.fromkeys(("by", "activated_by"), said(nullable(AUTHOR), "For admins only.")),
         },
         epoch=COUNT,

@@ -59,19 +59,20 @@ export async function showPreview(api, times, { epoch, replay_from: from }, over
     const live = overtaken ? "A newer epoch has the open windows." : openWindows(preview, times);
     if (from) showChanges(preview, live);
     else fill(byId("preview-note"), `It replays no history. ${live}`);
-    showRules(preview, times);
+    showRules(preview, times, overtaken);
   } catch (error) {
     if (!wanted.signal.aborted) fill(byId("preview-note"), sentence(error.message));
   }
 }
 
-function showRules({ rules, current }, times) {
+function showRules({ rules, current }, times, overtaken) {
   const table = element("div");
-  const about =
+  const traffic =
     `Current traffic, since ${times.second(current.from)} UTC, has ${plural(current.impressions, "impression")} and ` +
-    `${plural(current.clicks, "click")}. An event counts for the first rule that it fails.`;
+    `${plural(current.clicks, "click")}. `;
+  const about = `${overtaken ? "" : traffic}An event counts for the first rule that it fails.`;
   fill(byId("preview-rules"), element("h3", {}, CAUGHT), element("p", { class: "muted" }, about), table);
-  const caught = (rule) => Object.keys(AMONG).filter((key) => rule[key]);
+  const caught = (rule) => (overtaken ? ["history"] : Object.keys(AMONG)).filter((key) => rule[key]);
   const named = (rule, { among }) => [foreign(rule), element("p", { class: "muted" }, among)];
   new Table(table, {
     label: CAUGHT,

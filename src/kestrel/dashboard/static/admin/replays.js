@@ -7,7 +7,7 @@ import { Table } from "../shared/table.js";
 import { draftEpoch } from "./draft.js";
 import { stateBadge } from "./overview.js";
 import { showPreview, stakesOf } from "./preview.js";
-import { briefDifference, showRules } from "./rules.js";
+import { briefDifference, pastDifference, showRules } from "./rules.js";
 
 const ONE_AT_A_TIME = "Only one replay at a time may be unfinished";
 /** After Pause or Resume, the button that takes its place waits this long, so that a second press can't undo it. */
@@ -83,7 +83,7 @@ export class Replays {
 
   #baseOf({ epoch: number, based_on: base, activated, history_only: historyOnly }) {
     const made = (!activated || historyOnly) && this.#epochs.find(({ epoch }) => epoch === base);
-    return made || this.#epochs.findLast(({ epoch, activated }) => activated && epoch < number);
+    return made || this.#epochs.findLast((each) => each.activated && !each.history_only && each.epoch < number);
   }
 
   /** The unfinished one, if there is any. */
@@ -108,7 +108,11 @@ export class Replays {
     const edits =
       row.edits_history &&
       element("p", { class: "muted" }, "Each older minute keeps its own rules, with the same edit");
-    return [undoes, briefDifference(this.#baseOf(row), row), edits];
+    const overtaken = row.history_only || (unfinished(row) && !row.activated && this.#isOvertaken(row));
+    const newer = overtaken && this.#epochs.find(({ epoch, activated }) => activated && epoch > row.epoch);
+    const only =
+      newer && element("p", {}, `Only for the minutes before epoch ${newer.epoch} began, not for new traffic`);
+    return [undoes, only, briefDifference(this.#baseOf(row), row), pastDifference(row), edits];
   }
 
   #controls(row) {

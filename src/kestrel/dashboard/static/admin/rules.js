@@ -1,4 +1,4 @@
-// An epoch's rules, as a difference from those of the activated epoch before it.
+// An epoch's rules, as a difference from those of the epoch before it, and of the minutes that it replays.
 
 import { byId, element, fill, foreign } from "../shared/dom.js";
 import { count, sentence } from "../shared/format.js";
@@ -6,6 +6,7 @@ import { count, sentence } from "../shared/format.js";
 const PATIENCE_MS = 60_000;
 const IN_TABLE = 3;
 const IN_DIALOG = 200;
+const VERBS = { added: "+ ", removed: "− ", replaced: "" };
 const NOTHING = { rules: {}, definition: null };
 
 /** Each custom rule is a setting of its own. */
@@ -14,15 +15,29 @@ function settingsOf({ rules: { custom, ...rules }, definition }) {
   return new Map([...Object.entries(rules), ...named, ["definition", definition]]);
 }
 
+/** Names `most` of the values, of which there are `total`. */
+function listed(verb, values, most, total = values.length) {
+  const named = values.slice(0, most).flatMap((value) => [", ", element("code", {}, foreign(value))]);
+  return total > 0 && [verb, ...named.slice(1), total > most && ` and ${count(total - most)} more`];
+}
+
+/** What a replay that awaits activation also changes, where its minutes had other rules than its base. */
+export function pastDifference({ past_changes: changes }, most = IN_TABLE) {
+  if (changes === null) return element("p", {}, "What else it changes in the replayed minutes' rules is not known.");
+  if (!changes?.length) return null;
+  const line = ({ rule, change, values, total }) =>
+    element("p", {}, foreign(rule), ": ", listed(VERBS[change], values, most, total));
+  const title = element("p", {}, element("strong", {}, "In replayed minutes that had other rules, also:"));
+  return [title, ...changes.map(line)];
+}
+
 /** A line for each list that gains or loses values, and each setting that changes. It names `most` values a line. */
 function difference(before, after, most) {
   const [old, current] = [settingsOf(before), settingsOf(after)];
   const some = (verb, values, others) => {
     const known = new Set(others);
     const changed = [...new Set(values)].filter((value) => !known.has(value));
-    const named = changed.slice(0, most).flatMap((value) => [", ", element("code", {}, foreign(value))]);
-    const more = changed.length > most && ` and ${count(changed.length - most)} more`;
-    return changed.length > 0 && [verb, ...named.slice(1), more];
+    return listed(verb, changed, most);
   };
   return [...new Set([...current.keys(), ...old.keys()])].flatMap((name) => {
     const [was, is] = [old.get(name), current.get(name)];
@@ -62,6 +77,7 @@ export async function showRules(api, base, { epoch }) {
     fill(
       byId("rules-text"),
       before && part(`Changes from epoch ${before.epoch}`, difference(before, after, IN_DIALOG)),
+      pastDifference(after, IN_DIALOG),
       part("The whole set", difference(NOTHING, after, IN_DIALOG)),
     );
   } catch (error) {
