@@ -25,3 +25,4 @@ name, path and inodes is not told apart either. If a copy was made before 0.4.0,
 
 **Tests.** `test_a_copy_deletes_nothing_of_a_stopped_original_until_it_is_given_the_objects` and
 `test_a_cluster_whose_disks_were_all_replaced_still_deletes` in `tests/bucket/test_archive.py`.
+The half that remains is in `tests/known_bugs/test_009_original_deletes_copys_objects.py`, expected to fail.

@@ -43,3 +43,4 @@ on which gateway a client picks.
 **Cost.** The client sends a conditional write twice, and a gateway asks the leader for the version before it sets rates.
 A caller without a version may get a 503 that it didn't get before, also on a half-closed connection. Under TLS, a relay that
 stalls while its node runs is not noticed, so there only a version protects.
+`tests/known_bugs/test_033_write_waits_in_relay.py` shows that, and is expected to fail.

@@ -18,3 +18,4 @@ the mark. It is now an `amendment`, which the simulator's test of that case expe
 
 **What remains.** The mark covers all advertisers of the partition, as the lost file's are unknown. CSV and Parquet have no column
 for it. A loss that an earlier release has already backfilled left no trace of whether counts survived, and stays unmarked.
+The missing column is in `tests/known_bugs/test_047_exports_lack_the_mark.py`, expected to fail.

@@ -11,3 +11,5 @@
 - **Test:** `tests/docs/test_shippers.py`, in the real programs. `tests/loading/test_w3c_encoding.py`.
 - **Options and cost:** nginx has no way to replace every `+`, so a pixel's spaces must be `%20`. Other W3C columns stay
   as written, since another name or id would count again. The lists of 0.2.0 are not mended by this.
+- **What remains** is in `tests/known_bugs/test_053_old_lists_block_nothing.py`, expected to fail.
+  It stores such lines through the API, as 0.2.0's command did.

@@ -11,3 +11,4 @@
 - **Options and cost:** never cleaning JSON would change the names of files that earlier releases imported, and so count
   those again. Only a file with such a name asks for the list. An ingest token may not, and then the name is cleaned as
   before. Campaigns and ids are not checked: a cleaned campaign counts once, but an id with spaces around it counts again.
+- **What remains** for an ingest token is in `tests/known_bugs/test_077_ingest_token_renames.py`, expected to fail.

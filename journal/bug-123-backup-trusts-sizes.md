@@ -19,3 +19,4 @@ traffic. Checking a share of the files in each run would be cheaper, but then ex
 to the folder. It then fails and names the file.
 
 **Tests.** `test_damage_is_named_and_mended` no longer gives `--verify`. `tests/backup/test_updates.py` has the two kinds of reader.
+Keys that can't write are in `tests/known_bugs/test_123_unannounced_restore.py`, expected to fail.
