@@ -29,3 +29,6 @@ The wall clock would do too, but it can be set back.
 ## Cost
 
 One more reading of a clock for each round of fetches.
+
+`GET /v1/spend` still measured an answer's age by the monotonic clock, as a model that read this fix noticed. It now uses the same
+clock as the streams. That part has no test of its own.

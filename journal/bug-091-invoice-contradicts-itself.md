@@ -1,9 +1,30 @@
-# An invoice contradicts itself after a change of currency
+# Bug 91: an invoice's page denied its adjustments in another currency
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the web pages in Chromium.
-- **How it shows:** After a change of currency, the invoice page can name adjustments in the old currency and also say
-  "No earlier period had changed". Its CSV omits them.
-- **Suspected cause:** the section and the CSV look only at `adjustments`, not at `other_currencies`
-  (`advertiser/invoice.js`).
-- **Test:** `tests/known_bugs/test_091_invoice_contradicts_itself.py`, expected to fail.
+## Who found it
+
+A model that tested the web pages.
+
+## How it showed
+
+After a change from USD to EUR, the head named $7.00 of adjustments, the section said that no earlier period had changed, and the
+CSV omitted them.
+
+## Cause
+
+Only the head read `other_currencies`.
+
+## Fix
+
+The section points to the other invoices. The CSV has a row for each after the total, with that invoice's id and currency.
+
+## Test
+
+`tests/dashboard/test_nothing_denied.py`. It was expected to fail before.
+
+## Options and wrong guesses
+
+Listing their lines among this invoice's would mix currencies in one subtotal.
+
+## Cost
+
+None.

@@ -1,7 +1,29 @@
-# A note for admins only is shown to analysts
+# Bug 93: a note for admins was shown to analysts
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the web pages in Chromium.
-- **How it shows:** An epoch's note, which the form labels "For admins only", is shown to analysts.
-- **Suspected cause:** `GET /v1/epochs` gives `note` to every token that may read epochs (`epochs/describing.py`).
-- **Test:** `tests/known_bugs/test_093_note_shown_to_analysts.py`, expected to fail.
+## Who found it
+
+A model that tested the web pages.
+
+## How it showed
+
+The form says "For admins only", and `GET /v1/epochs` gave the note to analysts.
+
+## Cause
+
+Only the authors were withheld from them.
+
+## Fix
+
+The note is added with the authors. Others get an empty one, so the field keeps its type.
+
+## Test
+
+`tests/dashboard/test_nothing_denied.py`. It was expected to fail before.
+
+## Options and wrong guesses
+
+Leaving the field out would break analysts' programs.
+
+## Cost
+
+An analyst can't read a note that they wrote.

@@ -1,5 +1,6 @@
 """A request means the same whatever came before it on its connection, and whatever waits behind it."""
 
+import select
 import socket
 import time
 
@@ -7,6 +8,7 @@ import pytest
 
 from kestrel import limits, times
 from kestrel.http.messages import Response
+from kestrel.http.sockets import Socket
 from kestrel.http.tokens import Kind
 from tests.gateway.harness import TOKENS, eventually, request
 
@@ -88,3 +90,13 @@ def test_a_slow_but_steady_reader_is_not_taken_for_a_stalled_one(web, site, monk
         client.input.read(10_000)
         time.sleep(0.05)
     assert len(client.input.read((20 << 20) - 1_000_000)) == (20 << 20) - 1_000_000
+
+
+def test_what_a_relay_takes_counts_although_the_kernel_has_no_room_for_more_yet():
+    ours, relays = socket.socketpair()
+    with ours, relays:
+        ours.setblocking(False)
+        (wrapped := Socket(ours)).unsent_bytes = (1 << 20) - ours.send(bytes(1 << 20))
+        before = wrapped.untaken_bytes()
+        relays.recv(1 << 16)
+        assert not select.select([], [ours], [], 0)[1] and wrapped.untaken_bytes() < before

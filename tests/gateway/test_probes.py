@@ -17,7 +17,8 @@ def node():
         api=None,
         certificates=None,
         network=None,
-        control=SimpleNamespace(leaving=False),
+        view=None,
+        control=SimpleNamespace(leaving=False, troubles=None),
         pulse=SimpleNamespace(slow=None, delays_clients=False),
         partitions={0: SimpleNamespace(caught_up=True)},
     )

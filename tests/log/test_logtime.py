@@ -157,6 +157,16 @@ def test_clocks_that_booted_behind_the_log_can_be_set_right(down_ms, behind):
     assert trio.run(30) == {Doubt.STEPPED}
 
 
+@pytest.mark.parametrize(("then", "doubts"), [(0, {None}), (DAY, {Doubt.STEPPED})])
+def test_clocks_that_booted_a_little_behind_may_only_step_a_little(then, doubts):
+    trio = Trio()
+    trio.wall = [-120_000] * 3
+    trio.watches = [Watch(trio.now(index)) for index in range(3)]
+    assert trio.run(30) == {Doubt.BEHIND}
+    trio.wall = [then] * 3
+    assert trio.run(30) == doubts
+
+
 def test_clocks_that_went_back_while_running_are_still_doubted_if_they_overshoot():
     trio = Trio()
     trio.wall = [-DAY] * 3

@@ -12,7 +12,7 @@ import pytest
 from kestrel import limits
 from kestrel.errors import Invalid
 from kestrel.serving import publish, streaming
-from kestrel.serving.messages import Fetches, Load
+from kestrel.serving.messages import Fetches, Gap, Load, Selection
 from kestrel.serving.stream import difference
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from tests.serving.site import Reader, Site, clicks, request, running_site
@@ -177,3 +177,11 @@ async def test_slow_readers_hold_up_no_open_stream_of_their_advertiser(
             break
     site.send("second")
     await site.until(lambda: 3 in map(clicks, site.messages()))
+
+
+async def test_a_large_top_is_paced_by_the_bytes_that_it_takes(site: Site) -> None:
+    site.send("wide", "large", 200)
+    windows = publish._Windows(site.world.timeline, site.world.fold, {})
+    subject = Selection("large", None, tuple(f"c{n}" for n in range(100)))
+    windows.fill_large(Gap(subject, [START], START))
+    assert windows.costs == [(subject, len(windows.by_minute[START][subject]))]

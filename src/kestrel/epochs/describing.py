@@ -75,7 +75,8 @@ async def describe_each(node: Host, some: Sequence[Order], authors: bool) -> Asy
         async for few in in_slices(many, orders.AT_ONCE):
             for order in few:
                 each = await _describe(node.view, order, () if order.cancelled else next(parts))
-                yield each | {"by": order.by, "activated_by": order.activated_by} if authors else each
+                private = {"note": order.epoch.note, "by": order.by, "activated_by": order.activated_by}
+                yield each | private if authors else each
 
 
 async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) -> dict[str, Any]:
@@ -99,7 +100,7 @@ async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) 
     return {
         "epoch": order.epoch.number,
         "state": _state(order, parts, bool(failure)),
-        "note": order.epoch.note,
+        "note": "",
         "notice": order.notice,
         "undo": order.undo,
         "based_on": order.based_on,

@@ -106,7 +106,7 @@ class ReplayFollower:
     async def follow(self, node: Host, partition: Partition) -> bool:
         if replay := partition.timeline.replay:
             return await _advance(node, partition, replay)
-        if opening := await self._catching_up(node, partition):
+        if opening := await self.owed_catch_up(node, partition):
             return await partition.propose(opening)
         for order in orders.after(node.view, max(self._passed, partition.timeline.last_replay)):
             if order.replay_from is not None and not order.abandoned:
@@ -116,7 +116,7 @@ class ReplayFollower:
                 await asyncio.sleep(0)
         return False
 
-    async def _catching_up(self, node: Host, partition: Partition) -> BeginEpoch | None:
+    async def owed_catch_up(self, node: Host, partition: Partition) -> BeginEpoch | None:
         in_force = partition.timeline.in_force.number
         for order in orders.after(node.view, self._caught_up):
             if (number := order.epoch.number) > in_force or (number == in_force and not order.activated):

@@ -162,7 +162,7 @@ SCHEMAS: dict[str, Schema] = {
         },
         epoch=COUNT,
         state=choice("replaying", "paused", "staged", "active", "cancelled", "failed"),
-        note=TEXT,
+        note=said(TEXT, "Empty except for admins."),
         notice=TEXT,
         undo=nullable(COUNT),
         rules=said(nullable(ref("Rules")), "Null if long lists are left out."),

@@ -19,6 +19,7 @@ _SLICE_S = TARGET_S / 2
 _LINGERING = 32
 """Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
 _DRAINED_BYTES, _DRAIN_EVERY_S = 32 * limits.KIB, 0.2
+_TCP_NOTSENT_LOWAT = 25  # A Python that was built for an old libc lacks the name.
 _UNSENT_BYTES = 128 * limits.KIB
 """The kernel would take megabytes, and say nothing until a third had gone. A slow reader would look stalled."""
 
@@ -48,7 +49,7 @@ class Listener:
             each.setblocking(False)
             each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Its connections inherit that.
             each.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)  # Most then come with their request.
-            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+            each.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
             each.listen(_BACKLOG)
             self._watch(each)
         return int(self._sockets[0].getsockname()[1])

@@ -416,7 +416,7 @@ class Responder:
                 self.abort("client_left")
 
     def check_reader(self, now: float) -> None:
-        unsent, before = self.socket.unsent_bytes, self._unsent
+        unsent, before = self.socket.untaken_bytes(), self._unsent
         self._unsent = unsent
         if unsent < before:
             self._active_at = now

@@ -8,9 +8,11 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import fcntl
 import select
 import socket
 import sys
+import termios
 import time
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
@@ -58,6 +60,12 @@ class Socket(_sockets.Socket):
     @property
     def closed(self) -> bool:
         return self.descriptor < 0
+
+    def untaken_bytes(self) -> int:
+        """With those in the kernel, which has room for more only after most of them have gone."""
+        if not self.unsent_bytes or self.closed:
+            return 0
+        return self.unsent_bytes + int.from_bytes(fcntl.ioctl(self.raw, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
     def waited_s(self) -> float:
         return waited_s(self.raw)

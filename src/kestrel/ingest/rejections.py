@@ -100,6 +100,7 @@ class Rejections:
             stored = []
         for sample in reversed(stored):
             self._keep(sample)
+        self._before_start = stored
 
     def samples(self, most: int | None = None) -> list[Sample]:
         """The newest of each cause first, then the second newest of each, and so on."""
@@ -107,7 +108,12 @@ class Rejections:
         return [*islice(filter(None, chain.from_iterable(rounds)), most)]
 
     def lately(self) -> Lately:
-        return Lately(*(now - then for now, then in zip(_totals(), self._totals[0], strict=True)))
+        """Of the time before a restart, it knows only what was sampled."""
+        events, rejected, failed = (now - then for now, then in zip(_totals(), self._totals[0], strict=True))
+        since = datetime.now(UTC) - timedelta(seconds=_LATELY_TICKS * _TICK_S)
+        sampled = [sample.rejected for sample in self._before_start if sample.time > since]
+        lost = sum(filter(None, sampled))
+        return Lately(events + lost, rejected + lost, failed + sampled.count(None))
 
     def note(self, caller: Caller, cause: str, reason: str, rejected: int | None, text: Callable[[], str]) -> None:
         """`text` is called only for the few that are kept."""

@@ -38,7 +38,7 @@ class Leader:
         self._tick_s = timing.TICK
         self._hurried: Peer | None = None
         self._proposed: Route | None = None
-        self._successor, self._draining = "", False
+        self._successor, self._draining, self._invite_at = "", False, NEVER
         self._recent_commit = replica.commit
         for peer in peers.values():
             peer.enter_term(replica.route.start - 1)
@@ -131,9 +131,12 @@ class Leader:
         if now.monotonic - self._appended >= self._tick_s and self.accepting(now):
             self.append(now, self.stamp(now))
         self._replicate(now)
-        if self._successor and (replica.commit == self.log.last or not self._draining):
+        is_due = self._successor and now.monotonic >= self._invite_at
+        if is_due and (replica.commit == self.log.last or not self._draining):
             replica.send(self._successor, Handover(replica.route, self.log.last))
-            self._successor = ""
+            self._invite_at = now.monotonic + timing.HANDOVER / 3  # It may be lost, or overtaken by an entry.
+            if self._invite_at > self._handing_over + timing.HANDOVER:
+                self._successor = ""
 
     def _quorum(self, own: float, value: Callable[[Peer], float], absent: float) -> float:
         """The second best among the voters. While a change of voters may be under way, both sets must agree."""

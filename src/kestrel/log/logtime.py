@@ -173,8 +173,10 @@ class Watch:
         if self._probation is not None:
             self._probation += elapsed
         stepped = now.wall_ms - now.uptime * 1000 - self._booted_ms
-        if stepped > STEP_MS and now.wall_ms - stepped < log_time - AGREEMENT_MS:
-            # It was behind the log, and so known to be wrong. Setting it is no jump: it begins anew, as at a boot.
+        behind = log_time - (now.wall_ms - stepped)
+        is_set_right = behind > LEAP_MS or (behind > AGREEMENT_MS and now.wall_ms - log_time <= LEAP_MS)
+        if stepped > STEP_MS and is_set_right:
+            # It was behind the log, and so known to be wrong. It begins anew, as at a boot, unless it was nearly right.
             self._booted_ms, self._since_ms, stepped = self._booted_ms + stepped, now.wall_ms, 0
         forgiven = stepped if abs(now.wall_ms - log_time) <= AGREEMENT_MS else min(max(0.0, stepped), elapsed * 1000)
         self._booted_ms += forgiven

@@ -191,11 +191,12 @@ class _Windows:
         if max([needed, *rows.values()]) > STREAMED_ROWS or total * SHORTEST_ROW_BYTES > STREAMED_BYTES:
             self.refused.append(subject)
         elif not self.costs or total * SHORTEST_ROW_BYTES < self.room:
-            room = self.room
+            size = 0
             for index, minute in enumerate(rows):
                 if total <= STREAMED_ROWS or index <= len(changed) or rows[minute] * SHORTEST_ROW_BYTES < self.room:
-                    self.by_minute[minute][subject] = self._render(subject, minute)
-            self.costs.append((subject, room - self.room))
+                    text = self.by_minute[minute][subject] = self._render(subject, minute)
+                    size += len(text)
+            self.costs.append((subject, size))
 
     def _has_room(self) -> bool:
         """Ask only with something to add."""

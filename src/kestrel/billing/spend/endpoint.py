@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import time
 from collections.abc import AsyncIterator, Coroutine, Iterable
 from functools import partial
 from typing import Any, NamedTuple
@@ -23,7 +22,7 @@ from kestrel.names import partition_of
 from kestrel.serving import source
 from kestrel.serving.host import Host
 from kestrel.serving.render import is_stale
-from kestrel.times import format_time
+from kestrel.times import format_time, uptime
 
 ASK_AGAIN_S = 0.85
 """A partition's answer that is older than this, after waiting for another partition, is replaced."""
@@ -38,11 +37,11 @@ class Cursor(Struct, frozen=True, array_like=True):
 class _Answer(NamedTuple):
     spend: Spend
     taken: float
-    """A monotonic time that lies before its snapshot."""
+    """An `uptime` that lies before its snapshot."""
 
     @property
     def is_stale(self) -> bool:
-        return is_stale(self.spend.watermark.age_after(time.monotonic() - self.taken))
+        return is_stale(self.spend.watermark.age_after(uptime() - self.taken))
 
 
 def install(node: Host, api: Api) -> None:
@@ -58,7 +57,7 @@ async def _get(node: Host, request: Request) -> Download:
     answers, unknown, unavailable = dict[int, _Answer](), list[str](), list[int]()
 
     async def ask(read: ReadSpend) -> None:
-        began = time.monotonic()
+        began = uptime()
         try:
             spend = await source.ask_leader(node, read.partition, read, Spend)
         except (Expired, NotFound):
@@ -71,7 +70,7 @@ async def _get(node: Host, request: Request) -> Download:
             answers[read.partition] = _Answer(spend, began + spend.waited_s)
 
     await _all(map(ask, reads))
-    outdated = {number for number, each in answers.items() if time.monotonic() - each.taken > ASK_AGAIN_S}
+    outdated = {number for number, each in answers.items() if uptime() - each.taken > ASK_AGAIN_S}
     await _all(ask(read) for read in reads if read.partition in outdated)
 
     places |= {number: each.spend.place for number, each in answers.items()}

@@ -42,11 +42,12 @@ function* entriesOf(answer) {
 
 export class Refusals {
   #before = null;
+  #silent = 0;
   #table = new Table(byId("refusals"), {
     label: "Refusals",
     key: (row) => row.key,
     sortBy: 3,
-    empty: "Nothing has been refused since they started.",
+    empty: () => this.#allClear("Nothing has been refused since they started."),
     columns: [
       { title: "Outcome", value: (row) => row.outcome },
       { title: "Cause", value: (row) => row.cause },
@@ -69,7 +70,7 @@ export class Refusals {
       key: (row) => [row.node, row.cause, row.address, row.forwarded_for, row.token].join(" "),
       sortBy: 0,
       pageSize: 5,
-      empty: "Nothing has been rejected in the last 7 days.",
+      empty: () => this.#allClear("Nothing has been rejected in the last 7 days."),
       columns: [
         { title: "When", kind: "number", value: (row) => Date.parse(row.time), show: (at) => times.full(at) },
         { title: "Sender", value: (row) => row.forwarded_for || row.address, show: (_, row) => this.#sender(row) },
@@ -81,6 +82,11 @@ export class Refusals {
         },
       ],
     });
+  }
+
+  #allClear(text) {
+    const unknown = `Unknown for ${plural(this.#silent, "gateway")} that did not answer. The others have none.`;
+    return this.#silent > 0 ? unknown : text;
   }
 
   #sender(sample) {
@@ -96,6 +102,7 @@ export class Refusals {
 
   show({ gateways, answers, token_names: names }) {
     this.#names = names;
+    this.#silent = gateways - answers.length;
     this.#showRejections(answers);
     const now = { at: performance.now(), nodes: new Map() };
     const rows = new Map();

@@ -84,7 +84,7 @@ export function showInvoice(invoice, times, whole) {
     ...paging,
     label: "Adjustments",
     key: (line) => `${line.invoice} ${line.campaign}`,
-    empty: "No earlier period had changed.",
+    empty: others.length ? "They are on the other invoices that are named above." : "No earlier period had changed.",
     columns: [
       campaign,
       { title: "Corrects invoice", kind: "words", value: (line) => line.from, show: corrected },
@@ -96,10 +96,10 @@ export function showInvoice(invoice, times, whole) {
 
 export function saveInvoice(invoice, times) {
   const { id, advertiser, currency, lines, adjustments } = invoice;
-  const row = (kind, { from = invoice.from, to = invoice.to, amount, ...given }) => {
+  const row = (kind, { from = invoice.from, to = invoice.to, amount, ...given }, elsewhere = {}) => {
     const when = { local_start: localTime(times, from), local_end: localTime(times, to), time_zone: times.zone };
     const cells = { ...given, ...when, invoice: id, advertiser, row: kind, amount: decimal(amount), currency };
-    return COLUMNS.map((name) => cells[name]);
+    return COLUMNS.map((name) => elsewhere[name] ?? cells[name]);
   };
   const prices = (line) => ({ cpm: priceOf(invoice, line, "cpm"), cpc: priceOf(invoice, line, "cpc") });
   const reasons = (line) => ({
@@ -116,6 +116,9 @@ export function saveInvoice(invoice, times) {
       ...adjustments.map((line) => row("adjustment", { ...line, ...reasons(line) })),
       row("subtotal of adjustments", { amount: subtotal(invoice, adjustments) }),
       row(isCredit(invoice) ? "total (credit)" : "total", { amount: invoice.total }),
+      ...(invoice.other_currencies ?? []).map(({ total, ...other }) =>
+        row("adjustments on another invoice", { amount: total }, { invoice: other.id, currency: other.currency }),
+      ),
     ],
   );
 }

@@ -88,7 +88,8 @@ export class Table {
       head.ariaSort = direction ? (direction > 0 ? "ascending" : "descending") : null;
     });
     this.#note.hidden = total > 0;
-    fill(this.#note, !this.#rows ? "Waiting for figures…" : this.#rows.length ? "Nothing matches the search." : empty);
+    const none = typeof empty === "function" ? empty() : empty;
+    fill(this.#note, !this.#rows ? "Waiting for figures…" : this.#rows.length ? "Nothing matches the search." : none);
     this.#pager.hidden = total <= pageSize;
     fill(this.#position, `${count(first + 1)}–${count(end)} of ${count(total)}`);
     this.#previous.ariaDisabled = first === 0;
