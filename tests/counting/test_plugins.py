@@ -17,7 +17,7 @@ from kestrel.counting.custom import rule
 from kestrel.counting.definition import Counter, check
 from kestrel.counting.sandbox import Fault, Sandbox
 from kestrel.counting.versions import definition_of
-from kestrel.errors import Invalid
+from kestrel.errors import Invalid, Unavailable
 from tests.counting.traffic import MINUTE, NOW, any_columns, columns_of, counts_of, epoch, event
 
 ROOT = Path(examples.quick_clicks.__file__).parents[1]
@@ -99,8 +99,12 @@ def test_a_shortage_on_this_machine_lets_no_event_pass_a_rule_and_exempts_none(n
     definition = definition_of(epoch(custom={"test_meets_a_shortage": {}}))
     with pytest.raises(type(SHORTAGES[number])):
         definition.blocked(columns_of([event(n=number)]))
-    trial = Sandbox().attempt("test_meets_a_shortage", {}, pa.table({"n": [number]}), 30)
-    assert trial.fault is (None if number else Fault.MEMORY)
+    arguments = "test_meets_a_shortage", {}, pa.table({"n": [number]}), 30
+    if number:
+        with pytest.raises(Unavailable, match="threads, descriptors"):
+            Sandbox().attempt(*arguments)
+    else:
+        assert Sandbox().attempt(*arguments).fault is Fault.MEMORY
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Callable, Mapping
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, Self, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -12,7 +12,7 @@ from kestrel.counting.decode import Router
 from kestrel.counting.plugins import Registry
 from kestrel.counting.text import Mask
 from kestrel.errors import Invalid
-from kestrel.shortage import is_shortage
+from kestrel.shortage import is_shortage, require_spare_resources
 
 log = logging.getLogger(__name__)
 
@@ -69,12 +69,20 @@ class BoundRule:
         self._function = _RULES.find(name).function
         self._parameters = {} if parameters is None else parameters
         self._failures = 0
+
+    def checked(self) -> Self:
+        """Raises `Invalid` if the rule fails on a bare event, unless a shortage may be the cause."""
+        name = self._name
         try:
             self._call(read_fields(name, bare_event()))
         except Exception as error:
+            if is_shortage(error):
+                raise
+            require_spare_resources()
             raise Invalid(
                 f"custom rule {name!r} fails on an event without optional fields: {error!r}; check its parameters"
             ) from error
+        return self
 
     def judge(self, events: Columns) -> Mask:
         if not events.exempt:
@@ -89,8 +97,16 @@ class BoundRule:
 
     def try_table(self, table: pa.Table) -> tuple[Mask, list[int]]:
         """The verdicts, and the rows on which the rule raises. None of those has raised only once."""
-        invalid, raised = self._search(table, 0)
-        return self._search(table, 0) if raised and len(table) == 1 else (invalid, raised)
+        try:
+            return self._call(table), []
+        except (Exception, SystemExit) as error:
+            if is_shortage(error):
+                raise
+        require_spare_resources()
+        invalid, raised = self._search(table, 0) if len(table) <= 1 else self._search_halves(table, 0)
+        if raised:
+            require_spare_resources()
+        return invalid, raised
 
     def _search(self, table: pa.Table, first: int) -> tuple[Mask, list[int]]:
         """An event on which the rule raises passes it, and only that event: replicas cut their batches differently."""
@@ -100,13 +116,16 @@ class BoundRule:
             if is_shortage(error):
                 raise  # This machine's trouble, not the event's. Another replica would not agree on a verdict.
             if len(table) > 1:
-                half = len(table) // 2
-                one, other = self._search(table.slice(0, half), first), self._search(table.slice(half), first + half)
-                return np.concatenate([one[0], other[0]]), one[1] + other[1]
+                return self._search_halves(table, first)
             self._failures += 1
             if self._failures.bit_count() == 1:
                 log.exception("custom rule %r has raised %d times on events, which pass it", self._name, self._failures)
             return np.zeros(len(table), np.bool_), [first] * len(table)
+
+    def _search_halves(self, table: pa.Table, first: int) -> tuple[Mask, list[int]]:
+        half = len(table) // 2
+        one, other = self._search(table.slice(0, half), first), self._search(table.slice(half), first + half)
+        return np.concatenate([one[0], other[0]]), one[1] + other[1]
 
     def _call(self, table: pa.Table) -> Mask:
         result = self._function(table, **self._parameters)

@@ -22,8 +22,9 @@ from kestrel.counting.rules import Definition
 from kestrel.counting.schedule import epoch_ranges
 from kestrel.counting.text import BOOL, INT32, UINT8, Keys, Mask, Text, hash_keys, utf8
 from kestrel.counting.versions import definition_of
-from kestrel.errors import Invalid
+from kestrel.errors import Invalid, Unavailable
 from kestrel.settings import END_OF_TIME
+from kestrel.shortage import is_shortage
 
 DUPLICATE = 1
 LATE = 2
@@ -35,13 +36,18 @@ COUNT_NAMES = ("impressions", "clicks", "invalid_impressions", "invalid_clicks")
 
 
 def check(epoch: Epoch) -> None:
-    """Raises `Invalid`, naming the cause, unless this process can count under the epoch. It reads no stored list."""
+    """Raises `Invalid`, naming the cause, unless this process can count under the epoch. It reads no stored list.
+
+    Raises `Unavailable` if a shortage leaves that unknown.
+    """
     for _, piece in epoch.pieces():
         try:
             definition_of(replace(piece, lists={}))
         except Invalid:
             raise
         except Exception as error:
+            if is_shortage(error):
+                raise Unavailable(f"this node lacks memory, threads or descriptors for its rules: {error!r}") from error
             raise Invalid(f"definition version {piece.definition} fails on these rules: {error!r}") from error
 
 

@@ -107,7 +107,7 @@ class Definition:
             for rule, field, matcher in _BLOCK_LISTS
             if getattr(rules, rule)
         ]
-        self._custom = {CUSTOM + name: BoundRule(name, rules.custom[name]) for name in sorted(rules.custom)}
+        self._custom = {CUSTOM + name: BoundRule(name, rules.custom[name]).checked() for name in sorted(rules.custom)}
         self.has_custom_rules = bool(self._custom)
 
     @staticmethod

@@ -22,20 +22,22 @@ import pyarrow as pa
 from kestrel import limits
 from kestrel.counting.custom import BoundRule
 from kestrel.errors import Invalid, Unavailable
-from kestrel.shortage import is_shortage
+from kestrel.shortage import find_shortage
 
 LOOK_EVERY_S = 0.02
 PR_SET_PDEATHSIG = 1
 CRASH_REPEATS = 3
 """A crash costs milliseconds, and looks the same as a kill. Any other fault is repeated once."""
 CONTROL_S = 4 * limits.RULE_CALL_S
+STALLED_S = 30.0
+"""A child that has neither computed nor slept for this long, as on a hung mount, is replaced."""
 
 
 class Fault(enum.StrEnum):
     HUNG = "took too long"
     CRASHED = "ended its process"
     MEMORY = "took too much memory"
-    DENIED = "was denied memory"
+    DENIED = "was denied memory, threads, descriptors or CPU time"
     """Never the rule's fault."""
 
 
@@ -141,7 +143,10 @@ def _serialize(table: pa.Table) -> bytes:
 
 @lru_cache(maxsize=16)
 def _bind(name: str, parameters: bytes) -> BoundRule:
-    return BoundRule(name, msgspec.json.decode(parameters))
+    rule = BoundRule(name, msgspec.json.decode(parameters))
+    with contextlib.suppress(Invalid):  # Orders are checked for that. Events are tried all the same.
+        rule.checked()
+    return rule
 
 
 def _call(name: str, parameters: bytes, table: bytes | None) -> Trial:
@@ -152,11 +157,9 @@ def _call(name: str, parameters: bytes, table: bytes | None) -> Trial:
         if table is not None:
             _, raised = rule.try_table(pa.ipc.open_stream(table).read_all())
     except Exception as error:
-        cause = (error.__cause__ or error) if isinstance(error, Invalid) else error
-        if isinstance(cause, MemoryError):
-            return Trial(Fault.MEMORY if _has_room() else Fault.DENIED)
-        # A lack of threads or descriptors is not the rule's fault, and must exempt no event.
-        if not (isinstance(error, Invalid) or is_shortage(error)):
+        if shortage := find_shortage(error):
+            return Trial(Fault.MEMORY if isinstance(shortage, MemoryError) and _has_room() else Fault.DENIED)
+        if not isinstance(error, Invalid):
             raise
     grown = (resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - peak_kib) * limits.KIB
     return Trial(Fault.MEMORY if grown > limits.RULE_MEMORY_BYTES else None, raised=raised)
@@ -173,18 +176,28 @@ def _has_room() -> bool:
 
 def _supervise(process: psutil.Process, pipe: Connection, call: _Call, seconds: float) -> Trial:
     began, most_memory = _computed(process), process.memory_info().rss + limits.RULE_MEMORY_BYTES
+    if _is_stopped(process):  # Sending it a large call would block.
+        return Trial(Fault.DENIED)
     pipe.send(call)
-    slept, computed = 0.0, began
+    slept, stalled, computed = 0.0, 0.0, began
     while not pipe.poll(LOOK_EVERY_S):
         before, computed = computed, _computed(process)
-        if computed == before and _sleeps(process) and not pipe.poll():
+        if computed != before:
+            stalled = 0.0
+        elif _sleeps(process) and not pipe.poll():
             slept += LOOK_EVERY_S
+        elif (stalled := stalled + LOOK_EVERY_S) > STALLED_S or _is_stopped(process):
+            return Trial(Fault.DENIED)
         if process.memory_info().rss > most_memory:
             return Trial(Fault.MEMORY)
         if computed - began + slept > seconds:
             return Trial(Fault.HUNG)
     trial: Trial = pipe.recv()
     return trial._replace(seconds=_computed(process) - began + slept)
+
+
+def _is_stopped(process: psutil.Process) -> bool:
+    return process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
 
 
 def _sleeps(process: psutil.Process) -> bool:

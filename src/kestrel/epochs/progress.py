@@ -103,7 +103,10 @@ async def _progress(node: Host, request: AskProgress) -> list[Progress]:
         found.append(progress := _progress_of(partition, number, replays, activated))
         if progress.finished and not replays and (order := orders.known(node.view, number)) and not order.ended:
             waits = (replay := partition.timeline.replay) is not None and not replay.catches_up
-            progress.catching_up = not waits and missed_since(partition, order) is not None
+            try:
+                progress.catching_up = not waits and missed_since(partition, order) is not None
+            except Unavailable:  # It has missed minutes, and can't tell at present whether it has the rules for them.
+                progress.catching_up = True
         progress.start = began.get(number)
         progress.until = earliest[newer] if (newer := bisect_right(numbers, number)) < len(numbers) else None
     return found

@@ -17,6 +17,7 @@ from kestrel.counting.fold import ECHOES_LATE, LATE, Fold
 from kestrel.counting.identities import OwnIds, own_ranges
 from kestrel.counting.ids import Lookup
 from kestrel.counting.schedule import between
+from kestrel.errors import Unavailable
 from kestrel.fastpath.feed import ChangeFeed
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.settings import MINUTE_MS, Settings
@@ -131,6 +132,8 @@ class State:
         """The same for the unfinished replay, on which live counting does not depend."""
         self.able_to_recount = True
         """The same for the pending epoch."""
+        self.shortage = ""
+        """What kept the last review from finding that out, if anything did."""
         self.dropped_lists: list[str] = []
         self._review_epochs()
         self._marks = [Mark(self.timeline.archived, self.timeline.archived_time, 0, 0)]
@@ -411,12 +414,24 @@ class State:
         quiet = self.unarchived_bytes < QUIET_BYTES or marks[-1].time - last_events.time >= IDLE_AFTER_MS
         return QUIET_AMEND_EVERY_MS if quiet else AMEND_EVERY_MS
 
+    def review_if_unable(self) -> None:
+        """What made a rule fail, such as a shortage, may have passed."""
+        if not (self.able and self.able_to_replay and self.able_to_recount):
+            self._review_epochs()
+
+    def _supports(self, epochs: Iterable[Epoch]) -> bool:
+        try:
+            return supports_all(epochs)
+        except Unavailable as error:
+            self.shortage = str(error)
+            return False
+
     def _review_epochs(self) -> None:
-        timeline = self.timeline
+        timeline, self.shortage = self.timeline, ""
         self.dropped_lists = list(timeline.dropped_lists())
-        self.able = supports_all(epoch for _, epoch in timeline.schedule)
-        self.able_to_recount = timeline.pending is None or supports_all([timeline.pending.epoch])
+        self.able = self._supports(epoch for _, epoch in timeline.schedule)
+        self.able_to_recount = timeline.pending is None or self._supports([timeline.pending.epoch])
         # Once its custom rules count as screened, a leader that can't go on screening them must write nothing.
         if timeline.pending and timeline.pending.screened and timeline.pending.epoch.custom_rules():
             self.able &= self.able_to_recount
-        self.able_to_replay = timeline.replay is None or supports_all([timeline.replay.epoch])
+        self.able_to_replay = timeline.replay is None or self._supports([timeline.replay.epoch])

@@ -23,6 +23,10 @@ if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
 
 REPLICATING = "keeping copies"
+FAILED_SCREENINGS = 3
+SLOW_SCREENING_S = 30.0
+"""A leader saves nothing that it can't screen. It gives way after so many failed jobs in a row, or one this slow."""
+UNSCREENED = "this node could not try custom rules on events, so it lets others lead for a while"
 Duty = Callable[["Node", "Partition"], Awaitable[bool]]
 """Does one piece of work, and returns whether there was any."""
 
@@ -61,12 +65,19 @@ async def screen_events(node: Node, partition: Partition) -> bool:
     if not (parts := intake.first_parts()):
         return False
     scopes, findings = partition.scopes(parts), []
+    slow = asyncio.get_running_loop().call_later(SLOW_SCREENING_S, partition.give_way, UNSCREENED)
     try:
         if scopes:
             findings = await node.workers.run("rules", run_job, screen.job(scopes, parts, node.now().monotonic))
-    except Exception:
+    except Exception as error:
         intake.turn_away()
+        screen.failed_jobs += 1
+        if screen.failed_jobs >= FAILED_SCREENINGS:
+            partition.give_way(f"{UNSCREENED}: {error}")
         raise
+    finally:
+        slow.cancel()
+    screen.failed_jobs = 0
     waiting = [id(each.part) for each in intake.queued[: len(parts)]] == list(map(id, parts))
     if waiting and scopes == partition.scopes(parts):
         partition.write_queued(now := node.now(), screen.decide(partition.timeline, parts, findings, now.monotonic))

@@ -20,9 +20,9 @@ UNABLE = "this node lacks a counting definition or custom rule that an epoch nam
 
 def describe(partition: Partition, shortfall: Shortfall, offload: Offload) -> PartitionReport:
     replica, state, timeline, now = partition.replica, partition.state, partition.timeline, partition.node.now()
-    alarms = partition.trouble.describe()
+    alarms, unable = partition.trouble.describe(), state.shortage or UNABLE
     if state.able and not state.able_to_replay:
-        alarms.append(UNABLE)
+        alarms.append(unable)
     if partition.defect:
         alarms.append(partition.defect)
     if state.differences:
@@ -33,7 +33,7 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload) -> Pa
         caught_up=partition.caught_up,
         warm=replica.warm,
         position=timeline.position,
-        waiting=(replica.waiting() or replica.why_not_saving(now) or "") if state.able else UNABLE,
+        waiting=(replica.waiting() or replica.why_not_saving(now) or "") if state.able else unable,
         obstacle=replica.obstacle,
         alarms=tuple(alarms),
     )

@@ -57,6 +57,7 @@ STUCK_S = 180.0
 SHUNNED_S = 1800.0
 """A leader whose closings have made no progress for `STUCK_S` gives way for this long: its node may be the cause."""
 DEFECT_S = 120.0
+REVIEW_EVERY_S = 2.0
 
 
 class Partition:
@@ -83,6 +84,7 @@ class Partition:
         """When the retention floor last rose, or this run began."""
         self._archived_at = self.expired_at
         self._defect = "", 0.0
+        self._review_due_at = 0.0
         self.rate = Rate(self.node.now().monotonic)
         self.seen_synced = -1
         """How far the log was synced at the last poll."""
@@ -240,6 +242,9 @@ class Partition:
         # A fold that is warming up still needs the log that a checkpoint would drop.
         if self.log.base < self.timeline.archived and not self._warming:
             self._checkpoint(now)
+        if now.monotonic >= self._review_due_at:
+            self._review_due_at = now.monotonic + REVIEW_EVERY_S
+            self.state.review_if_unable()
         self._manage_fold(now, behind)
         fitness_before, replica.fitness = replica.fitness, self._fitness(now)
         leader = replica.leader

@@ -59,6 +59,8 @@ class Screen:
 
     def __init__(self) -> None:
         self.wanted = asyncio.Event()
+        self.failed_jobs = 0
+        """Since the last one that succeeded."""
         self._switching = 0
         self._checked: tuple[Schedule, bool] = (), False
         self._failed_at: deque[float] = deque()
