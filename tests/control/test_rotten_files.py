@@ -1,11 +1,15 @@
 """A file's name and size say nothing of its bytes, and one that is still being copied is not damaged."""
 
+import os
+import random
 import time
 
 import pytest
 
-from tests.cluster import wait_until
+from tests.cluster import event, wait_until
 from tests.control.test_safe_to_go_on import EVENTS, problems, readable, replace_disk, save_old_events, settles
+from tests.known_bugs.clusters import counted
+from tests.serving.reading import save, this_minute
 
 
 def copies(cluster, nodes="012"):
@@ -46,3 +50,18 @@ def test_a_lost_archive_that_is_put_back_is_used(start_cluster, how):
         target.with_name(f"{target.name}.damaged").write_bytes(data)
     assert cluster.cli("cluster", "accept-loss", name).returncode == 1
     wait_until(lambda: readable(cluster, start) == EVENTS, "the raw events")
+
+
+def test_the_wait_ends_only_once_rotten_logs_are_replaced(start_cluster):
+    cluster, start = start_cluster("--partitions", "1"), this_minute()
+    noise = [random.Random(n).randbytes(500).hex() for n in range(10_000)]
+    for first in range(0, len(noise), 1000):  # Past what one turn of the scrub reads.
+        save(cluster, [event(f"e{n}", time=start, noise=noise[n]) for n in range(first, first + 1000)])
+    settles(cluster)
+    for node in 1, 2:
+        with max(cluster.node_dir(node).glob("log/*.wal"), key=lambda path: path.stat().st_size).open("r+b") as file:
+            at = len((data := file.read()).rstrip(b"\0")) * 9 // 10
+            os.pwrite(file.fileno(), bytes([data[at] ^ 1]), at)
+    settles(cluster)
+    replace_disk(cluster, 0)
+    wait_until(lambda: counted(cluster, start) == len(noise), "all saved events")

@@ -20,3 +20,9 @@ def test_an_agent_is_decoded_and_keeps_its_made_id(read, separator, written, age
     (click,) = read(log, *FLAGS, name="access.log").events
     (as_written,) = read(log, *FLAGS, "--verbatim", name="access.log").events
     assert click["user_agent"] == agent and click["id"] == as_written["id"]
+
+
+def test_an_id_that_is_joined_from_the_agent_has_it_as_written(read):
+    flags = "--map", "id=campaign+cs(User-Agent)", *FLAGS[1:]
+    (click,) = read(HEAD + "click a1 c1 1799064000000 Bad+Bot\n", *flags, name="access.log").events
+    assert (click["id"], click["user_agent"]) == ("c1:Bad+Bot", "Bad Bot")

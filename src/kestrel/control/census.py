@@ -10,6 +10,7 @@ from kestrel.cluster.view import ClusterView
 from kestrel.control import advice
 from kestrel.control.messages import AskCheckIn, CheckIn
 from kestrel.errors import KestrelError
+from kestrel.files.rereading import RereadLog
 from kestrel.files.shortfall import TakeCensus
 from kestrel.log.route import Route
 from kestrel.meta import codec
@@ -28,6 +29,9 @@ async def find_obstacles(view: ClusterView, network: Network, leaders: Leaders, 
     # Files are counted only if the rest is well, since that makes every holder look at its disk.
     obstacles = await _of_store(view) or await _of_replicas(network, routes.values())
     obstacles = obstacles or await _of_saving(network, routes.values())
+    obstacles = obstacles or [
+        *filter(None, await asyncio.gather(*(_of_logs(network, route, waited_s) for route in routes.values())))
+    ]
     if not obstacles:
         counted = await asyncio.gather(*(_of_files(leaders, number, waited_s) for number in sorted(routes)))
         obstacles = [obstacle for found in counted for obstacle in found]
@@ -85,6 +89,17 @@ async def _of_saving(network: Network, routes: Iterable[Route]) -> list[str]:
 
     names = sorted({name for route in routes for name in route.nodes})
     return list(filter(None, await asyncio.gather(*map(ask, names))))
+
+
+async def _of_logs(network: Network, route: Route, waited_s: float | None) -> str:
+    """One replica after another, since one that finds damage drops out until it has fetched the log again."""
+    for name in route.nodes:
+        try:
+            if await network.call(name, RereadLog(route.partition, waited_s), int, _COUNT_S):
+                return f"partition {route.partition}: {name} is still reading its log"
+        except KestrelError as error:
+            return f"partition {route.partition}: {name} can't vouch for its log: {error}"
+    return ""
 
 
 async def _of_files(leaders: Leaders, partition: int, waited_s: float | None) -> list[str]:

@@ -5,10 +5,11 @@ import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
+from typing import Generic, TypeVar
 
 from msgspec import Struct
 
-from kestrel.timeline.files import FileRef
+T = TypeVar("T")
 
 ANSWER_S = 2.0
 _RECENT_S = 10.0
@@ -22,6 +23,10 @@ class Reread(Struct, frozen=True):
     """A reading counts if it began this lately. None accepts any that has just ended."""
 
 
+class RereadLog(Reread, frozen=True):
+    """The same for a replica's log, in stretches."""
+
+
 @dataclass(slots=True)
 class _Reading:
     began: float
@@ -29,13 +34,13 @@ class _Reading:
     ended: float = math.inf
 
 
-class Rereader:
-    def __init__(self, verify: Callable[[Sequence[FileRef]], Awaitable[None]]) -> None:
+class Rereader(Generic[T]):
+    def __init__(self, verify: Callable[[Sequence[T]], Awaitable[None]]) -> None:
         """`verify` has each unsound copy noted as missing, and raises if it can't tell."""
         self._verify, self._turn = verify, asyncio.Lock()
         self._readings: dict[int, tuple[_Reading, asyncio.Task[None]]] = {}
 
-    async def unread(self, request: Reread, groups: Callable[[], list[list[FileRef]]]) -> int:
+    async def unread(self, request: Reread, groups: Callable[[], list[list[T]]]) -> int:
         now, (reading, task) = time.monotonic(), self._readings.get(request.partition, (None, None))
         if reading is None or task is None or (task.done() and not _counts(reading, request.within_s, now)):
             reading = _Reading(now, sum(map(len, listed := groups())))
@@ -49,7 +54,7 @@ class Rereader:
         for _, task in self._readings.values():
             task.cancel()
 
-    async def _read(self, reading: _Reading, groups: list[list[FileRef]]) -> None:
+    async def _read(self, reading: _Reading, groups: list[list[T]]) -> None:
         for refs in groups:
             async with self._turn:
                 await self._verify(refs)

@@ -102,7 +102,6 @@ class Mapping:
             return Events(rows.lines, pa.array([], pa.string()), rows.rejects)
         faults = Faults()
         plain = {name: values.plain(column) for name, column in rows.columns.items()}
-        plain |= {name: values.each(plain[name], decode) for name, decode in rows.decoders.items()}
         members = self._fields({column_key(name): column for name, column in plain.items()}, rows, faults)
         if not self.drop_unmapped:
             read = self.read_keys
@@ -133,7 +132,9 @@ class Mapping:
             fields["id"] = rows.ids
         for name, keys in self.sources.items():
             if all(key in columns for key in keys):
-                fields[name] = self._field(name, [columns[key] for key in keys], faults)
+                decode = rows.decoders.get(name)
+                parts = [values.each(columns[key], decode) if decode else columns[key] for key in keys]
+                fields[name] = self._field(name, parts, faults)
         if self.click_column:
             fields["type"] = pa.repeat("impression", count)
         for name in REQUIRED:

@@ -35,7 +35,7 @@ class Rows:
     paths: Collection[str] = ()
     """The columns that are not the file's own, but parts of them that flags name."""
     decoders: dict[str, Callable[[str], str]] = field(default_factory=dict)
-    """For the columns that the format escapes. Ids are made from the cells as written."""
+    """For the fields that the format escapes. Any other, such as an id, has the same cells as written."""
 
     @classmethod
     def of_cells(

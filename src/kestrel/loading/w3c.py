@@ -8,7 +8,7 @@ from urllib.parse import unquote
 
 from kestrel.errors import Invalid
 from kestrel.loading.mapping import Mapping
-from kestrel.loading.rows import Reject, Rows, column_key, distinct_keys
+from kestrel.loading.rows import Reject, Rows, distinct_keys
 from kestrel.loading.text import Text
 
 OPENING = re.compile(r"\s*(?:#.*\n\s*)*?#(?:Version: *1\.\d\s*\n(?=#|\Z)|Fields:)", re.IGNORECASE)
@@ -39,15 +39,13 @@ def read_w3c(text: Text, mapping: Mapping) -> Iterator[Rows]:
                 else:
                     rejects.append(Reject(number, f"has {len(cells)} fields, not {len(fields)}", line))
             batch = Rows.of_cells(numbers, fields, rows, rejects)
-            batch.decoders = {} if mapping.verbatim else _decoders(fields, mapping, has_tabs)
+            batch.decoders = {} if mapping.verbatim else _decoders(has_tabs)
             yield batch
 
 
-def _decoders(names: tuple[str, ...], mapping: Mapping, has_tabs: bool) -> dict[str, Callable[[str], str]]:
+def _decoders(has_tabs: bool) -> dict[str, Callable[[str], str]]:
     """Rules name plain values. CloudFront, with tabs, percent-encodes them; IIS writes an agent's spaces as `+`."""
-    by_key: dict[str, Callable[[str], str]] = dict.fromkeys(mapping.sources.get("publisher", ()), unquote)
-    by_key |= dict.fromkeys(mapping.sources.get("user_agent", ()), unquote if has_tabs else _spaced)
-    return {name: by_key[column_key(name)] for name in names if column_key(name) in by_key}
+    return {"publisher": unquote, "user_agent": unquote if has_tabs else _spaced}
 
 
 def _spaced(agent: str) -> str:

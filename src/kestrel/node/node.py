@@ -49,7 +49,7 @@ from kestrel.log.messages import Fitness
 from kestrel.log.timing import Now
 from kestrel.net.certificates import Certificates
 from kestrel.net.rpc import Network
-from kestrel.node import duties, relations, warming
+from kestrel.node import duties, log_rereading, relations, warming
 from kestrel.node.opening import open_log
 from kestrel.node.report import describe
 from kestrel.overload import Overload
@@ -199,6 +199,7 @@ class Node:
             self.failure.set_exception(error)
 
     async def start(self) -> None:
+        log_rereading.install(self)
         await self.network.start(self.config.host, self.config.peer_port)
         self.view.on_change(self.files.holdings.enrolment.wake)
         upkeep: dict[str, Callable[[], Awaitable[None]]] = {
