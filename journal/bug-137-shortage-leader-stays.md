@@ -12,3 +12,6 @@ worker is replaced sooner than a leader.
 **Cost.** A change of leader, also when a search for the events that hang a rule takes over 30 s.
 
 **Test.** `test_a_leader_that_cannot_start_its_sandbox_gives_way` in `tests/counting/test_shortages.py`.
+
+Under a real `RLIMIT_NPROC` the first request now succeeds, since its gateway follows the change of leader. We took that at first
+for a script that no longer met the shortage; the leader's log and a run against 0.3.0 showed that it does.
