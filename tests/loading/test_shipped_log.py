@@ -2,6 +2,8 @@
 
 import json
 
+from kestrel.cli.main import main
+from kestrel.client.transport import Transport
 from tests.cluster import event
 from tests.serving.reading import ok, save
 
@@ -16,3 +18,14 @@ def test_sending_a_shipped_log_counts_nothing_twice(start_cluster, tmp_path):
     assert cluster.cli("send", "--verbatim", log).returncode == 0
     names = [each["advertiser"] for each in ok(cluster.get("/v1/advertisers"))["advertisers"]]
     assert names == ["Acme\u00a0Ltd"]
+
+
+def test_a_cleaned_name_needs_no_list_of_all_advertisers(start_cluster, tmp_path, monkeypatch):
+    def call(transport, request, *more, real=Transport.call):
+        assert request.path != "/v1/advertisers", "that waits for every partition"
+        return real(transport, request, *more)
+
+    monkeypatch.setattr(Transport, "call", call)
+    cluster, log = start_cluster("--partitions", "1"), tmp_path / "events.ndjson"
+    log.write_text(json.dumps(event("e", "a1 ")) + "\n")
+    assert main(["send", str(log), "--dir", str(cluster.dir)]) == 0

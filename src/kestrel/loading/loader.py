@@ -5,6 +5,7 @@ import threading
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing
+from typing import Any
 
 from kestrel.client import AsyncClient, Denied
 from kestrel.client.delivery import Parcel
@@ -17,6 +18,8 @@ from kestrel.loading.duplicates import Duplicates
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Reject, shown
 from kestrel.loading.source import Part, Source
+from kestrel.settings import DAY_MINUTES, MINUTE_MS
+from kestrel.times import now_ms, parse_time
 
 BODY_BYTES = 2 * MIB
 """Large enough to make a request's own cost nothing, and small enough not to delay live events behind it."""
@@ -68,7 +71,7 @@ class Loader:
         self._receipts = Receipts(client.transport, patience)
         self._duplicates = duplicates
         self._knows_window = False
-        self._known: set[str] | None = None
+        self._unknown: set[str] = set()
         self._listing = asyncio.Lock()
         self._saved = 0
         self._unfinished: list[tuple[int, int]] = []
@@ -128,20 +131,28 @@ class Loader:
 
     async def _refuse_renaming(self, source: Source) -> None:
         """Events that another route has sent as written would count again under the cleaned name."""
-        if not source.respelled:
-            return
         async with self._listing:
-            if self._known is None:
-                try:
-                    reply = await self._client.transport.call(Request("GET", "/v1/advertisers"), self._patience)
-                    self._known = {each["advertiser"] for each in reply.json()["advertisers"]}
-                except Denied:  # An ingest token may not list them.
-                    self._known = set()
-        if names := self._known & source.respelled:
-            raise Invalid(
-                f"{source.name}: the cluster knows the advertiser {shown(min(names))} with its odd spaces or accents, "
-                "and cleaning them would make another; pass --verbatim, or mend the name in the file"
-            )
+            for name in sorted(source.respelled - self._unknown):
+                if await self._has_events(name):
+                    raise Invalid(
+                        f"{source.name}: the cluster knows the advertiser {shown(name)} with its odd spaces or "
+                        "accents, and cleaning them would make another; pass --verbatim, or mend the name in the file"
+                    )
+                self._unknown.add(name)
+
+    async def _has_events(self, advertiser: str) -> bool:
+        """It needs only this advertiser's partition. An ingest token may not ask, and some names can't be sent."""
+
+        async def total(start: int, end: int) -> Any:
+            query = {"advertiser": advertiser, "from": start, "to": end, "step": "total"}
+            return (await self._client.transport.call(Request("GET", "/v1/counts", query), self._patience)).json()
+
+        end = now_ms() // MINUTE_MS * MINUTE_MS + DAY_MINUTES * MINUTE_MS
+        try:
+            floor = parse_time((await total(end - MINUTE_MS, end))["floor"])
+            return any(window["campaigns"] for window in (await total(floor + MINUTE_MS, end))["windows"])
+        except (Denied, Invalid):
+            return False
 
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
         events = (await asyncio.to_thread(part.convert)).since(start[1])
