@@ -6,9 +6,10 @@ import msgspec
 import pytest
 
 from kestrel.counting.epoch import Epoch, Rules
-from kestrel.epochs import orders
+from kestrel.epochs import orders, progress
 from kestrel.epochs.restating import compare_totals
 from kestrel.epochs.staging import staged_view
+from kestrel.errors import Unavailable
 from kestrel.slowpath.replay import count_range, preview
 from kestrel.slowpath.subtotals import subtotal_archive, subtotal_tail
 from tests.simulator.run import simulate
@@ -50,12 +51,16 @@ def test_a_window_that_closes_during_an_activation_is_counted_again(beside):
                 activate(world, Epoch(3), open_from=(timeline.closed_until,))
             await soon(lambda: timeline.in_force.number >= number, 60)
         if beside == "a staged replay":
+            with pytest.raises(Unavailable, match="epoch 3 has yet to recount"):
+                await progress._beginnings(scene.leader, progress.AskBeginnings(scene.number))
             order(world, Epoch(2), cancelled=True)
         await soon(lambda: timeline.epoch_of(scene.minute).number == number, 60)
         assert await scene.window() == ("exact", "epoch", 0)
         assert timeline.epoch_of(scene.minute - 1).number == 1
         await asyncio.sleep(20)
         assert not timeline.replay and timeline.in_force.number == (2 if beside == "nothing" else 3)
+        known = await progress._beginnings(scene.leader, progress.AskBeginnings(scene.number))
+        assert known.first_minutes[number] == scene.minute
 
     simulate(SEED, story)
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from kestrel.archive.sharing import ARCHIVE_PERIOD
 from kestrel.counting.epoch import Exemption
 from kestrel.epochs import orders
-from kestrel.epochs.following import ENFORCING, missed_since
+from kestrel.epochs.following import ENFORCING, ReplayFollower, missed_since
 from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
 from kestrel.epochs.staging import DUTY
@@ -208,8 +208,10 @@ async def _listless_since(node: Host, request: AskListlessSince) -> int:
 
 
 async def _beginnings(node: Host, request: AskBeginnings) -> Beginnings:
-    timeline = (await confirmed(node, request.partition)).timeline
-    return Beginnings(timeline.floor, timeline.beginnings())
+    partition = await confirmed(node, request.partition)
+    if owed := await ReplayFollower().owed_catch_up(node, partition):  # It will move that epoch's beginning.
+        raise Unavailable(f"epoch {owed.epoch.number} has yet to recount the windows that closed during its activation")
+    return Beginnings(partition.timeline.floor, partition.timeline.beginnings())
 
 
 async def _exemptions(node: Host, request: AskExemptions) -> list[Exemption]:
