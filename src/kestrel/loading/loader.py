@@ -144,7 +144,7 @@ class Loader:
         """It needs only this advertiser's partition. An ingest token may not ask, and some names can't be sent."""
 
         async def total(start: int, end: int) -> Any:
-            query = {"advertiser": advertiser, "from": start, "to": end, "step": "total"}
+            query: dict[str, Any] = {"advertiser": advertiser, "from": start, "to": end, "step": "total"}
             return (await self._client.transport.call(Request("GET", "/v1/counts", query), self._patience)).json()
 
         end = now_ms() // MINUTE_MS * MINUTE_MS + DAY_MINUTES * MINUTE_MS
