@@ -1,9 +1,20 @@
-# The page's money is incomplete, and its CSV files don't say so
+# The page's money was incomplete, and its CSV files didn't say so
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the web pages in Chromium.
-- **How it shows:** With over 200 campaigns, the page prices the smallest at the default price and leaves them out of
-  the table's CSV, and it shows 0 for a period in an earlier currency. Its CSV files don't say so.
-- **Suspected cause:** the page holds 200 campaigns, and prices the sum of the rest at the default
-  (`advertiser/ledger.js`, `advertiser/account.js`).
-- **Test:** `tests/known_bugs/test_089_incomplete_money.py`, expected to fail. It covers the chart's CSV.
+**Found by** a model that tested the web pages in Chromium. With 260 campaigns, of which the 60 smallest had their own price, the
+tile and the chart's CSV said 660 where 1,200 was owed, and the table's CSV had 200 rows. A month in USD showed as 0 EUR.
+
+**Cause.** The server adds up the campaigns beyond the top 200, and the page priced that sum at the standard rates. The table saved
+only its page. Every estimate was in today's currency.
+
+**Fix.** A window whose sum may hide a campaign with its own price is read whole, once for each version (`parts.js`). The table's
+CSV reads every campaign. A range takes the currency of its end, and each CSV row names the currencies that it leaves out.
+
+**Options.** Dropping `top` would download every campaign of every window at each poll. Further reads inside the stream would let
+its messages queue, and be called fresh, so such an advertiser's last hour is polled instead. Pricing on the server would be
+lightest, but is new API.
+
+**Test.** `tests/dashboard/test_many_campaigns.py` and `test_prices.py`. The first used the table's CSV to see each page of
+rows. It now compares both the screen and the CSV with the invoice.
+
+**Cost.** For such advertisers, one more read for each window at first, and then for each changed one. A range across a change of
+currency still gives no amount for the earlier one.

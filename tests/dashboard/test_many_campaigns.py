@@ -40,7 +40,29 @@ def test_every_row_has_its_invoices_amount(cluster, dashboard, changes):
     board, shown = dashboard(cluster, name, range="30d"), {}
     for ranks in "1–200", "201–300":  # noqa: RUF001
         expect(board.page.locator("body")).to_contain_text(f"{ranks} of 300 campaigns")
-        shown |= {row["campaign"]: Decimal(row["estimated_spend"]) for row in board.csv("table")}
+        assert {row["campaign"]: Decimal(row["estimated_spend"]) for row in board.csv("table")} == billed
+        for _ in range(14):
+            rows = board.page.locator("#campaigns tbody tr").all_inner_texts()
+            shown |= {row.split()[0]: Decimal(row.split()[-1].strip("$").replace(",", "")) for row in rows}
+            board.page.locator("#campaigns").get_by_role("button", name="Next").dispatch_event("click")
         if len(shown) < 300:
             press(board.page, "Quieter campaigns")
+            for _ in range(14):
+                board.page.locator("#campaigns button", has_text="Previous").dispatch_event("click")
     assert shown == billed
+    board.expect_tiles(spend=f"${billed.total():,.2f}")
+
+
+@pytest.mark.parametrize("span", ["1h", "24h"])
+def test_small_campaigns_count_at_their_own_prices(cluster, dashboard, span):
+    name, start = f"small{span}", minutes_ago(20)
+    set_rates(cluster, name, cpc="1", campaigns={f"small{n}": {"cpc": "10"} for n in range(60)})
+    sizes = {f"large{n}": 3 for n in range(200)} | {f"small{n}": 1 for n in range(60)}
+    save(cluster, [each for key, size in sizes.items() for each in events(size, name, key, type="click", time=start)])
+    board = dashboard(cluster, name, range=span)
+    board.expect_tiles(spend="$1,200.00")
+    for what in "chart", "table":
+        assert sum(float(row["estimated_spend"]) for row in board.csv(what)) == 1200
+    for time, spend in (start, "$1,210.00"), (minutes_ago(0), "$1,220.00"), (minutes_ago(0), "$1,230.00"):
+        save(cluster, events(1, name, "small7", type="click", time=time))
+        board.expect_tiles(spend=spend)

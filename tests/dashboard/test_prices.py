@@ -1,5 +1,7 @@
 """The estimate and the invoices under dated rates."""
 
+from datetime import UTC, datetime
+
 import pytest
 from playwright.sync_api import expect
 
@@ -54,3 +56,30 @@ def test_traffic_before_the_first_rates_is_free(cluster, dashboard):
     set_rates(cluster, "newcomer", cpc="1", **{"from": start + MINUTE})
     save(cluster, [each for at in (start, start + MINUTE) for each in events(1, "newcomer", type="click", time=at)])
     dashboard(cluster, "newcomer", range="1h").expect_tiles(clicks="2", spend="$1.00")
+
+
+def test_past_days_are_estimated_in_their_own_currency(cluster, dashboard):
+    today = minutes_ago(0) // DAY * DAY
+    set_rates(cluster, "emigrant", cpc="1")
+    set_rates(cluster, "emigrant", currency="EUR", cpc="5", **{"from": today})
+    save(cluster, events(57, "emigrant", type="click", time=today - HOUR))
+    day = datetime.fromtimestamp((today - HOUR) / 1000, UTC).date().isoformat()
+    board = dashboard(cluster, "emigrant", **{"from": day, "to": day})
+    board.expect_tiles(clicks="57", spend="$57.00")
+    assert [(row["currency"], row["omitted_currencies"]) for row in board.csv("table")] == [("USD", "")]
+    press(board.page, "7 days")
+    board.expect_tiles(clicks="57", spend="€0.00")
+    assert [(row["currency"], row["omitted_currencies"]) for row in board.csv("table")] == [("EUR", "USD")]
+
+
+def test_prices_are_current_or_the_page_is_not_live(cluster, dashboard):
+    start = minutes_ago(120)
+    set_rates(cluster, "repriced", cpc="1")
+    save(cluster, events(3, "repriced", type="click", time=start))
+    board = dashboard(cluster, "repriced", range="24h")
+    board.expect_tiles(spend="$3.00")
+    set_rates(cluster, "repriced", cpc="5", **{"from": start - HOUR})
+    board.expect_tiles(spend="$15.00", timeout=15_000)
+    board.page.route("**/rates/history*", lambda route: route.fulfill(status=422, json={"detail": "unreadable"}))
+    expect(board.banner).to_contain_text("the last prices that could be read")
+    assert [row["stale"] for row in board.csv("table")] == ["true"]

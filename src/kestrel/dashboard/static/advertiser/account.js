@@ -2,7 +2,7 @@
 
 import { NONE, moneyIn, timesIn } from "../shared/format.js";
 import { Cursor } from "./cursor.js";
-import { hasEvents } from "./ledger.js";
+import { COUNTS, hasEvents } from "./ledger.js";
 import { STEP_MS, roundDown } from "./ranges.js";
 
 export class Account {
@@ -11,6 +11,8 @@ export class Account {
   times = timesIn("UTC");
   /** Whether the rates, which name the zone, have been read, or that has failed. */
   zoneSettled = false;
+  /** Of the estimates. Amounts in different currencies are never added. */
+  currency = null;
   money = () => NONE;
   shortMoney = () => "";
   /** Oldest first: `{from, rates, own}` for each change of a price, where `own` maps campaigns to their prices. */
@@ -69,8 +71,6 @@ export class Account {
       own: new Map(Object.entries(rates.campaigns)),
     }));
     if (!rates) return false;
-    this.money = moneyIn(rates.currency);
-    this.shortMoney = moneyIn(rates.currency, { notation: "compact", maximumSignificantDigits: 3 });
     try {
       Object.assign(this.times, timesIn(rates.tz));
     } catch {
@@ -79,26 +79,41 @@ export class Account {
     return true;
   }
 
+  /** Estimates are in the currency of that time from now on. */
+  takeCurrencyAt(time) {
+    if (!this.rates) return;
+    this.currency = (this.#inForceAt(time) ?? this.#history[0]).rates.currency;
+    this.money = moneyIn(this.currency);
+    this.shortMoney = moneyIn(this.currency, { notation: "compact", maximumSignificantDigits: 3 });
+  }
+
+  #inForceAt(time) {
+    return this.#history.findLast(({ from }) => from <= time);
+  }
+
+  /** The campaigns that have prices of their own at a window's end, and may be hidden in its `other`. */
+  pricedApartIn(window) {
+    if (!COUNTS.some((name) => window.other?.[name])) return [];
+    const own = this.#inForceAt(Date.parse(window.end) - 1)?.own.keys() ?? [];
+    return [...own].filter((campaign) => !Object.hasOwn(window.campaigns, campaign));
+  }
+
   /** The times at which a price changes, after `start` and before `end`. */
   changesWithin(start, end) {
     return this.#history.map(({ from }) => from).filter((from) => start < from && from < end);
   }
 
-  /** Whether some minute since `start` was priced in another currency, which the estimate leaves out. */
-  changedCurrencySince(start) {
-    const since = Math.max(
-      0,
-      this.#history.findLastIndex(({ from }) => from <= start),
-    );
-    const until = this.#history.findIndex(({ rates }) => rates === this.rates);
-    return this.#history.slice(since, until).some(({ rates }) => rates.currency !== this.rates.currency);
+  /** The other currencies in which some minute between the two was priced. The estimate leaves those minutes out. */
+  omittedCurrencies(start, end) {
+    const used = [start, ...this.changesWithin(start, end)].map((time) => this.#inForceAt(time)?.rates.currency);
+    return [...new Set(used)].filter((currency) => currency && currency !== this.currency);
   }
 
   /** Gives `price(campaign, counts)` at the rates of that time, unrounded. It gives null if there are no rates. */
   pricesAt = (time) => {
     if (!this.rates) return () => null;
-    const { rates, own } = this.#history.findLast(({ from }) => from <= time) ?? {};
-    if (rates?.currency !== this.rates.currency) return () => 0;
+    const { rates, own } = this.#inForceAt(time) ?? {};
+    if (rates?.currency !== this.currency) return () => 0;
     return (campaign, { impressions, clicks }) =>
       (impressions * (own.get(campaign)?.cpm ?? rates.cpm)) / 1000 + clicks * (own.get(campaign)?.cpc ?? rates.cpc);
   };

@@ -1,4 +1,4 @@
-// Saves what is on screen as CSV. It asks the server nothing, so the file can't differ from the screen.
+// Saves what is on screen as CSV.
 
 import { element } from "../shared/dom.js";
 import { COUNTS } from "./ledger.js";
@@ -14,18 +14,19 @@ export const decimal = (text) => ({ toString: () => text });
 export const localTime = (times, time) => new Date(times.wall(time)).toISOString().slice(0, 19).replace("T", " ");
 
 /** `lines` pair a row of totals with the window, or the span of windows, that it covers. `what` goes in the name. */
-export function saveCounts(what, lines, { advertiser, rates, times }, { windows, snapshot }, stale) {
+export function saveCounts(what, lines, account, { windows, snapshot }, stale) {
+  const { advertiser, currency, times } = account;
   const time = (ms) => new Date(ms).toISOString().replace(".000", "");
   const rounded = (number) => (number == null ? null : Number(number.toFixed(6)));
   const rows = lines.map(([row, { start, end, kind, version, epoch }]) => [
     ...[advertiser, row.campaign, time(start), time(end), kind, version, epoch],
     ...COUNTS.map((field) => row[field]),
-    ...[rounded(clickRate(row)), rounded(row.spend), rates?.currency, snapshot.as_of, stale],
-    ...[localTime(times, start), localTime(times, end), times.zone],
+    ...[rounded(clickRate(row)), rounded(row.spend), currency, snapshot.as_of, stale],
+    ...[localTime(times, start), localTime(times, end), times.zone, account.omittedCurrencies(start, end).join(" ")],
   ]);
   const header = [
     ...["advertiser", "campaign", "start", "end", "kind", "version", "epoch", ...FIGURES, "as_of", "stale"],
-    ...["local_start", "local_end", "time_zone"],
+    ...["local_start", "local_end", "time_zone", "omitted_currencies"],
   ];
   saveCsv([advertiser, ...what, daysOf(times, windows[0].start, windows.at(-1).end)], [header, ...rows]);
 }

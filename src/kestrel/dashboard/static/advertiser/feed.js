@@ -47,19 +47,27 @@ export async function follow(account, range, campaign, signal, { onAnswer, onErr
   }
 }
 
-async function* minutes({ api, advertiser, cursor }, range, scope, signal) {
+async function* minutes(account, range, scope, signal) {
+  const { api, advertiser, cursor } = account;
   const query = { advertiser, after: cursor.after, delta: true, advice: true, ...scope };
   const provisional = new Map();
   let whole = true;
+  let mustPoll = false;
   for await (const answer of api.stream("/v1/counts/stream", query, signal)) {
     for (const window of answer.windows) {
       if (window.delta) window.campaigns = { ...provisional.get(window.start), ...window.campaigns };
       if (window.kind === "exact") provisional.delete(window.start);
       else provisional.set(window.start, window.campaigns);
     }
+    // Such windows need further reads, for which a stream can't wait.
+    if (answer.windows.some((window) => account.pricedApartIn(window).length)) {
+      mustPoll = true;
+      break;
+    }
     yield [answer, { whole, dueMs: 0 }];
     whole = false;
   }
+  if (mustPoll) yield* rollUps(account, range, scope, signal);
 }
 
 /** Each answer holds the whole range. Adding a fresh end to an older start could show half of a replay. */
@@ -74,7 +82,10 @@ async function* rollUps(account, range, scope, signal) {
     const began = performance.now();
     const bounds = (range.days ? exactly : around)(range, Date.parse(answer.as_of), Date.parse(answer.floor), times);
     answer = await read({ ...bounds, step: range.step, tz: times.zone });
+    const answeredAt = performance.now();
     await parts.divide(answer.windows, signal);
+    await parts.setApart(answer.windows, signal);
+    if (answer.age_ms != null) answer.age_ms += performance.now() - answeredAt;
     const took = performance.now() - began;
     // One slow answer is a failover, not the range's cost, and must not put off the next read or the banner.
     const cost = Math.min(took, tookBefore);
@@ -86,8 +97,8 @@ async function* rollUps(account, range, scope, signal) {
 }
 
 /** One ranking of the campaigns between `from` and `to`, as an answer with a single window. */
-export async function readRanking({ api, advertiser, cursor }, { from, to, offset, search }, parts, signal) {
-  const query = { advertiser, from, to, step: "total", top: TOP, offset, search: search || null, after: cursor.after };
+export async function readRanking({ api, advertiser, cursor }, { from, to, top, offset, search }, parts, signal) {
+  const query = { advertiser, from, to, step: "total", top, offset, search: search || null, after: cursor.after };
   const answer = await api.get("/v1/counts", query, { signal });
   await parts.divide(answer.windows, signal);
   return answer;

@@ -73,9 +73,9 @@ export class Ledger {
 
   /** The counts and spend of one window or the whole range, for one campaign or all. */
   totals(campaign, window) {
-    const since = (window ?? this.windows[0])?.start;
-    if (campaign == null) return { ...(window?.total ?? this.#sum(this.#campaigns)), since, partial: this.partial };
-    return { ...this.#row(campaign, (window?.campaigns ?? this.#campaigns).get(campaign) ?? zero()), since };
+    const span = { since: (window ?? this.windows[0])?.start, until: (window ?? this.windows.at(-1))?.end };
+    if (campaign == null) return { ...(window?.total ?? this.#sum(this.#campaigns)), ...span };
+    return { ...this.#row(campaign, (window?.campaigns ?? this.#campaigns).get(campaign) ?? zero()), ...span };
   }
 
   #row(campaign, counts) {
@@ -95,14 +95,15 @@ export class Ledger {
 
   /** Prices all at the window's last rates, then corrects that for the `earlier` parts, which had other rates. */
   #withSpend(window) {
-    const { end, earlier = [] } = window;
+    const { end, earlier = [], apart = [] } = window;
     const last = this.#pricesAt(end - 1);
     const rows = new Map(entriesOf(window).map(([name, each]) => [name, { ...each, spend: last(name, each) }]));
+    for (const [name, counts] of apart) rows.get(OTHER).spend += last(name, counts) - last(OTHER, counts);
     for (const part of earlier) {
       const own = this.#pricesAt(Date.parse(part.start));
       for (const [name, counts] of entriesOf(part)) {
         const listed = rows.has(name) ? name : OTHER;
-        if (rows.has(listed)) rows.get(listed).spend += own(listed, counts) - last(listed, counts);
+        if (rows.has(listed)) rows.get(listed).spend += own(name, counts) - last(name, counts);
       }
     }
     return rows;

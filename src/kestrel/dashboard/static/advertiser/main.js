@@ -14,7 +14,7 @@ import { Replays } from "./replays.js";
 import { Traffic } from "./traffic.js";
 
 const DRAW_MS = 200;
-const RATES_MS = 60_000;
+const RATES_MS = 1500;
 const RATES_WAIT_MS = 500;
 
 const account = await signIn(Account.admit);
@@ -66,10 +66,15 @@ function connect() {
 }
 
 function onAnswer(answer, { whole, dueMs }) {
+  if (!ledger) account.takeCurrencyAt(lastMomentOf(answer));
   ledger ??= new Ledger(range, account.pricesAt);
   const changed = ledger.apply(answer, whole) || undrawn?.changed;
   undrawn = { changed, asOf: answer.as_of, ageMs: answer.age_ms, stale: answer.stale, dueMs, at: now() };
   drawSoon();
+}
+
+function lastMomentOf({ as_of, windows }) {
+  return Math.min(Date.parse(as_of), windows.length ? Date.parse(windows.at(-1).end) - 1 : Infinity);
 }
 
 /** The time on screen moves on together with the figures, never before them. */
@@ -102,7 +107,9 @@ function chooseView(view) {
 function followRates() {
   const read = async () => {
     try {
+      const askedAt = now();
       if ((await account.readRates()) && feed) startAfresh();
+      freshness.pricedAt = account.rates ? askedAt : null;
     } finally {
       account.zoneSettled = true;
       replays.draw();

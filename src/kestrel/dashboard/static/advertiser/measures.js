@@ -7,11 +7,9 @@ export const clickRate = ({ impressions, clicks }) => (impressions ? clicks / im
 export function measuresFor(account) {
   const noRates = () => (account.rates === null ? "no rates are set" : "waiting for the rates");
   const estimate = (row) =>
-    row && account.changedCurrencySince(row.since)
-      ? `an estimate, of the traffic priced in ${account.rates.currency} only`
-      : row?.partial
-        ? "an estimate, with the smaller campaigns at standard prices"
-        : "an estimate; invoices are final";
+    row && account.omittedCurrencies(row.since, row.until).length
+      ? `an estimate, of the traffic priced in ${account.currency} only`
+      : "an estimate; invoices are final";
   const counted = { show: count, tick: compact, whole: true };
   return [
     { id: "impressions", title: "Impressions", ...counted, value: (row) => row.impressions, note: () => "billable" },

@@ -1,4 +1,4 @@
-// Divides windows where a price changes inside them, so that each part can be priced at its own rates.
+// Divides windows where their prices differ, in time or among the unlisted campaigns, so that each part can be priced.
 
 import { hasEvents } from "./ledger.js";
 
@@ -10,6 +10,7 @@ export class Parts {
   #account;
   #campaign;
   #kept = new Map();
+  #priced = new Map();
 
   constructor(account, campaign = null) {
     this.#account = account;
@@ -39,6 +40,24 @@ export class Parts {
       }
     }
     this.#kept = kept;
+  }
+
+  /** Gives each window `apart`: the names and counts of the campaigns in its `other` that have their own prices. */
+  async setApart(windows, signal) {
+    const priced = new Map();
+    for (const window of windows) {
+      const names = this.#account.pricedApartIn(window);
+      if (!names.length) continue;
+      const key = `${window.start} ${window.end} ${window.version}`;
+      let own = this.#priced.get(key);
+      if (!own) {
+        const { campaigns } = await this.#read(window.start, window.end, {}, signal);
+        own = new Map(Object.entries(campaigns).filter(([name]) => this.#account.pricesCampaign(name)));
+      }
+      priced.set(key, own);
+      window.apart = names.filter((name) => own.has(name)).map((name) => [name, own.get(name)]);
+    }
+    this.#priced = priced;
   }
 
   async #read(from, to, scope, signal) {

@@ -20,6 +20,7 @@ export class Ranking {
   #search = "";
   #request = null;
   #error = null;
+  #saveError = null;
 
   /** Holds one window for the whole range. Null until an answer has come. */
   ledger = null;
@@ -46,6 +47,7 @@ export class Ranking {
   }
 
   get caption() {
+    if (this.#saveError) return `Not saved: ${plainly(this.#saveError)}`;
     if (this.#error) return `Not up to date: ${plainly(this.#error)}`;
     if (!this.ledger) return "";
     const { ranked } = this.ledger.snapshot;
@@ -60,6 +62,20 @@ export class Ranking {
     if (wasActive !== this.active) this.#restart(0);
   }
 
+  /** Resolves to a ledger of every campaign, or to null once the caption says why there is none. */
+  async readAll() {
+    this.#saveError = null;
+    try {
+      const ledger = new Ledger({ windows: 1 }, this.#account.pricesAt);
+      ledger.apply(await readRanking(this.#account, this.#span, new Parts(this.#account)), true);
+      return ledger;
+    } catch (error) {
+      this.#saveError = error;
+      this.#onChange();
+      return null;
+    }
+  }
+
   #turn(ranks) {
     const offset = this.#offset + ranks;
     if (offset >= 0 && offset < (this.ledger?.snapshot.ranked ?? 0)) this.#restart(offset);
@@ -67,7 +83,7 @@ export class Ranking {
 
   #restart(offset) {
     this.#offset = offset;
-    this.ledger = this.#error = null;
+    this.ledger = this.#error = this.#saveError = null;
     this.#request?.abort();
     if (!this.active) return void (byId("ranks").hidden = true);
     this.#hurry();
@@ -77,7 +93,7 @@ export class Ranking {
   async #read() {
     if (!this.active) return;
     const { signal } = (this.#request = new AbortController());
-    const query = { ...this.#span, offset: this.#offset, search: this.#search };
+    const query = { ...this.#span, top: TOP, offset: this.#offset, search: this.#search };
     const answer = await readRanking(this.#account, query, this.#parts, signal).catch((error) => {
       if (!signal.aborted) throw error;
     });

@@ -76,22 +76,11 @@ export class Traffic {
     byId("search").addEventListener("input", ({ target }) => amendFragment({ search: target.value || null }));
     byId("search").value = fragment().get("search") ?? "";
     byId("search").dispatchEvent(new Event("input"));
-    const save = (what, lines, ledger) => {
+    byId("save-windows").onclick = () => {
       this.#draw(); // The ledger can be a moment ahead of the screen.
-      saveCounts(what, lines(), account, ledger(), freshness.stale || ledger().snapshot.stale);
+      this.#save([this.#campaign, `by-${this.#range.step}`], this.#windowLines(), this.#ledger);
     };
-    byId("save-windows").onclick = () =>
-      save(
-        [this.#campaign, `by-${this.#range.step}`],
-        () => this.#windowLines(),
-        () => this.#ledger,
-      );
-    byId("save-campaigns").onclick = () =>
-      save(
-        ["campaigns"],
-        () => this.#campaignLines(),
-        () => this.#listed,
-      );
+    byId("save-campaigns").onclick = () => this.#saveCampaigns();
   }
 
   /** `ledger` is null until the range's first answer. */
@@ -216,11 +205,21 @@ export class Traffic {
     return this.#ledger.windows.map((window) => [this.#ledger.totals(this.#campaign, window), window]);
   }
 
-  #campaignLines() {
-    const { windows } = this.#listed;
+  /** All that match the search, also those on the server's other pages. */
+  async #saveCampaigns() {
+    this.#draw();
+    const ledger = this.#ranking.active ? await this.#ranking.readAll() : this.#ledger;
+    if (!ledger) return;
+    const { windows } = ledger;
     const highest = (field) => Math.max(...windows.map((window) => window[field]));
     const { end, kind } = windows.at(-1);
     const span = { start: windows[0].start, end, kind, version: highest("version"), epoch: highest("epoch") };
-    return this.#table.matching.map((row) => [row, span]);
+    const lines = this.#table.select(ledger.campaigns).map((row) => [row, span]);
+    this.#save(["campaigns"], lines, ledger);
+  }
+
+  #save(what, lines, ledger) {
+    const stale = this.#freshness.stale || this.#freshness.pricesOverdue || ledger.snapshot.stale;
+    saveCounts(what, lines, this.#account, ledger, stale);
   }
 }

@@ -5,10 +5,13 @@ import { byId, fill } from "./dom.js";
 import { duration, sentence } from "./format.js";
 
 const STALE_AFTER_MS = 3000;
+const PRICES_OVERDUE_MS = 5000;
 const FAILOVER_MS = 1500;
 
 /** By two clocks: the steady one stops while a laptop sleeps, and the wall clock can be set back. */
 export const now = () => ({ steady: performance.now(), wall: Date.now() });
+
+const between = (earlier, later) => Math.max(later.steady - earlier.steady, later.wall - earlier.wall);
 
 export class Freshness {
   #times;
@@ -17,6 +20,9 @@ export class Freshness {
 
   /** `[state, name, advice]` to show in place of "Live" while fresh answers have nothing to tell, or null. */
   vacant = null;
+
+  /** When the prices behind the figures were last known to be current, if there are any. */
+  pricedAt = null;
 
   constructor(times) {
     this.#times = times;
@@ -48,6 +54,10 @@ export class Freshness {
     return Boolean(this.#trouble || (last && (last.stale || this.#age() > STALE_AFTER_MS + last.dueMs)));
   }
 
+  get pricesOverdue() {
+    return Boolean(this.pricedAt) && between(this.pricedAt, now()) > PRICES_OVERDUE_MS;
+  }
+
   /** A quick change of gateway is not worth an alarm. */
   get #trouble() {
     const bridged = this.#error?.passing && this.#last && this.#silence() < FAILOVER_MS;
@@ -55,7 +65,7 @@ export class Freshness {
   }
 
   #silence(at = now()) {
-    return Math.max(at.steady - this.#last.at.steady, at.wall - this.#last.at.wall);
+    return between(this.#last.at, at);
   }
 
   #age(at) {
@@ -86,6 +96,7 @@ export class Freshness {
     if (!last) return ["loading", "Loading", ""];
     if (this.stale) return ["stale", "Not live", `${shown}Waiting for newer figures…`];
     if (this.vacant) return this.vacant;
+    if (this.pricesOverdue) return ["delayed", "Delayed", "Spend is at the last prices that could be read."];
     return this.#age() > STALE_AFTER_MS ? ["delayed", "Delayed", ""] : ["live", "Live", ""];
   }
 
