@@ -1,19 +1,15 @@
-"""Smaller misstatements on the operators' page."""
+"""Pausing a staged replay hides its money."""
 
-from playwright.sync_api import expect
-
-from tests.dashboard.pages import press
-from tests.dashboard.test_orders import edit_list
+from tests.dashboard.pages import minutes_ago
 from tests.known_bugs.clusters import QUICK, order
 from tests.known_bugs.expecting import known_bug, require
+from tests.serving.reading import ok
 
 
-@known_bug("the form is not reset")
-def test_the_form_reopens_on_blocking(start_cluster, visit):
+@known_bug("a preview must catch up, which a paused replay may not")
+def test_a_paused_replay_can_be_previewed(start_cluster):
     cluster = start_cluster(*QUICK)
-    order(cluster, add={"block_publishers": ["bot"]})
-    page = visit(cluster, "/admin", token=cluster.admin_token)
-    edit_list(page, "Unblock", "bot")
-    expect(dialog := page.get_by_role("dialog")).to_be_hidden()
-    press(page, "Block or unblock")
-    require(dialog.get_by_label("Action").input_value() != "remove", "it opens on Unblock")
+    number = order(cluster, "staged", add={"block_publishers": ["bot"]}, replay_from=minutes_ago(60), activate=False)
+    ok(cluster.post(f"/v1/epochs/{number}/pause"))
+    reply = cluster.get(f"/v1/epochs/{number}/preview")
+    require(reply.status == 200, reply.body)

@@ -211,6 +211,8 @@ class Api:
     def note_failure(self, method: str, target: str, caller: Caller, error: KestrelError) -> None:
         endpoint = self._fixed.get((method, target.partition("?")[0]))
         if endpoint is not None and endpoint.direct is not None:
+            if isinstance(error, Forbidden) and error.token:
+                caller = caller._replace(token=error.token)
             endpoint.direct.failed(caller, error)
 
     def check(self, token: Token) -> None:
@@ -270,10 +272,12 @@ class Api:
     def _authorize(self, token: Token, endpoint: Endpoint, params: Mapping[str, str], query: Mapping[str, str]) -> None:
         if not self._allows(token.kind, endpoint):
             needed = " or ".join(kind for kind in Kind if self._allows(kind, endpoint))
-            raise Forbidden(
+            error = Forbidden(
                 f"{endpoint.method} {endpoint.path} needs a token of the kind {needed}, "
                 f"and this one's kind is {token.kind}"
             )
+            error.token = token.id
+            raise error
         for source in (params, query):
             if token.kind == Kind.ADVERTISER and source.get("advertiser", token.advertiser) != token.advertiser:
                 raise Forbidden(f"this token can only read the advertiser {token.advertiser}")

@@ -37,6 +37,8 @@ class BadRequest(KestrelError):
 class Forbidden(KestrelError):
     status = 403
     title = "Forbidden"
+    token = ""
+    """The id of the valid token that was refused, if that is known."""
 
 
 class MethodNotAllowed(KestrelError):

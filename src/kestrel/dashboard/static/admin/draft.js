@@ -5,6 +5,7 @@ import { plural } from "../shared/format.js";
 
 const DEFAULT_REACH_MS = 86400e3;
 const NAMED = 5;
+const OVERTAKING = " If this is activated first, that replay can correct only older minutes.";
 /** A comment, or a spreadsheet's quotes or columns. As part of a value, they would make it block nothing. */
 const NOT_BARE = /^["“#]|\s#|\t/;
 
@@ -48,14 +49,14 @@ export function draftEpoch(order, { edits, inForce, replaying, clock }) {
   byId("draft-edit").hidden = byId("draft-edit").disabled = !edits;
   rules.value = JSON.stringify(inForce.rules, null, 2);
   values.value = note.value = notice.value = "";
+  form.elements.action.value = "add";
   from.value = edits || replaying ? "" : asInput(clock() - DEFAULT_REACH_MS);
   from.disabled = Boolean(replaying);
   const reach = edits ? "Each minute since then keeps its own rules, but for this change" : "In UTC";
   fill(
     byId("draft-reach"),
     replaying
-      ? `Not while the replay of epoch ${replaying.epoch} is unfinished. If this is activated first, that replay ` +
-          "can correct only older minutes."
+      ? `Not while the replay of epoch ${replaying.epoch} is unfinished.${replaying.activated ? "" : OVERTAKING}`
       : `${edits ? "In UTC. " : ""}${reach}. Leave it empty to change only open and new windows.`,
   );
   const name = () => {

@@ -5,14 +5,14 @@ import { byId, fill } from "../shared/dom.js";
 import { sentence } from "../shared/format.js";
 
 /**
- * Returns `order(path, {body, question, report, warning})`, which resolves to whether the order was carried out.
- * `warning(answer)` may give text to show all the same.
+ * Returns `order(path, {body, question, report, warning, explain})`, which resolves to whether the order was carried
+ * out. `warning(answer)` may give text to show all the same, and `explain(error)` other words for a refusal.
  */
 export function ordersThrough(api, onSent) {
   const underWay = new Set();
   byId("dismiss").onclick = () => showFailure("");
   ignoreRepeatedPresses();
-  return async (path, { body, question, report = showFailure, warning } = {}) => {
+  return async (path, { body, question, report = showFailure, warning, explain } = {}) => {
     if (question && !(await confirmed(question))) return false;
     const key = JSON.stringify([path, body]);
     if (underWay.has(key)) return false;
@@ -24,7 +24,7 @@ export function ordersThrough(api, onSent) {
       return true;
     } catch (error) {
       const unknown = "No answer came, so the order may or may not have taken effect. Look before you repeat it.";
-      report(error instanceof NoAnswer ? unknown : sentence(error.message));
+      report(error instanceof NoAnswer ? unknown : sentence(explain?.(error) || error.message));
       return false;
     } finally {
       underWay.delete(key);
@@ -35,9 +35,13 @@ export function ordersThrough(api, onSent) {
 
 /** The second half of a double click, or a held key, would press whatever button has taken the first one's place. */
 function ignoreRepeatedPresses() {
+  let beganInDialog = false;
   const ignore = (event) => {
     const repeated = event.type === "click" ? event.detail > 1 : event.repeat && event.key === "Enter";
-    if (!repeated || !event.target.closest("button") || event.target.closest(".pager, th")) return;
+    if (!repeated) beganInDialog = Boolean(event.target.closest("dialog"));
+    const fellThrough = beganInDialog && !event.target.closest("dialog");
+    const mayRepeat = !event.target.closest("button") || event.target.closest(".pager, th");
+    if (!repeated || (mayRepeat && !fellThrough)) return;
     event.preventDefault();
     event.stopPropagation();
   };

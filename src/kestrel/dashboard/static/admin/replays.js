@@ -10,6 +10,8 @@ import { showPreview, stakesOf } from "./preview.js";
 import { briefDifference, pastDifference, showRules } from "./rules.js";
 
 const ONE_AT_A_TIME = "Only one replay at a time may be unfinished";
+const OVERTAKEN =
+  "a newer epoch came into force meanwhile, so nothing was activated; press Activate again to correct only older minutes";
 /** After Pause or Resume, the button that takes its place waits this long, so that a second press can't undo it. */
 const SETTLE_MS = 800;
 const unfinished = ({ state }) => state !== "active" && state !== "cancelled";
@@ -55,6 +57,7 @@ export class Replays {
   }
 
   show({ epochs }) {
+    if (epochs.length > this.#epochs.length) this.#table.rewind();
     this.#epochs = epochs;
     fill(byId("in-force"), `Epoch ${this.#inForce().epoch} is in force`);
     byId("new-replay").disabled = byId("edit-list").disabled = false;
@@ -168,7 +171,9 @@ export class Replays {
       verb: "Activate",
       stakes: (signal) => stakesOf(this.#api, this.#times, row, overtaken, signal),
     };
-    this.#order(`/v1/epochs/${epoch}/activate`, { question, body: overtaken ? { history_only: true } : undefined });
+    const body = overtaken ? { history_only: true } : undefined;
+    const explain = ({ message }) => message.includes("history_only") && OVERTAKEN;
+    this.#order(`/v1/epochs/${epoch}/activate`, { question, body, explain });
   }
 
   #undo(epoch) {
