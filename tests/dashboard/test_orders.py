@@ -39,7 +39,7 @@ def test_live_traffic_is_blocked_beside_an_unfinished_replay(cluster, visit, opt
     page = visit(cluster, "/admin", options=options, token=cluster.admin_token)
     dialog = page.get_by_role("dialog")
     press(row(page, 2), "Preview")
-    expect(dialog).to_contain_text("No exact count would change.")
+    expect(dialog.get_by_role("table", name="Advertisers affected")).to_contain_text("a10-5")
     expect(dialog.get_by_role("status")).to_contain_text("Open windows are counted again.")
     press(dialog, "Close")
 
