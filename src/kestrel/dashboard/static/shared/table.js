@@ -52,10 +52,22 @@ export class Table {
   /** Null means that the rows are not known, which is not the same as none. */
   show(rows) {
     this.#rows = rows;
-    const { words } = this.#options;
-    const matching = (rows ?? []).filter((row) => !this.#query || words(row).toLowerCase().includes(this.#query));
-    this.matching = this.#sort ? this.#sorted(matching) : matching;
+    this.matching = this.select(rows ?? []);
     this.#render();
+  }
+
+  /** Those that match the search, in the order chosen. */
+  select(rows) {
+    const { words } = this.#options;
+    const matching = rows.filter((row) => !this.#query || words(row).toLowerCase().includes(this.#query));
+    return this.#sort ? this.#sorted(matching) : matching;
+  }
+
+  /** Goes back to the first page, and to the order in which the rows are given. */
+  rewind() {
+    this.#sort = null;
+    this.#page = 0;
+    this.show(this.#rows);
   }
 
   #sorted(rows) {
