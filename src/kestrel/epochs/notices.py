@@ -26,6 +26,7 @@ class AskChanged(Struct):
     partition: int
     advertiser: str
     campaign: str | None
+    names: bool = False
 
 
 class Changed(Struct):
@@ -46,7 +47,8 @@ async def _get(node: Host, request: Request) -> Response:
         return json_response({"notes": {epoch.number: epoch.note for epoch in activated}})
     campaign = check_name(request.query["campaign"], "campaign") if "campaign" in request.query else None
     partition = partition_of(request.advertiser, node.view.settings.partitions)
-    changed = await node.leaders.call(partition, AskChanged(partition, request.advertiser, campaign), Changed)
+    asked = AskChanged(partition, request.advertiser, campaign, request.flag("campaigns", False))
+    changed = await node.leaders.call(partition, asked, Changed)
     known = [
         orders.known(node.view, number) async for some in in_slices(changed.noticed, orders.AT_ONCE) for number in some
     ]
@@ -57,7 +59,7 @@ async def _get(node: Host, request: Request) -> Response:
 async def _changed(node: Host, request: AskChanged) -> Changed:
     timeline, name = (await confirmed(node, request.partition)).timeline, request.advertiser
     replays = {
-        number: describe(each, name, request.campaign)
+        number: describe(each, name, request.campaign) | (_changed_campaigns(each, name) if request.names else {})
         for number, each in timeline.restated.items()
         if name in each.counts
     }
@@ -76,6 +78,12 @@ def describe(restatement: Restatement, advertiser: str, campaign: str | None) ->
     return described | {
         "campaign": {"changed": None if listed is None or advertiser in restatement.abridged else False}
     }
+
+
+def _changed_campaigns(restatement: Restatement, advertiser: str) -> dict[str, object]:
+    listed = restatement.campaigns.get(advertiser)
+    complete = listed is not None and advertiser not in restatement.abridged
+    return {"campaigns": {"changed": sorted(listed or ()), "complete": complete}}
 
 
 def _before_and_after(counts: tuple[int, ...]) -> dict[str, object]:

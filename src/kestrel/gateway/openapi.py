@@ -159,7 +159,7 @@ OPERATIONS = {
     "POST /v1/epochs/{epoch}/cancel": Operation("Cancel an epoch before its activation", ref("Epoch")),
     "POST /v1/epochs/{epoch}/accept": Operation("Bill the events that its rules could not judge", ref("Epoch")),
     "GET /v1/epoch-notes": Operation(
-        "Read why counts changed", ref("Notes"), optional={"advertiser": TEXT, "campaign": NAME}
+        "Read why counts changed", ref("Notes"), optional={"advertiser": TEXT, "campaign": NAME, "campaigns": FLAG}
     ),
     "GET /v1/advertisers/{advertiser}/rates": Operation("Read rates", ref("Rates")),
     "PUT /v1/advertisers/{advertiser}/rates": Operation("Set rates", ref("RatesSet"), body=ref("NewRates")),

@@ -200,7 +200,17 @@ SCHEMAS: dict[str, Schema] = {
     ),
     "Notes": record(
         {"notes": mapping(TEXT)},
-        {"replays": mapping(record(_RANGE | _RESTATED, {"campaign": record({"changed": nullable(FLAG)}, _RESTATED)}))},
+        {
+            "replays": mapping(
+                record(
+                    _RANGE | _RESTATED,
+                    {
+                        "campaign": record({"changed": nullable(FLAG)}, _RESTATED),
+                        "campaigns": record(changed=array(TEXT), complete=FLAG),
+                    },
+                )
+            )
+        },
     ),
     "RatesSet": record(
         optional={"from": TIME, "until": said(TIME, "Where a later change ends them.")},

@@ -6,7 +6,7 @@ export function showDetail(window, totals, { measures, reasons, times, step }) {
   if (!window) return ["detail-title", "detail-figures", "detail-history"].forEach((id) => fill(byId(id)));
   const { start, end, kind, version, epoch, epochs = [epoch] } = window;
   const title = step === "day" ? times.weekday(start) : `${times.dayAndMinute(start)}–${times.minute(end)}`;
-  const notice = reasons.noticeOf(window);
+  const notice = reasons.noticeOf(window, totals.campaign);
   fill(byId("detail-title"), element("h3", {}, title), badge(kind, kind));
   fill(
     byId("detail-figures"),

@@ -13,7 +13,8 @@ const COLUMNS = [
 
 const digitsOf = (amount) => amount.split(".")[1]?.length ?? 0;
 const causesOf = ({ causes = [] }) => causes.map((cause) => CAUSES[cause]).join(", ");
-const noticesOf = ({ notices }, line) => (line.causes?.includes("epoch") && notices?.get(line.invoice)) || [];
+const noticesOf = ({ notices }, line) => notices?.get(line) ?? [];
+const unread = ({ notices }, line) => !notices && line.causes?.includes("epoch") && "The notices could not be read.";
 
 /** The lines of an invoice from before rates had dates carry no prices. Traffic before the first rates is free. */
 const priceOf = ({ rates }, line, name) =>
@@ -70,7 +71,11 @@ export function showInvoice(invoice, times, whole) {
   ];
   const corrected = (_, line) => [element("div", {}, line.invoice), element("small", {}, period(times, line))];
   const quoted = (notice) => element("div", { class: "muted" }, "“", foreign(notice), "”");
-  const explained = (causes, line) => [causes, noticesOf(invoice, line).map(quoted)];
+  const explained = (causes, line) => [
+    causes,
+    noticesOf(invoice, line).map(quoted),
+    unread(invoice, line) && element("div", { class: "muted" }, unread(invoice, line)),
+  ];
   const paging = whole ? { pageSize: Number.MAX_SAFE_INTEGER } : {};
   new Table(byId("invoice-lines"), {
     ...paging,
@@ -105,7 +110,7 @@ export function saveInvoice(invoice, times) {
   const reasons = (line) => ({
     corrects_invoice: line.invoice,
     because_of: causesOf(line),
-    notice: noticesOf(invoice, line).join(" "),
+    notice: unread(invoice, line) || noticesOf(invoice, line).join(" "),
   });
   saveCsv(
     [advertiser, daysOf(times, Date.parse(invoice.from), Date.parse(invoice.to)), id],

@@ -7,7 +7,7 @@ export const COUNTS = ["impressions", "clicks", "invalid_impressions", "invalid_
 const zero = () => ({ impressions: 0, clicks: 0, invalid_impressions: 0, invalid_clicks: 0, spend: 0 });
 
 /** Stands for the campaigns outside the top. No campaign has an empty name, so it gets the standard prices. */
-const OTHER = "";
+export const OTHER = "";
 
 const entriesOf = ({ campaigns, other }) => [
   ...Object.entries(campaigns),

@@ -1,5 +1,13 @@
 // Finds the operators' notices that explain an invoice's adjustments.
 
+const UNSURE = "(Perhaps about other campaigns.)";
+
+/** Gives `changed(campaign)` for one of the `replays` of the epoch notes. That is null where it was not kept. */
+export function changedBy(replay) {
+  const names = new Set(replay?.campaigns.changed);
+  return (campaign) => names.has(campaign) || (replay?.campaigns.complete ? false : null);
+}
+
 /** The parts of an invoice's `basis` that lie in a period. Times in answers sort as text. */
 const basisOf = (invoice, { from, to }) => invoice.basis.filter((part) => from <= part.from && part.to <= to);
 
@@ -11,14 +19,15 @@ function cameBetween(epoch, replay, before, after) {
 }
 
 /**
- * Resolves to a map from each invoice that new rules correct to the notices of those rules. `earlier` holds the ids of
+ * Resolves to a map from each adjustment for new rules to the notices of those rules. `earlier` holds the ids of
  * the invoices that were issued before this one, newest first, and `read(id)` gives one.
  */
 export async function noticesFor({ api, advertiser }, invoice, earlier, read) {
   const byRules = invoice.adjustments.filter(({ causes }) => causes?.includes("epoch"));
   const periods = new Map(byRules.map((line) => [line.invoice, line]));
   const found = new Map();
-  const { notes, replays } = periods.size ? await api.get("/v1/epoch-notes", { advertiser }) : { notes: {} };
+  if (!periods.size) return found;
+  const { notes, replays } = await api.get("/v1/epoch-notes", { advertiser, campaigns: true });
   const epochs = Object.keys(notes).map(Number);
   for (const id of earlier) {
     if (!epochs.length || found.size === periods.size) break;
@@ -27,8 +36,14 @@ export async function noticesFor({ api, advertiser }, invoice, earlier, read) {
       const [before, after] = [basisOf(last, period), basisOf(invoice, period)];
       if (found.has(corrected) || !before.length) continue;
       const between = epochs.filter((epoch) => cameBetween(epoch, replays[epoch], before, after));
-      found.set(corrected, [...new Set(between.map((epoch) => notes[epoch]))]);
+      found.set(corrected, between);
     }
   }
-  return found;
+  const changed = new Map(epochs.map((epoch) => [epoch, changedBy(replays[epoch])]));
+  const quotes = ({ invoice, campaign }) =>
+    (found.get(invoice) ?? []).flatMap((epoch) => {
+      const did = changed.get(epoch)(campaign);
+      return did === false ? [] : did ? notes[epoch] : `${notes[epoch]} ${UNSURE}`;
+    });
+  return new Map(byRules.map((line) => [line, [...new Set(quotes(line))]]));
 }

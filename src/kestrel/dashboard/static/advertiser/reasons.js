@@ -1,5 +1,7 @@
 // Why a window last changed, in words.
 
+import { OTHER } from "./ledger.js";
+import { changedBy } from "./notices.js";
 import { LABELS_ONLY } from "./parts.js";
 
 const RETRY_MS = 5000;
@@ -8,6 +10,7 @@ export class Reasons {
   #account;
   #onLearned;
   #notes = {};
+  #changed = {};
   #notesAskedAt = -Infinity;
   #inner = null;
   #asking = false;
@@ -30,15 +33,21 @@ export class Reasons {
     return `Recounted under the rules of epoch ${minute.epoch}.`;
   }
 
-  /** The operators' notice, if the window was recounted by an epoch that changed this advertiser's counts. */
-  noticeOf({ kind, cause, epoch }) {
+  /** The operators' notice, if the window was recounted by an epoch that changed a campaign that is shown in it. */
+  noticeOf({ kind, cause, epoch, campaigns }, chosen) {
     if (kind !== "exact" || cause === "close") return undefined;
     if (epoch > 1 && !(epoch in this.#notes) && performance.now() > this.#notesAskedAt + RETRY_MS) {
       this.#notesAskedAt = performance.now();
       const { advertiser } = this.#account;
-      this.#learn("/v1/epoch-notes", { advertiser }, ({ notes }) => Object.assign(this.#notes, notes));
+      this.#learn("/v1/epoch-notes", { advertiser, campaigns: true }, ({ notes, replays }) => {
+        Object.assign(this.#notes, notes);
+        for (const number of Object.keys(notes)) this.#changed[number] = changedBy(replays[number]);
+      });
     }
-    return this.#notes[epoch];
+    if (!(epoch in this.#notes)) return undefined;
+    const mayHide = (name) => name === OTHER && (chosen == null || !campaigns.has(chosen));
+    const concerns = (name) => mayHide(name) || ((chosen ?? name) === name && this.#changed[epoch](name) !== false);
+    return [...campaigns.keys()].some(concerns) ? this.#notes[epoch] : undefined;
   }
 
   /** A roll-up has no cause of its own, but has the version of its minute that changed last. */
