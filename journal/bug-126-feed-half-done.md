@@ -8,4 +8,4 @@
   behind it (`changes/plan.py`).
 - **Fix:** the command fails, and leaves neither a file nor a new state. The first attempt left both, which was
   [bug 181](bug-181-failed-export-moved-its-state.md); its test and cost are there.
-- **Test:** the one for this bug in `tests/known_bugs` has the open part.
+- **Test:** `tests/known_bugs/test_126_pass_lacks_a_change.py` has the open part.
