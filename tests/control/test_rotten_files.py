@@ -3,9 +3,11 @@
 import os
 import random
 import time
+from types import SimpleNamespace
 
 import pytest
 
+from kestrel.storage.copies import Copies
 from tests.cluster import event, wait_until
 from tests.control.test_safe_to_go_on import EVENTS, problems, readable, replace_disk, save_old_events, settles
 from tests.known_bugs.clusters import counted
@@ -65,3 +67,12 @@ def test_the_wait_ends_only_once_rotten_logs_are_replaced(start_cluster):
     settles(cluster)
     replace_disk(cluster, 0)
     wait_until(lambda: counted(cluster, start) == len(noise), "all saved events")
+
+
+@pytest.mark.parametrize("suffix", ["", ".damaged"])
+def test_a_copy_that_grows_is_arriving_although_a_pause_had_it_set_aside(tmp_path, suffix):
+    (tmp_path / f"f{suffix}").write_bytes(b"half")
+    copies = SimpleNamespace(store=SimpleNamespace(path=tmp_path.joinpath))
+    assert Copies.is_arriving(copies, SimpleNamespace(name="f", size=8))
+    os.utime(tmp_path / f"f{suffix}", (0, 0))
+    assert not Copies.is_arriving(copies, SimpleNamespace(name="f", size=8))

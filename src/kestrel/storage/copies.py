@@ -104,9 +104,10 @@ class Copies:
 
     def is_arriving(self, ref: FileRef) -> bool:
         """Blocks. Whether someone seems to be copying the file here, as an operator does with a lost one."""
-        with contextlib.suppress(UnreadableFile):
-            if found := look_up(self.store.path(ref.name), ref.name):
-                return found.st_size < ref.size and abs(time.time() - found.st_mtime) < _ARRIVING_S
+        for name in ref.name, ref.name + DAMAGED:  # A copy that paused goes on under the second.
+            with contextlib.suppress(UnreadableFile):
+                if found := look_up(self.store.path(name), ref.name):
+                    return found.st_size < ref.size and abs(time.time() - found.st_mtime) < _ARRIVING_S
         return False
 
     async def write(self, ref: FileRef, chunk_at: Callable[[int], Awaitable[memoryview]]) -> None:
