@@ -1,9 +1,10 @@
 """A sender's fresh requests all back off when they held only a dead partition's events."""
 
 import asyncio
+import contextlib
 import time
 
-from kestrel.client import AsyncClient
+from kestrel.client import AsyncClient, Undelivered
 from tests.client.fake_gateway import FakeGateway, event
 from tests.known_bugs.expecting import known_bug, require
 
@@ -23,5 +24,6 @@ async def test_a_healthy_advertisers_event_is_sent_at_once():
             longest_s = max(
                 [longest_s, *(time.monotonic() - put_at[each] for each in put_at.keys() - {*gateway.written})]
             )
-        await sender.close(timeout=0)
+        with contextlib.suppress(Undelivered):
+            await sender.close(timeout=0)
     require(longest_s < 0.3, f"it waited {longest_s:.1f} s")

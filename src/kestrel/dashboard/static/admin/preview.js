@@ -106,7 +106,7 @@ function showChanges({ total, advertisers, advertisers_affected: affected }, liv
     label: "Advertisers affected",
     key: (row) => `${row.currency} ${row.advertiser}`,
     pageSize: 10,
-    empty: "No exact count would change.",
+    empty: "No count would change.",
     columns: [
       { title: "Advertiser", kind: "name", value: (row) => row.advertiser, show: foreign },
       numeric("Impressions", "impressions", signed),
