@@ -15,6 +15,7 @@ async def test_a_healthy_advertisers_event_is_sent_at_once():
         return "refused" if each["advertiser"] == "down" else "saved"
 
     async with FakeGateway(verdict) as gateway, AsyncClient(gateway.url, "t") as client:
+        gateway.retry_after = "1"
         sender, put_at, longest_s = client.sender(), {}, 0.0
         for number in range(400):
             is_healthy = number % 130 == 129
