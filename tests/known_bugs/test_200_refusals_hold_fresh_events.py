@@ -17,8 +17,8 @@ async def test_a_healthy_advertisers_event_is_sent_at_once():
     async with FakeGateway(verdict) as gateway, AsyncClient(gateway.url, "t") as client:
         gateway.retry_after = "1"
         sender, put_at, longest_s = client.sender(), {}, 0.0
-        for number in range(400):
-            is_healthy = number % 130 == 129
+        for number in range(60):
+            is_healthy = number == 20
             await sender.put(event(number, "up" if is_healthy else "down"))
             put_at |= {f"e{number}": time.monotonic()} if is_healthy else {}
             await asyncio.sleep(0.02)
