@@ -18,3 +18,7 @@ at once, and the window is recounted only when that replay has ended.
 
 **Tests.** `tests/simulator/test_activation.py`. The history check forbade any change of a closed window's epoch without a
 replay. It now forbids that for windows which it saw closed before the activation was asked for.
+
+Two models that read that change found it looser than needed. Seeing a later window closed now counts too. The check still
+doesn't require the recount to happen. The fix also caused [bug 189](bug-189-undo-misses-closing-window.md), and left
+[bug 193](bug-193-closing-with-replay-from.md).

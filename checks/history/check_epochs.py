@@ -1,6 +1,7 @@
 """Checks of what the operator was told about epochs, and of the epochs that answers name."""
 
 import math
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -129,6 +130,7 @@ class Epochs:
     def _check_open_windows(self, answers: list[Answer]) -> None:
         """An active epoch governs every open window. Only a replay changes one that closed before the activation."""
         closed: dict[int, tuple[int, float]] = {}
+        closings: list[tuple[int, float]] = []  # Windows close in order, so each one also dates those before it.
         for answer in sorted((each for each in answers if each.step == "minute"), key=lambda each: each.done):
             due = max((each.number for each in self._epochs.values() if each.seen_active < answer.sent), default=0)
             for window in answer.windows:
@@ -136,7 +138,9 @@ class Epochs:
                     if answer.after is None and window.epoch < due and not answer.streamed:
                         self._findings.fail("switch", f"epoch {due} is active, but {describe(answer, window)}")
                     continue
-                first, seen = closed.setdefault(window.start, (window.epoch, answer.done))
+                if (at := bisect_left(closings, (window.start,))) == len(closings):
+                    closings.append((window.start, answer.done))
+                first, seen = closed.setdefault(window.start, (window.epoch, closings[at][1]))
                 newer = self._epochs.get(max(first, window.epoch))
                 if (
                     first != window.epoch
