@@ -2,7 +2,6 @@
 
 import bisect
 import itertools
-import math
 from collections import defaultdict
 from decimal import ROUND_HALF_EVEN, Decimal
 
@@ -28,15 +27,11 @@ def check_changes(
     final: list[Window],
     findings: Findings,
 ) -> None:
-    """A table that keeps each window's highest version has all that readers saw before its last two passes.
-
-    One is not enough: a replay that switches a window in the middle of a pass leaves that window to the next.
-    """
+    """A table that keeps each window's highest version has all that readers saw before the last page was asked for."""
     shown = [(answer.done, w) for answer in filter(is_plain, answers) for w in answer.windows if w.exact and w.counts]
     shown.sort(key=lambda sighting: sighting[0], reverse=True)
     seen: dict[int, Window] = {}
     tables: defaultdict[str, dict[int, Window]] = defaultdict(dict)
-    began, began_before = math.inf, 0.0
     for page in record.pages:
         table, what = tables[page.step], f"advertiser {advertiser}, by {page.step}, at {clock(page.sent)}"
         for window in (window for owner, window in page.windows if owner == advertiser):
@@ -52,10 +47,8 @@ def check_changes(
                 findings.fail("changes", f"{what}: one version has two counts: {held}, then {window}")
             elif held.version < window.version:
                 table[window.start] = window
-        began = min(began, page.sent) if page.step == "minute" else began
         if page.complete and page.step == "minute":
-            due, began_before, began = began_before, began, math.inf
-            while shown and shown[-1][0] < due:
+            while shown and shown[-1][0] < page.sent:
                 window = shown.pop()[1]
                 seen[window.start] = max(seen.get(window.start, window), window, key=lambda each: each.version)
             for start, window in seen.items():

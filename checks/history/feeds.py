@@ -56,10 +56,9 @@ class Warehouse:
             await asyncio.sleep(self._draw.choice([0.3, 1, 1, 8]))
 
     async def catch_up(self) -> None:
-        """The first pass may have begun before the last event. The caller sets the deadline."""
-        for _ in range(2):
-            while not ((page := await self._fetch()) and page.complete):
-                await asyncio.sleep(0.3)
+        """The caller sets the deadline."""
+        while not ((page := await self._fetch()) and page.complete):
+            await asyncio.sleep(0.3)
         page.last = True
 
     async def _fetch(self) -> Page | None:

@@ -15,7 +15,7 @@ from kestrel.counting.rules import Definition
 from kestrel.counting.text import Text
 from kestrel.counting.versions import version
 from kestrel.errors import Invalid
-from kestrel.serving.windows import Query, outline
+from kestrel.serving.windows import Query
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.timeline.records import Emptied, Expire
 from kestrel.times import format_minute, parse_minute
@@ -45,12 +45,11 @@ class Follower:
         self.place = place = plan.resume(timeline, scope, self.place)
         if (part := place.slice) is None:
             return []
-        files = plan.files_of(timeline, part)
-        reading = lines.Reading(outline(timeline, part.start, part.end), files, part, scope.step, place.done.position)
+        reading = plan.reading_of(timeline, scope, place, part)
         text, rest = lines.write_page(self.world.store, reading)
         place = replace(place, slice=rest) if rest else plan.next_slice(timeline, scope, place, part.end)
         (self.place,) = parse_cursor(Cursor(FORMAT, "", scope, [place], []).text()).places
-        self.files_read += len(files)
+        self.files_read += len(reading.files)
         windows = [json.loads(line) for line in text.splitlines()]
         for window in windows:
             key = window["advertiser"], window["start"]
@@ -190,6 +189,7 @@ def test_expiry_is_no_change_and_a_cursor_lasts_as_long_as_retention(tmp_path):
         world.settle()
         world.publish(Expire(world.timeline.expirable()))
         assert not awake.catch_up() and not hourly.catch_up()  # The floor cuts the hour of the newer event.
+        assert not awake.place.expired
     with pytest.raises(CursorLost, match="older than retention"):
         asleep.page()
 

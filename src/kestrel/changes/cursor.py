@@ -55,6 +55,8 @@ class Place(Struct, frozen=True, array_like=True):
     """No window that was sent is newer. A pass reads the current counts, so this can lie beyond `target`."""
     seen_minute: Minute = 0
     """The log time then."""
+    expired: tuple[tuple[Minute, Minute], ...] = ()
+    """Ranges in which changes may have expired before they were sent. An answer takes them out, and names them."""
 
 
 class Scope(Struct, frozen=True, array_like=True):
@@ -77,7 +79,9 @@ class Cursor(Struct, array_like=True):
     places: list[Place]
     """By partition."""
     due: list[Annotated[int, Meta(ge=0)]]
-    """The partitions that owe a pass before `more` is false. Without this, a busy one could keep it true for ever."""
+    """The partitions that owe a pass in this round. Without rounds, a busy one could keep the others waiting."""
+    rounds: int = 0
+    """How many have begun since `more` was false."""
 
     def text(self) -> str:
         return base64.urlsafe_b64encode(zlib.compress(msgspec.msgpack.encode(self))).decode().rstrip("=")

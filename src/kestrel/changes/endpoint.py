@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from kestrel.changes.cursor import FORMAT, STEPS, Cursor, CursorLost, Place, Scope, parse_cursor
 from kestrel.changes.leader import Changes, ReadChanges, read_changes
@@ -15,10 +16,14 @@ from kestrel.limits import MIB
 from kestrel.serving import source
 from kestrel.serving.host import Host
 from kestrel.settings import END_OF_TIME
+from kestrel.timeline.absences import Range, joined
+from kestrel.times import format_minute
 
 ANSWER_BYTES = 32 * MIB
 ANSWER_S = 5.0
 """Past either, an answer ends with `more`. A broken connection then costs little."""
+SHORT_ROUNDS = 3
+"""Each round sends what changed during the one before. After these, an answer goes on until it has caught up."""
 
 
 def install(node: Host) -> None:
@@ -53,32 +58,44 @@ class _Answer:
     def __init__(self, node: Host, cursor: Cursor) -> None:
         self._node, self._cursor = node, cursor
         self._unavailable: dict[int, str] = {}
-        # A pass that an outage interrupted ends at an old target, so its partition owes a second one.
-        interrupted = [number for number, place in enumerate(cursor.places) if place.slice]
-        cursor.due = cursor.due or [*range(len(cursor.places)), *interrupted]
+        self._expired: list[Range] = []
+        self._behind = set(range(len(cursor.places)))
+        """The partitions that have not begun a pass since the request came. While there are any, there is more."""
+        self._go_round()
 
     async def survey(self) -> None:
         """Raises if the cursor is lost. Asking all at once makes one wait of all the partitions without a leader."""
-        asks = [self._ask(number, plan_only=True) for number in set(self._cursor.due)]
+        asks = [self._ask(number, plan_only=True) for number in sorted(self._behind)]
         for outcome in await asyncio.gather(*asks, return_exceptions=True):
             if isinstance(outcome, BaseException):
                 raise outcome
 
     async def lines(self) -> AsyncIterator[bytes]:
         room, deadline = ANSWER_BYTES, time.monotonic() + ANSWER_S
-        while (due := self._readable()) and room > 0 and time.monotonic() < deadline:
+        while (due := self._go_round()) and (
+            self._cursor.rounds > SHORT_ROUNDS or (room > 0 and time.monotonic() < deadline)
+        ):
             if lines := await self._ask(due[0]):
                 room -= len(lines)
                 yield lines
-        if not (more := bool(self._readable())):
-            self._cursor.due = []
-        last: dict[str, object] = {"cursor": self._cursor.text(), "more": more}
+        if not due:
+            self._cursor.due, self._cursor.rounds = [], 0
+        last: dict[str, object] = {"cursor": self._cursor.text(), "more": bool(due)}
+        if self._expired:
+            last["expired"] = [{"from": format_minute(a), "to": format_minute(b)} for a, b in joined(self._expired)]
         if self._unavailable:
             last["unavailable"] = [{"partition": at, "reason": why} for at, why in sorted(self._unavailable.items())]
         yield msgspec.json.encode(last) + b"\n"
 
-    def _readable(self) -> list[int]:
-        return [number for number in self._cursor.due if number not in self._unavailable]
+    def _go_round(self) -> list[int]:
+        """The partitions that are due and can be read, in another round if this one has none left."""
+        cursor = self._cursor
+        if not self._readable(cursor.due) and (behind := self._readable(sorted(self._behind))):
+            cursor.due, cursor.rounds = behind, cursor.rounds + 1
+        return self._readable(cursor.due)
+
+    def _readable(self, numbers: list[int]) -> list[int]:
+        return [number for number in numbers if number not in self._unavailable]
 
     async def _ask(self, number: int, plan_only: bool = False) -> bytes:
         cursor = self._cursor
@@ -90,7 +107,12 @@ class _Answer:
         except KestrelError as error:
             self._unavailable[number] = str(error)
             return b""
-        cursor.places[number] = changes.place
+        if number not in cursor.due:
+            return b""
+        if request.place.slice is None:
+            self._behind.discard(number)
+        self._expired += changes.place.expired
+        cursor.places[number] = replace(changes.place, expired=())
         if changes.place.slice is None:
             cursor.due.remove(number)
         return changes.lines

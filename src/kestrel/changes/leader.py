@@ -5,11 +5,10 @@ from msgspec.structs import replace
 
 from kestrel.changes import plan
 from kestrel.changes.cursor import Place, Scope
-from kestrel.changes.lines import Reading, write_page
+from kestrel.changes.lines import write_page
 from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
-from kestrel.serving.windows import outline
 
 
 class ReadChanges(Struct, frozen=True):
@@ -37,9 +36,8 @@ async def read_changes(node: Host, request: ReadChanges) -> Changes:
         if (part := place.slice) is None:
             return Changes(b"", place)
         timeline.check_counted(part.start, part.end)
-        files = plan.files_of(timeline, part)
-        reading = Reading(outline(timeline, part.start, part.end), files, part, scope.step, place.done.position)
-        lines, rest = await read_files(node, partition, "scan", files, write_page, reading)
+        reading = plan.reading_of(timeline, scope, place, part)
+        lines, rest = await read_files(node, partition, "scan", reading.files, write_page, reading)
         following = replace(place, slice=rest) if rest else plan.next_slice(partition.timeline, scope, place, part.end)
         return Changes(lines, following)
 

@@ -19,6 +19,7 @@ from kestrel.changes.cursor import Slice
 from kestrel.serving.render import Tally
 from kestrel.serving.windows import label_minute, label_rollup
 from kestrel.storage.store import FileStore
+from kestrel.timeline.absences import Range, inside
 from kestrel.timeline.files import FileRef, visible
 from kestrel.timeline.timeline import Timeline
 
@@ -39,6 +40,9 @@ class Reading(NamedTuple):
     step: int
     since: int
     """Amendments through this position have been sent."""
+    erased: list[Range]
+    advertisers: dict[str, int]
+    """Each is sent its erased windows, since nothing says any more which of those had counts."""
 
 
 def write_page(store: FileStore, reading: Reading) -> tuple[bytes, Slice | None]:
@@ -84,7 +88,18 @@ class _Source:
         for block, minutes in self._shown:
             sources.append(_pieces("marks", self._marks(block, *minutes)))
             sources.append(_pieces("counts", self._counts(block, *minutes, self._keys)))
-        return _by_advertiser(sources)
+        return _by_advertiser([*sources, self._erased()])
+
+    def _erased(self) -> Iterator[Piece]:
+        reading = self._reading
+        for prefix, until in sorted((key_range(name)[0], until) for name, until in reading.advertisers.items()):
+            for start, end in inside(reading.erased, 0, until) if prefix >= self._keys[0] else ():
+                windows = np.flatnonzero((self._edges[:-1] < end) & (start < self._edges[1:]))
+                yield (
+                    prefix,
+                    "emptied",
+                    Series([prefix], np.zeros_like(windows), windows, np.empty((0, len(windows)), int)),
+                )
 
     def amended(self) -> Iterator[tuple[bytes, Iterable[Piece]]]:
         since = self._reading.since

@@ -13,9 +13,10 @@ import asyncio
 import codecs
 import fcntl
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import aclosing, contextmanager, suppress
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -24,10 +25,12 @@ from kestrel.cli.output import note, plural, whole_file
 from kestrel.cli.pages import Pages
 from kestrel.cli.progress import Progress
 from kestrel.cli.writers import COLUMNS, WINDOW_COLUMNS, WRITERS, Columns, Write, rows_of
-from kestrel.client import AsyncClient
+from kestrel.client import AsyncClient, Window
 from kestrel.errors import Conflict, Expired, Invalid, Unavailable
 from kestrel.settings import MINUTE_MS
 from kestrel.storage import disk
+
+T = TypeVar("T")
 
 
 class _State(msgspec.Struct):
@@ -85,13 +88,42 @@ def _alone_with(state: Path) -> Iterator[None]:
         yield
 
 
-@contextmanager
-def _writing(args: argparse.Namespace, columns: Columns) -> Iterator[Write]:
-    with whole_file(args.output) as file:
+class _Unmarked(Exception):
+    """A window is incomplete, and the file has no column that could say so."""
+
+
+class _Table:
+    def __init__(self, write: Write, marked: bool) -> None:
+        self._write, self._marked = write, marked
+        self.rows = self.provisional = 0
+
+    def add(self, advertiser: str, window: Window, *more: object) -> None:
+        incomplete = window.get("incomplete", False)
+        if incomplete and not self._marked:
+            raise _Unmarked
+        self._write(rows := rows_of(advertiser, window, *more, *[incomplete] * self._marked))
+        self.rows += len(rows)
+        self.provisional += len(rows) * (window["kind"] != "exact")
+
+
+async def _write(
+    args: argparse.Namespace, columns: Columns, fill: Callable[[_Table, Progress], Awaitable[T]]
+) -> tuple[_Table, T]:
+    """Only a file that needs the column `incomplete` has it, so the usual file fits the usual table."""
+
+    async def attempt(marked: bool) -> tuple[_Table, T]:
+        file.seek(0)
+        file.truncate()
         file.write(codecs.BOM_UTF8 if args.bom else b"")
-        with WRITERS[args.format](file, columns) as write:
-            yield write
-        file.flush()
+        all_columns = columns | {"incomplete": bool} if marked else columns
+        with WRITERS[args.format](file, all_columns) as write, Progress("exporting") as progress:
+            return (table := _Table(write, marked)), await fill(table, progress)
+
+    with whole_file(args.output) as file:
+        with suppress(_Unmarked):
+            return await attempt(marked=False)
+        note("An accepted loss may have left some counts too low; see the incomplete column.")
+        return await attempt(marked=True)
 
 
 async def _export_range(args: argparse.Namespace) -> None:
@@ -100,25 +132,28 @@ async def _export_range(args: argparse.Namespace) -> None:
     if args.start is None:
         raise Invalid("--from is required")
     start, end = options.range_of(args, args.tz)
-    written = done = provisional = stale = 0
-    async with AsyncClient(options.access(args)) as client:
+
+    async def fill(table: _Table, progress: Progress) -> bool:
         pages = Pages(client, start, end, args.campaign, args.step or "minute", args.tz, args.skip_empty)
+        done, stale = 0, False
+        async with aclosing(pages.of(advertisers)) as answers:
+            async for answer in answers:
+                if answer is not None:
+                    stale |= answer["stale"]
+                    for window in answer["windows"]:
+                        if window["campaigns"] or window.get("incomplete") or not args.skip_empty:
+                            table.add(answer["advertiser"], window, answer["as_of"], answer["stale"])
+                done += 1
+                progress.show(done, len(advertisers) * pages.for_each_advertiser, plural(table.rows, "row"))
+        return stale
+
+    async with AsyncClient(options.access(args)) as client:
         advertisers = args.advertisers or [
             each["advertiser"] for each in (await client.call("GET", "/v1/advertisers"))["advertisers"]
         ]
-        with _writing(args, COLUMNS) as write, Progress("exporting") as progress:
-            async for answer in pages.of(advertisers):
-                if answer is not None:
-                    stale += answer["stale"]
-                    for window in answer["windows"]:
-                        if window["campaigns"] or not args.skip_empty:
-                            write(rows := rows_of(answer["advertiser"], window, answer["as_of"], answer["stale"]))
-                            written += len(rows)
-                            provisional += len(rows) * (window["kind"] != "exact")
-                done += 1
-                progress.show(done, len(advertisers) * pages.for_each_advertiser, plural(written, "row"))
+        table, stale = await _write(args, COLUMNS, fill)
     if args.output:
-        note(f"Wrote {plural(written, 'row')} to {args.output}; {provisional:,} of them provisional.")
+        note(f"Wrote {plural(table.rows, 'row')} to {args.output}; {table.provisional:,} of them provisional.")
     if stale:
         note("Some counts were STALE; see the as_of and stale columns.")
 
@@ -127,32 +162,38 @@ async def _export_changes(args: argparse.Namespace) -> None:
     """The state moves on only once the file is durable, so a crash repeats changes and never skips one."""
     if args.advertisers or args.end or args.campaign or args.skip_empty or args.tz != "UTC":
         raise Invalid("--changes has every window, in UTC; leave out advertisers, --to, --campaign, --skip-empty, --tz")
-    cursor, written = _read_state(args.state), 0
-    start = options.minute_of(args.start or "0", "--from") * MINUTE_MS
+    after, start = _read_state(args.state), options.minute_of(args.start or "0", "--from") * MINUTE_MS
     if args.output and (Path(args.output).is_file() or Path(args.output).resolve() == args.state.resolve()):
         raise Invalid(f"{args.output} exists, and its changes won't come again; load and remove it, or name another")
+
+    async def fill(table: _Table, progress: Progress) -> tuple[str, list[str]]:
+        cursor, expired = after, list[str]()
+        while True:
+            try:
+                changes = await client.changes(cursor, start, args.step)
+            except Expired as error:
+                raise Expired(f"{error}. To do that here, remove {args.state}") from None
+            for window in changes["windows"]:
+                table.add(window["advertiser"], window)
+            progress.show(table.rows, None, plural(table.rows, "row"))
+            cursor = changes["cursor"]
+            expired += (f"{each['from']} to {each['to']}" for each in changes.get("expired", ()))
+            if not changes["more"]:
+                break
+        if missing := [f"partition {each['partition']}: {each['reason']}" for each in changes["unavailable"]]:
+            raise Unavailable(f"some changes are unavailable, so the state stays; {'; '.join(missing)}")
+        return cursor, expired
+
     async with AsyncClient(options.access(args)) as client:
         with whole_file(str(args.state)) as state:
-            with _writing(args, WINDOW_COLUMNS) as write, Progress("exporting") as progress:
-                while True:
-                    try:
-                        changes = await client.changes(cursor, start, args.step)
-                    except Expired as error:
-                        raise Expired(f"{error}. To do that here, remove {args.state}") from None
-                    for window in changes["windows"]:
-                        write(rows := rows_of(window["advertiser"], window))
-                        written += len(rows)
-                    progress.show(written, None, plural(written, "row"))
-                    cursor = changes["cursor"]
-                    if not changes["more"]:
-                        break
-                if missing := [f"partition {each['partition']}: {each['reason']}" for each in changes["unavailable"]]:
-                    raise Unavailable(f"some changes are unavailable, so the state stays; {'; '.join(missing)}")
+            table, (cursor, expired) = await _write(args, WINDOW_COLUMNS, fill)
             if args.output:
                 disk.sync_path(Path(args.output).absolute().parent)
+            for span in dict.fromkeys(expired):
+                note(f"Changes from {span} EXPIRED before they could be sent, so your table may be out of date there.")
             state.write(msgspec.json.encode(_State(cursor)) + b"\n")
     if args.output:
-        note(f"Wrote {plural(written, 'row')} to {args.output}.")
+        note(f"Wrote {plural(table.rows, 'row')} to {args.output}.")
 
 
 def _read_state(path: Path) -> str | None:

@@ -2,17 +2,21 @@
 
 import json
 import os
+import shutil
 import sys
+import tempfile
 import unicodedata
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, cast
 
 from kestrel.errors import Invalid
+from kestrel.limits import MIB
 from kestrel.storage.descriptors import open_descriptor
 
 _JOINERS = "\u200c\u200d"
+_HELD_IN_MEMORY = 64 * MIB
 
 
 def printable(text: str) -> str:
@@ -51,18 +55,18 @@ def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None
 
 @contextmanager
 def whole_file(name: str | None) -> Iterator[BinaryIO]:
-    """It appears only once it is complete. Without a name it is standard output."""
+    """It appears only once it is complete, so the writer may begin again. Without a name it is standard output."""
     if name is None:
-        yield sys.stdout.buffer
+        yield from _held_back(sys.stdout.buffer)
         return
     if (inherited := open_descriptor(Path(name))) is not None:
         with inherited:
-            yield inherited
+            yield from _held_back(inherited)
         return
     path = Path(name).resolve()
     if path.exists() and not path.is_file():  # A pipe or a device must not be replaced.
         with path.open("wb") as file:
-            yield file
+            yield from _held_back(file)
         return
     if not path.parent.is_dir():
         raise Invalid(f"the folder {path.parent} does not exist")
@@ -75,6 +79,14 @@ def whole_file(name: str | None) -> Iterator[BinaryIO]:
         draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)
+
+
+def _held_back(stream: BinaryIO) -> Iterator[BinaryIO]:
+    with tempfile.SpooledTemporaryFile(_HELD_IN_MEMORY) as spool:
+        yield cast(BinaryIO, spool)
+        spool.seek(0)
+        shutil.copyfileobj(spool, stream)
+        stream.flush()
 
 
 def plural(count: int, noun: str) -> str:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
 from itertools import combinations, pairwise
 
 from kestrel.client import AsyncClient, Counts
@@ -45,7 +45,7 @@ class Pages:
         """How many items `of` yields."""
         return 1 if len(self._spans) == 1 else len(self._spans) + 1
 
-    async def of(self, advertisers: Iterable[str]) -> AsyncIterator[Counts | None]:
+    async def of(self, advertisers: Iterable[str]) -> AsyncGenerator[Counts | None]:
         """Yields None for a request that brought no windows."""
         try:
             for advertiser in advertisers:
@@ -90,7 +90,7 @@ class Pages:
         wanted = [
             (parse_minute(window["start"]), parse_minute(window["end"]))
             for window in answer["windows"]
-            if window["campaigns"] or answer["stale"] or step == "total"
+            if window["campaigns"] or window.get("incomplete") or answer["stale"] or step == "total"
         ]
         return {epoch for window in answer["windows"] for epoch in window["epochs"]}, wanted
 

@@ -54,11 +54,15 @@ class Outage(TypedDict):
     reason: str
 
 
+Range = TypedDict("Range", {"from": str, "to": str})
+
+
 class Changes(TypedDict):
     windows: list[ChangedWindow]
     cursor: str
     more: bool
     unavailable: list[Outage]
+    expired: NotRequired[list[Range]]
 
 
 class CountsOptions(TypedDict, total=False):

@@ -4,7 +4,7 @@ import os
 from collections.abc import AsyncGenerator, Callable, Iterable, Sequence
 from contextlib import aclosing
 from dataclasses import replace
-from typing import Any, Self, Unpack
+from typing import Any, Self, Unpack, cast
 
 import msgspec
 
@@ -108,9 +108,7 @@ class AsyncClient:
         query = {"after": after, "from": None if after else time_text(start), "step": step}
         reply = await self.transport.call(Request("GET", "/v1/changes", query, silence=LOG_SILENCE_S), self.timeout)
         *windows, last = reply.json_lines()
-        return Changes(
-            windows=windows, cursor=last["cursor"], more=last["more"], unavailable=last.get("unavailable", [])
-        )
+        return cast(Changes, {"windows": windows, "unavailable": [], **last})
 
     async def log(self, advertiser: str, start: Time, end: Time) -> AsyncGenerator[dict[str, Any]]:
         """The raw records, in log order. If the connection breaks, it raises rather than ending early."""

@@ -50,7 +50,8 @@ def write_large(store: FileStore, captured: Capture, csv: bool) -> tuple[list[Pi
     labels = map(amended, labels_of(captured.timeline, query.edges, query.rollup), chain(marks, repeat(Bucket())))
     windows = zip(labels, counts, strict=True)
     if csv:
-        texts = (render.csv_rows(query.advertiser, [window]) for window in windows)
+        marked = bool(captured.timeline.incomplete_in(query.edges[0], query.edges[-1]))
+        texts = (render.csv_rows(query.advertiser, [window], marked) for window in windows)
     else:
         texts = (b"%b%b%b}" % (b"," * bool(at), label.opening(), text) for at, (label, text) in enumerate(windows))
     return list(map(PickleBuffer, _pieces(texts))), ranked

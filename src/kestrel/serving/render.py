@@ -21,7 +21,7 @@ AGE_STEP_S = 0.02
 
 CSV_HEADER = (
     b"advertiser,campaign,start,end,kind,closed,version,epoch,"
-    b"impressions,clicks,invalid_impressions,invalid_clicks,as_of,stale\r\n"
+    b"impressions,clicks,invalid_impressions,invalid_clicks,as_of,stale"
 )
 _ROW_END = b"\xff"
 """Stands where `finish_csv` puts a row's last fields. UTF-8 never holds this byte."""
@@ -174,13 +174,15 @@ def json_windows(openings: Iterable[bytes], counts: list[bytes]) -> bytes:
     return b"},".join(map(add, openings, counts)) + b"}" if counts else b""
 
 
-def csv_rows(advertiser: str, windows: Iterable[tuple[Label, bytes]]) -> bytes:
-    """One row for each campaign and window. A row with no campaign holds `other`, or stands for an empty window."""
-    text = io.StringIO()
-    # The terminator holds CR and LF, so that the writer quotes the names that do.
-    writer = csv.writer(text, lineterminator="\udcff\r\n")
-    advertiser = as_text(advertiser)
+def csv_rows(advertiser: str, windows: Iterable[tuple[Label, bytes]], marked: bool = False) -> bytes:
+    """One row for each campaign and window. A row with no campaign holds `other`, or stands for an empty window.
+
+    If the range has incomplete minutes, each row is `marked` with a last field.
+    """
+    text, advertiser = io.StringIO(), as_text(advertiser)
     for label, counts in windows:
+        # The terminator holds CR and LF, so that the writer quotes the names that do.
+        writer = csv.writer(text, lineterminator="\udcff" + f",{_boolean(label.incomplete)}" * marked + "\r\n")
         window = msgspec.json.decode(b'{"campaigns":%b}' % counts, type=_Counts)
         times = format_minute(label.start), format_minute(label.end)
         about = (*times, label.kind, _boolean(label.closed), label.version, label.epoch)
@@ -193,7 +195,8 @@ def csv_rows(advertiser: str, windows: Iterable[tuple[Label, bytes]]) -> bytes:
 
 def finish_csv(rows: bytes, as_of: int, stale: bool) -> bytes:
     """Adds what only the gateway knows, so that a saved file still says how fresh it was."""
-    return CSV_HEADER + end_rows(rows, as_of, stale)
+    is_marked = rows.startswith(_ROW_END + b",", max(0, rows.find(_ROW_END)))
+    return CSV_HEADER + b",incomplete" * is_marked + b"\r\n" + end_rows(rows, as_of, stale)
 
 
 def end_rows(rows: bytes, as_of: int, stale: bool) -> bytes:

@@ -122,7 +122,8 @@ def write_small(_: object, taken: Snapshot, exact: list[Exact], csv: bool) -> tu
     if query.top is not None:
         counts, ranked = top.cut(counts, query.top)
     if csv:
-        return render.csv_rows(query.advertiser, zip(labels, counts, strict=True)), ranked
+        marked = any(label.incomplete for label in labels)
+        return render.csv_rows(query.advertiser, zip(labels, counts, strict=True), marked), ranked
     return render.json_windows(map(Label.opening, labels), counts), ranked
 
 

@@ -102,6 +102,8 @@ def outline(timeline: Timeline, start: int, end: int) -> Timeline:
         runs=[],
         absent=dict(timeline.absent),
         books={},
+        advertisers={},
+        revisions=[],
     )
 
 

@@ -86,7 +86,7 @@ async def accept_loss(fetch: Fetch, partition: Led, name: str) -> Absence:
         raise Conflict(f"{name} is not lost: a copy has just been read")
     if file.kind == "list" and name in timeline.needed_lists():
         raise Conflict(f"{name} is a block list that an epoch still needs; {_LOST_LIST}")
-    if can_rebuild(timeline, file) or file.kind not in ("archive", "block", "list"):
+    if can_rebuild(timeline, file) or file.kind not in ("archive", "block", "emptied", "list"):
         raise Conflict(
             f"only an archive, a list, or a block that can't be rebuilt, can be given up, and {name} is none of those"
         )

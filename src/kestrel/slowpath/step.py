@@ -41,6 +41,7 @@ from kestrel.storage.wal import Located, read_located
 from kestrel.timeline.absences import Absence
 from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.records import Cutover, Held
+from kestrel.timeline.revisions import ADVERTISERS
 from kestrel.timeline.timeline import Timeline
 from kestrel.workers.memory import release_freed_memory
 
@@ -177,6 +178,7 @@ def run_step(store: FileStore, step: Step) -> Cutover:
     amended = {}
     held: Held = {}
     deferred: Held = {}
+    advertisers = tuple(records.advertisers[0][:ADVERTISERS].to_pylist()) if records else ()
     if records:
         late = records.minute < step.closed_until
         judged = late.copy()
@@ -210,7 +212,7 @@ def run_step(store: FileStore, step: Step) -> Cutover:
         files += write_blocks(store, step.partition, step.schedule, {"counts": counts})
         digest = counter.digest(step.closed_until, close_until)
     cutover = Cutover(step.after, through, through_time, close_until, step.switched, tuple(files), digest, amended)
-    return replace(cutover, held=held, deferred=deferred, removed=_files_of(step.deferred))
+    return replace(cutover, held=held, deferred=deferred, removed=_files_of(step.deferred), advertisers=advertisers)
 
 
 def seal_ids(

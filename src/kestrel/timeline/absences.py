@@ -100,6 +100,11 @@ def joined(ranges: Iterable[Range]) -> list[Range]:
     return result
 
 
+def inside(ranges: Iterable[Range], start: int, end: int) -> list[Range]:
+    """Their parts that lie in [start, end)."""
+    return [(max(low, start), min(high, end)) for low, high in ranges if max(low, start) < min(high, end)]
+
+
 def outside(holes: Iterable[Range], start: int, end: int) -> Iterator[Range]:
     """The parts of [start, end) that lie in no hole."""
     for low, high in (*joined(holes), (end, end)):

@@ -12,10 +12,11 @@ from kestrel.errors import Expired, Unavailable
 from kestrel.log.entry import Entry
 from kestrel.settings import END_OF_TIME, Change, Settings
 from kestrel.timeline import records
-from kestrel.timeline.absences import Absence, Range, joined
+from kestrel.timeline.absences import Absence, Range, inside, joined
 from kestrel.timeline.epochs import Pending, Replay
 from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.lists import file_of, lists_of, without
+from kestrel.timeline.revisions import Revisions
 from kestrel.timeline.spans import Span
 from kestrel.timeline.table import FileTable
 from kestrel.timeline.unjudged import Accepted, Raised, Unjudged, find
@@ -95,6 +96,11 @@ class Prefix(Struct):
     """By name, the files of which no copy could be had."""
     incomplete: list[Range] = []
     """The minutes whose counts an accepted loss may have left too low. They outlast retention."""
+    erased: list[Range] = []
+    """The minutes of files that were given up with the only list of their windows."""
+    advertisers: dict[str, int] = {}
+    """Whose windows those may be."""
+    revisions: Revisions = []
     refolded: int = 0
     """The position of the last record that made every fold of the open windows outdated, by bringing back a file."""
     deferred: Absence | None = None
@@ -175,7 +181,12 @@ class Prefix(Struct):
         return joined((each.start, each.end) for each in self.absent.values() if each.frozen)
 
     def incomplete_in(self, start: int, end: int) -> list[Range]:
-        return [(max(low, start), min(high, end)) for low, high in self.incomplete if low < end and start < high]
+        return inside(self.incomplete, start, end)
+
+    def counted_ranges(self, start: int, end: int) -> list[Range]:
+        """The parts of the range in which exact windows may have counts, or have lost them."""
+        files = [*self.select("block", start, end), *self.select("emptied", start, end)]
+        return inside([*((file.start, file.end) for file in files), *self.erased], start, end)
 
     def unfoldable(self) -> set[str]:
         """The files that folds are built without."""

@@ -38,6 +38,8 @@ class Cutover(_Record, frozen=True):
     """The one archive among `files`, if any, whose late records are left for the next step to judge and count."""
     removed: tuple[str, ...] = ()
     """The archive that the last step deferred, and its index. Their records are in `files` now."""
+    advertisers: tuple[str, ...] = ()
+    """Those of its records."""
 
 
 class Sealed(_Record, frozen=True):

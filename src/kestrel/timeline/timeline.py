@@ -14,12 +14,13 @@ from kestrel.limits import RESTATEMENTS, RULE_EXEMPTIONS
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Change
 from kestrel.timeline import records
-from kestrel.timeline.absences import Absence, joined, keeping, outside
+from kestrel.timeline.absences import Absence, inside, joined, keeping, outside
 from kestrel.timeline.epochs import Pending, Replay, during
 from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.lists import absence_of
 from kestrel.timeline.prefix import EXPORTS, FORMAT, Books, Closing, Prefix
 from kestrel.timeline.records import Record
+from kestrel.timeline.revisions import note_advertisers, with_revision
 from kestrel.timeline.spans import RECENT_SPANS, Span, overwrite
 from kestrel.timeline.table import FileTable
 from kestrel.timeline.unjudged import ANYONE, Accepted, Raised
@@ -195,6 +196,8 @@ class Timeline(Prefix):
         self.archived, self.archived_time = record.through, record.through_time
         self._drop([self.files[name] for name in record.removed if name in self.files])
         self._add(record.files)
+        self._revise(start for start, _ in record.amended.values())
+        note_advertisers(self.advertisers, record.advertisers, self.settings.first_unreached(self.time), self.floor)
         self.deferred = None
         for name, waiting in record.deferred.items():
             self.deferred = Absence.of(self.files[name], self.settings).holding(*waiting)
@@ -273,6 +276,8 @@ class Timeline(Prefix):
         absence = self.absent.get(record.removed[0])
         if absence is None or absence.end > self.exact_until or not self._rewrite(record):
             return False
+        if absence.file.kind in ("block", "emptied"):
+            self.erased = joined([*self.erased, (absence.file.start, absence.file.end)])
         first = absence.start if absence.file.kind == "block" else absence.uncounted_from
         self.absent[record.removed[0]] = replace(absence, accepted=True, uncounted_from=first)
         if absence.held and absence.file.kind == "archive":  # Those events will never be counted.
@@ -485,6 +490,7 @@ class Timeline(Prefix):
         named = self.needed_lists() if any(file.kind == "list" for file in old) else ()
         self._drop([file for file in old if file.kind != "incoming" and file.name not in named])
         self.spans = [span for span in self.spans if span.end > floor]
+        self.erased = inside(self.erased, floor, END_OF_TIME)
         self.absent = {name: each for name, each in self.absent.items() if each.end > floor or name in self.files}
         while len(self.schedule) > 1 and self.schedule[1][0] <= self.kept:
             self.schedule[:2] = [(0, self.schedule[1][1])]
@@ -584,6 +590,12 @@ class Timeline(Prefix):
         if self.deferred:
             merging &= all(span.through < self.deferred.file.first for span in self.spans[: 1 - RECENT_SPANS])
         self.spans = overwrite(self.spans, Span(start, end, self.position, through, cause), merging)
+        if cause != "close":
+            self._revise(first for first, _ in self.counted_ranges(start, end))
+
+    def _revise(self, minutes: Iterable[int]) -> None:
+        if (first := min(minutes, default=None)) is not None:
+            self.revisions = with_revision(self.revisions, self.position, first)
 
     def _outside(self, bucket: str, names: Iterable[str]) -> list[FileRef]:
         """Those of the files that are on the disks, or in another bucket."""
