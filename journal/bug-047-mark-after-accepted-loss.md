@@ -16,6 +16,10 @@ the mark. It is now an `amendment`, which the simulator's test of that case expe
 
 **Tests.** `tests/billing/test_accepted_loss.py`, and four stories in `tests/simulator/test_lost_files.py`.
 
-**What remains.** The mark covers all advertisers of the partition, as the lost file's are unknown. CSV and Parquet have no column
-for it. A loss that an earlier release has already backfilled left no trace of whether counts survived, and stays unmarked.
-The missing column is in `tests/known_bugs/test_047_exports_lack_the_mark.py`, expected to fail.
+**Exports.** CSV, JSON and Parquet get a last column, `incomplete`, only if a window needs it. A column in every file would have
+broken each table that the documented SQL had made, for a mark that almost nobody will see. A file's header is written before its
+windows are known, so the export begins again at the first such window. For that, output for a pipe is held back until it is
+complete, which costs room in `TMPDIR` past 64 MiB. The test is `test_exports_are_marked_after_an_accepted_loss`.
+
+**What can't be fixed.** The mark covers all advertisers of the partition, as the lost file's are unknown. A loss that an earlier
+release has already backfilled left no trace of whether counts survived, and stays unmarked.

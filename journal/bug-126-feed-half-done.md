@@ -1,11 +1,37 @@
-# A pass of the feed can lack a change, and `export --changes` reported success without a partition
+# Bug 126: the feed said "no more" while it lacked a change
 
-- **Status:** the exit status is fixed. The pass is open, and no fix has been tried.
-- **Found by** a model that read the docs, the journal and the code.
-- **How it shows:** a change made during a pass of the feed may come only in the next pass. `export --changes` only warned,
-  and exited with 0, when a partition couldn't be read.
-- **Cause:** `cli/export.py` printed `unavailable` as a note. A pass does not go back for windows that a replay switched
-  behind it (`changes/plan.py`).
-- **Fix:** the command fails, and leaves neither a file nor a new state. The first attempt left both, which was
-  [bug 181](bug-181-failed-export-moved-its-state.md); its test and cost are there.
-- **Test:** `tests/known_bugs/test_126_pass_lacks_a_change.py` has the open part.
+## Who found it
+
+A model that read the docs, the journal and the code.
+
+## How it showed
+
+A change made between two pages came only in the next run, though the last page said `"more": false`. The history check had been
+eased to allow that. `export --changes` also only warned, and exited with 0, when a partition couldn't be read.
+
+## Cause
+
+`more` turned false once each partition had ended a pass, however long ago that pass had begun. `cli/export.py` printed
+`unavailable` as a note.
+
+## Fix
+
+`more` is false only if every partition has ended a pass that began after this request came. So an answer goes round again, and
+each round sends what changed during the one before. After three rounds it ignores its bounds on size and time, so that a busy
+cluster can't keep a follower from finishing. The command fails without a partition, and leaves neither a file nor a new state
+([bug 181](bug-181-failed-export-moved-its-state.md)).
+
+## Test
+
+`tests/changes/test_rounds.py`. The history check now wants every change that a reader saw before the last page was asked for. The
+earlier test of this bug drove one partition's passes without the gateway, where a pass still never goes back; the new one asks
+the same of whole answers.
+
+## Options and wrong guesses
+
+Going back within a pass would never end under steady late events. Rounds without the last rule end only while the changes of one
+round fit one answer.
+
+## Cost
+
+A run of several pages takes up to four rounds in place of one, and its last answer can exceed 32 MiB. Not timed.

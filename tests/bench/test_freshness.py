@@ -28,7 +28,7 @@ def message(counts: dict[str, int], version: int = 1, kind: str = "provisional")
 
 
 def show(board: ProbeBoard, probes: list[Probe], now: float) -> None:
-    board.see(decode_answer(message({probe.name: probe.count for probe in probes})).windows, True, now)
+    board.see(decode_answer(message({probe.name: probe.count for probe in probes})).windows, now, now)
 
 
 def test_a_later_event_does_not_stand_for_an_earlier_one():
@@ -61,15 +61,15 @@ def test_streams_of_one_advertiser_have_their_own_probe_campaigns():
     assert all(probe.campaign >= 5 and probe.campaign % 2 == probe.board.advertiser for probe in probes)
 
 
-def test_a_doubled_probe_fails_the_run_and_a_hidden_one_is_silently_old():
+def test_a_doubled_probe_fails_the_run_and_a_hidden_one_does_too():
     measures = Measures()
     board = ProbeBoard(PLAN, 0, measures)
     probe = board.launch(START)
     probe.saved_at = START + 0.1
     show(board, [], START + 3.2)
-    assert measures.sums["silently_old"] == 1
-    board.see(decode_answer(message({probe.name: 2})).windows, True, START + 4)
-    assert "showed 2 events" in measures.failures[0]
+    assert "saved before its as_of" in measures.failures[0]
+    board.see(decode_answer(message({probe.name: 2})).windows, START + 4, START + 4)
+    assert "showed 2 events" in measures.failures[1]
 
 
 @pytest.mark.parametrize(

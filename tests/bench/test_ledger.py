@@ -144,3 +144,28 @@ def test_a_result_file_is_small_and_checksummed(tmp_path):
     path.write_bytes(data)
     with pytest.raises(Damaged):
         read_file(path, Result)
+
+
+@pytest.mark.parametrize(("change", "said"), [(-1, "(1 too few)"), (3, "(3 too many)")])
+def test_a_wrong_group_says_which_way_it_is_wrong(tmp_path, change, said):
+    counts = {key: list(four) for key, four in recount(MINUTES, 2).items()}
+    counts[0, 0][0] += change
+    results = [read_file(path, Result) for path in shard_files(tmp_path, counts)]
+    (failure,) = figures_of(PLAN, *merge(results))["failures"]
+    assert failure.endswith(said)
+    results[0].ledgers[0].surplus = b""
+    assert figures_of(PLAN, *merge(results))["failures"] == [failure.removesuffix(f" {said}")]
+
+
+def test_a_frequent_failure_hides_no_other():
+    measures = Measures()
+    for reason in ["often"] * 2000 + ["once"]:
+        measures.fail(reason)
+    assert figures_of(PLAN, measures, [])["failures"] == ["often", "once"]
+
+
+@pytest.mark.parametrize(("lag", "ok"), [(0.1, False), (2, True)])
+def test_a_silently_old_answer_fails_the_run_unless_the_generator_was_late(lag, ok):
+    measures = Measures(peaks={"silently_old": 5})
+    measures.histogram("generator_lag").add(lag)
+    assert figures_of(PLAN, measures, [])["ok"] == ok

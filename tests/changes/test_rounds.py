@@ -43,7 +43,8 @@ async def ask(cursor):
 async def test_the_last_answer_has_every_change_that_was_made_before_its_request(worlds):
     cursor, more, table, sent = Cursor(FORMAT, "", Scope(0, 1), [Place()] * 2, []), True, {}, 0
     while more:
-        assert (sent := sent + 1) < 40, "busy partitions kept the follower from ever finishing"
+        sent += 1
+        assert sent < 40, "busy partitions kept the follower from ever finishing"
         for name, world in zip("ab", worlds, strict=True):
             world.send(*(event(f"{sent}-{n}", MIDNIGHT - 99 + n, advertiser=name) for n in range(3)))
             world.settle()

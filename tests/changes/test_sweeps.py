@@ -33,6 +33,12 @@ async def test_busy_partitions_let_a_sweep_end_and_an_interrupted_one_catches_up
         cursor = parse_cursor(last.pop("cursor"))
         return pages, last
 
+    async def finish():
+        """The last answer."""
+        while (answer := await ask())[1]["more"]:
+            pass
+        return answer
+
     monkeypatch.setattr(endpoint.source, "ask_leader", leader)
     monkeypatch.setattr(endpoint, "ANSWER_BYTES", 1)
     cursor = Cursor(FORMAT, "", Scope(0, 1), [Place()] * 2, [])
@@ -40,9 +46,11 @@ async def test_busy_partitions_let_a_sweep_end_and_an_interrupted_one_catches_up
     down.add(0)
     outage = {"unavailable": [{"partition": 0, "reason": "no leader"}]}
     assert await ask() == ([[1, 0]], {"more": True} | outage)
-    assert await ask() == ([[1, 1]], {"more": False} | outage)
+    assert await ask() == ([[1, 1]], {"more": True} | outage)
+    pages, last = await finish()
+    assert pages[-2:] == [[1, 0], [1, 1]] and last == {"more": False} | outage
     down.clear()
     assert await ask() == ([[0, 1]], {"more": True})
-    while (await ask())[1]["more"]:
-        pass
-    assert passes == {0: 2, 1: 2}
+    pages, _ = await finish()
+    assert all([partition, page] in pages for partition in (0, 1) for page in range(PAGES))
+    assert max(passes.values()) <= 2 * (endpoint.SHORT_ROUNDS + 2)

@@ -627,3 +627,9 @@ def test_a_pause_runs_from_the_first_unanswered_send(record: Record) -> None:
     record.posts = [post(1, 429, [0], refused), post(2, 429, [0], refused), replace(record.posts[2], sent=at(3))]
     record.ended = at(500)
     assert pauses(record) == [(at(1), at(400.1))]
+
+
+def test_a_change_that_comes_a_pass_late_fails(record: Record) -> None:
+    assert not check(record).violations
+    record.pages[2].windows.append(record.pages[1].windows.pop(0))
+    assert check(record).violations

@@ -11,10 +11,3 @@ def test_the_check_fails_a_pause_that_undoes_a_later_resume(record):
     assert not check(record).violations
     pause_and_resume(record, NO_ANSWER, 194)
     require(check(record).violations, "the check passes")
-
-
-@known_bug("the feed gets two passes")
-def test_the_check_fails_a_change_that_comes_a_pass_late(record):
-    assert not check(record).violations
-    record.pages[2].windows.append(record.pages[1].windows.pop(0))
-    require(check(record).violations, "the check passes")

@@ -61,12 +61,16 @@ class Ledger:
     served: NDArray[np.uint64]
     named: NDArray[np.uint8]
     """One bit for each rule set that the answers with counts in this cell named."""
+    surplus: NDArray[np.int64]
+    """Events served, less events sent. It tells which way a wrong cell is wrong."""
+    has_surplus: bool = True
+    """False for what a release before 0.4.0 sent."""
 
     @classmethod
     def blank(cls, span: Span, groups: int) -> "Ledger":
         cells = (span.slots, groups)
         expected = np.zeros((len(RULE_SETS), *cells), np.uint64)
-        return cls(span, expected, np.zeros(cells, np.uint64), np.zeros(cells, np.uint8))
+        return cls(span, expected, np.zeros(cells, np.uint64), np.zeros(cells, np.uint8), np.zeros(cells, np.int64))
 
     @property
     def groups(self) -> int:
@@ -76,6 +80,8 @@ class Ledger:
         self.expected += other.expected
         self.served += other.served
         self.named |= other.named
+        self.surplus += other.surplus
+        self.has_surplus &= other.has_surplus
 
     def condensed(self, groups: int) -> "Ledger":
         """As strict in fewer cells, but a difference is located less closely."""
@@ -84,6 +90,8 @@ class Ledger:
             result.expected[..., group] = self.expected[..., group::groups].sum(axis=-1)
             result.served[:, group] = self.served[:, group::groups].sum(axis=-1)
             result.named[:, group] = np.bitwise_or.reduce(self.named[:, group::groups], axis=-1)
+            result.surplus[:, group] = self.surplus[:, group::groups].sum(axis=-1)
+        result.has_surplus = self.has_surplus
         return result
 
     def add_served(self, advertiser: int, rows: Ints) -> None:
@@ -92,9 +100,10 @@ class Ledger:
         weights = _weights(campaign[:, None], slot[:, None], np.arange(len(COLUMNS)))
         np.add.at(self.served[:, advertiser], slot, (weights * rows[:, 3:].astype(np.uint64)).sum(axis=1))
         np.bitwise_or.at(self.named[:, advertiser], slot, (1 << rule_set).astype(np.uint8))
+        np.add.at(self.surplus[:, advertiser], slot, rows[:, 3:].sum(axis=1))
 
-    def differences(self, advertisers: int, examples: int = 5) -> tuple[int, list[str]]:
-        """How many cells are wrong or can't be judged, and a description of the first few."""
+    def differences(self, advertisers: int, examples: int = 1000) -> tuple[int, list[str]]:
+        """How many cells are wrong or can't be judged, and a description of each, up to that many."""
         right = (self.named == 0) & (self.expected[0] == 0)
         for index, expected in enumerate(self.expected):
             right |= (self.named == 1 << index) & (self.served == expected)
@@ -111,6 +120,10 @@ class Ledger:
             cause = "the answers name different rules, so they can't be checked together"
         else:
             cause = "the counts differ from what was sent"
+        if surplus := self.has_surplus and int(self.surplus[slot, group]):
+            cause += f" ({abs(surplus):,} too {'many' if surplus > 0 else 'few'})"
+        elif self.has_surplus:
+            cause += " (their total is right)"
         who = advertiser_name(group) if self.groups >= advertisers else f"advertisers {group} modulo {self.groups}"
         return f"{who}, {self.span.step} {format_minute(self.span.start_of(slot))}: {cause}"
 
@@ -134,6 +147,8 @@ class Tally:
         if not inside.all():
             events, minute = events.take(inside), minute[inside]
         slot = span.slot_of(minute)
+        groups = self.ledger.groups
+        np.subtract.at(self.ledger.surplus.reshape(-1), slot * groups + events.campaign % groups, sign)
         blocked = [rules.blocks(events) for rules in RULE_SETS]
         for index, invalid in enumerate(blocked):
             self._enter(index, events.campaign, slot, events.click + 2 * invalid, sign)
@@ -176,15 +191,19 @@ class PackedLedger(Struct):
     expected: bytes
     served: bytes
     named: bytes
+    surplus: bytes = b""
 
     @classmethod
     def of(cls, ledger: Ledger) -> "PackedLedger":
         expected, served = (cells.astype("<u8").tobytes() for cells in (ledger.expected, ledger.served))
-        return cls(ledger.span, ledger.groups, expected, served, ledger.named.tobytes())
+        surplus = ledger.surplus.astype("<i8").tobytes() if ledger.has_surplus else b""
+        return cls(ledger.span, ledger.groups, expected, served, ledger.named.tobytes(), surplus)
 
     def unpack(self) -> Ledger:
         ledger = Ledger.blank(self.span, self.groups)
         ledger.expected.reshape(-1)[:] = np.frombuffer(self.expected, "<u8")
         ledger.served.reshape(-1)[:] = np.frombuffer(self.served, "<u8")
         ledger.named.reshape(-1)[:] = np.frombuffer(self.named, np.uint8)
+        ledger.has_surplus = bool(self.surplus)
+        ledger.surplus.reshape(-1)[:] = np.frombuffer(self.surplus, "<i8") if self.surplus else 0
         return ledger

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 _BUCKETS_PER_E = 100
 _SHORTEST_S = 1e-5
-_EXAMPLES = 10
+_EXAMPLES = 1000
 
 
 class Histogram(Struct):
@@ -45,7 +45,7 @@ class Measures(Struct):
     sums: dict[str, float] = {}
     peaks: dict[str, float] = {}
     failures: list[str] = []
-    """The first few reasons why the run has no score; `sums["failures"]` counts them all."""
+    """The reasons why the run has no score, each once; `sums["failures"]` counts them all."""
 
     def histogram(self, name: str) -> Histogram:
         if name not in self.histograms:
@@ -60,7 +60,7 @@ class Measures(Struct):
 
     def fail(self, reason: str) -> None:
         self.add("failures")
-        if len(self.failures) < _EXAMPLES:
+        if len(self.failures) < _EXAMPLES and reason not in self.failures:
             self.failures.append(reason)
 
     def merge(self, other: "Measures") -> None:
@@ -70,7 +70,7 @@ class Measures(Struct):
             self.add(name, amount)
         for name, value in other.peaks.items():
             self.peak(name, value)
-        self.failures = [*self.failures, *other.failures][:_EXAMPLES]
+        self.failures = [*dict.fromkeys([*self.failures, *other.failures])][:_EXAMPLES]
 
     def overall(self, name: str) -> Histogram:
         """The histogram of that name, with all its intervals."""

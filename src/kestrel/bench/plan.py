@@ -25,6 +25,8 @@ Polling = Literal["spread", "skewed", "in-step", "hour"]
 Flood = Literal["none", "polls", "large", "history", "oversized", "audits", "invalid"]
 Fault = Literal["delay", "loss", "disk", "cpu", "freeze", "zone"]
 
+CLOCKS_APART_S = 0.5
+"""What the checks of time allow for the network, and for the clocks of other machines."""
 GATHER_S = 0.25
 """An ad server gathers events for this long, so an event's time lies up to this far before its request."""
 

@@ -10,8 +10,7 @@ from dataclasses import dataclass
 from kestrel.bench.api import Window, decode_campaigns
 from kestrel.bench.events import campaign_name, tag_of
 from kestrel.bench.measures import Measures
-from kestrel.bench.plan import Plan
-from kestrel.limits import STALE_AFTER_MS
+from kestrel.bench.plan import CLOCKS_APART_S, Plan
 from kestrel.times import format_minute
 
 
@@ -58,7 +57,7 @@ class ProbeBoard:
         self._latest[probe.campaign] = probe.window, probe.count - 1
         self._miss(probe)
 
-    def see(self, windows: list[Window], fresh: bool, now: float) -> None:
+    def see(self, windows: list[Window], as_of: float, now: float) -> None:
         for window in windows:
             probes = [probe for probe in self.waiting.values() if probe.window == window.start]
             campaigns = decode_campaigns(window.campaigns) if probes else {}
@@ -71,9 +70,9 @@ class ProbeBoard:
                     )
                 if shown >= probe.count:
                     self._record(probe, now)
-        overdue = now - STALE_AFTER_MS / 1000
-        if fresh and any(probe.saved_at and probe.saved_at < overdue for probe in self.waiting.values()):
-            self._measures.add("silently_old")
+        for probe in self.waiting.values():
+            if probe.saved_at and probe.saved_at < as_of - CLOCKS_APART_S:
+                self._measures.fail(f"a stream lacked an event of {probe.name} that was saved before its as_of")
 
     def finish(self) -> None:
         for probe in list(self.waiting.values()):

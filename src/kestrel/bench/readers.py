@@ -43,11 +43,16 @@ def check_order(seen: Seen, window: Window, advertiser: str, measures: Measures)
         measures.fail(f"{advertiser} {window.start} fell from {kind} {version} to {window.kind} {window.version}")
 
 
+def _as_of(answer: Answer) -> float:
+    return datetime.fromisoformat(answer.as_of).timestamp() if answer.as_of else 0.0
+
+
 def check_age(answer: Answer, at: float, measures: Measures) -> None:
     if answer.stale or answer.as_of is None:
         measures.add("stale_answers")
-    elif at - datetime.fromisoformat(answer.as_of).timestamp() > _STALE_S:
+    elif (age := at - _as_of(answer)) > _STALE_S:
         measures.add("silently_old")
+        measures.peak("silently_old", age)
 
 
 class ServerEvents(Connection):
@@ -141,7 +146,7 @@ class Stream:
             if window.kind == "exact" and window.start in self._closings:
                 self._measures.histogram("closed_to_exact").add(now - self._closings.pop(window.start))
         if self.probes.waiting:
-            self.probes.see(answer.windows, not answer.stale, now)
+            self.probes.see(answer.windows, _as_of(answer), now)
 
     def finish(self) -> None:
         self.probes.finish()

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import deque
+from collections.abc import Iterable
 from contextlib import suppress
 
 from kestrel.bench.api import Api
@@ -17,7 +18,8 @@ _KEPT = 1000
 class Receipts:
     """Polls only the oldest timed receipt, so as not to become a load itself. A time is thus an upper bound.
 
-    Each partition saves in log order, so waiting for the newest receipts at the end stands for waiting for all.
+    Each partition saves in log order, so waiting for the newest receipts at the end stands for waiting for all. Each
+    advertiser's newest is among them, since a partition that is behind takes no late events for a long time.
     """
 
     def __init__(self, api: Api, measures: Measures) -> None:
@@ -25,9 +27,11 @@ class Receipts:
         self._timed: deque[tuple[str, float]] = deque()
         self._next_timed = 0.0
         self._newest: deque[str] = deque(maxlen=_KEPT)
+        self._last: dict[int, str] = {}
 
-    def add(self, receipt: str, now: float, timed: bool) -> None:
+    def add(self, receipt: str, now: float, timed: bool, advertisers: Iterable[int] = ()) -> None:
         self._newest.append(receipt)
+        self._last.update(dict.fromkeys(advertisers, receipt))
         if timed and now >= self._next_timed:
             self._timed.append((receipt, now))
             self._next_timed = now + 1 / _TIMED_PER_S
@@ -52,12 +56,15 @@ class Receipts:
     async def drain(self) -> None:
         while self._timed:
             await asyncio.sleep(_POLL_S)
+        self._newest, self._last = deque(dict.fromkeys([*self._last.values(), *self._newest])), {}
         while self._newest:
             await self._wait(self._newest[-1])
             self._newest.pop()
 
     def finish(self) -> None:
         if self._timed or self._newest:
-            self._measures.fail("some pending events were not saved in time; a longer --settle waits longer")
+            self._measures.fail(
+                "some pending events were not saved in time, so counts may be too low; a longer --settle waits longer"
+            )
         while self._timed:
             self._record_oldest()

@@ -7,9 +7,10 @@ import msgspec
 
 from kestrel.bench.ledger import Ledger
 from kestrel.bench.measures import Histogram, Measures
-from kestrel.bench.plan import Plan
+from kestrel.bench.plan import CLOCKS_APART_S, Plan
 from kestrel.bench.readers import QUERIES
 from kestrel.bench.usage import REPLAY
+from kestrel.limits import STALE_AFTER_MS
 
 _BEHIND_MS = 50.0
 _WORST_OF_S = 10
@@ -156,12 +157,20 @@ def _fault(plan: Plan, measures: Measures, index: int) -> Figures:
     }
 
 
+def _silently_old(plan: Plan, measures: Measures) -> list[str]:
+    """An answer's age is taken on arrival. So the generator's own delay is allowed for, and a fault's can't be."""
+    age = measures.peaks.get("silently_old", 0)
+    allowed = STALE_AFTER_MS / 1000 + CLOCKS_APART_S + measures.overall("generator_lag").longest
+    return [f"an answer of {age:.1f} s ago was not marked stale"] if age > allowed and not plan.load.faults else []
+
+
 def figures_of(plan: Plan, measures: Measures, ledgers: list[Ledger]) -> Figures:
     """A run with a failure has no score: its freshness and its events per CPU-second are null."""
     sums, duration = measures.sums, plan.load.duration
     differences = [ledger.differences(plan.load.shape.advertisers) for ledger in ledgers]
     wrong = sum(count for count, _ in differences)
-    ok = not wrong and not measures.failures
+    failures = [*measures.failures, *_silently_old(plan, measures)]
+    ok = not wrong and not failures
     saved, cpu = sum(_under("saved@", measures).values()), _under("cpu:", measures)
     live_cpu = sum(cpu.values()) - cpu.get(REPLAY, 0)
     lag = _latency(measures.overall("generator_lag"))
@@ -169,7 +178,7 @@ def figures_of(plan: Plan, measures: Measures, ledgers: list[Ledger]) -> Figures
     return {
         "ok": ok,
         "wrong_groups": wrong,
-        "failures": [*measures.failures, *(example for _, examples in differences for example in examples)],
+        "failures": [*failures, *(example for _, examples in differences for example in examples)],
         "seed": plan.seed,
         "load": msgspec.to_builtins(plan.load),
         "over_time": _over_time(plan, measures),

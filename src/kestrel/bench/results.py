@@ -15,7 +15,7 @@ from kestrel.errors import Damaged, Invalid
 
 _MAGIC = b"kestrel-bench 1\n"
 _CELLS_IN_FILE = 6000
-"""At 33 bytes a cell, this keeps a shard's ledgers to 200 KB."""
+"""At 41 bytes a cell, this keeps a shard's ledgers to 250 KB."""
 
 T = TypeVar("T")
 

@@ -98,7 +98,9 @@ class Traffic:
     def answered(self, batch: Post, outcome: Outcome, now: float) -> None:
         plan, measures = self._plan, self._measures
         if outcome.receipt:
-            self._receipts.add(outcome.receipt, now, plan.measures(now))
+            pending = batch.events.campaign[[batch.rows[index] for index in outcome.pending]]
+            advertisers = pending % plan.load.shape.advertisers
+            self._receipts.add(outcome.receipt, now, plan.measures(now), advertisers.tolist())
         complete = not outcome.refused and not outcome.unconfirmed
         if plan.measures(now):
             measures.add("attempted", len(batch.rows))
