@@ -1,4 +1,4 @@
-# Bug 139: one lost file of the books stops all billing in its partition
+# Bug 139: one lost file of the books stopped all billing in its partition
 
 ## Who found it
 
@@ -7,26 +7,32 @@ A model that tested the operator's tools.
 ## How it showed
 
 With every copy of one `.books` file gone, every advertiser of the partition got 503 for rates and invoices, also one with nothing
-in that file. Status advised `accept-loss`, which refuses such a file. Only a backup that has this very file helps.
+in that file. Status advised `accept-loss`, which refuses such a file.
 
 ## Cause
 
-Every reading of the books needs all their files (`View.of` in `billing/books.py`), and `slowpath/lost_files.py` gives the same
+Every reading of the books needed all their files (`View.of` in `billing/books.py`), and `slowpath/lost_files.py` gave the same
 advice for every kind that can't be rebuilt.
 
 ## Fix
 
-None has been tried. It is open.
+The timeline notes when each advertiser's books were opened, and which files were written for one advertiser alone. A view leaves
+out the files that can't hold its entries. An invoice pins its epochs again if the file that may have pinned them is absent.
+Status advises a backup.
+
+Two parts are open. Spend adds up a whole partition in one job, which needs every file. And a merged file may hold any advertiser
+that is older than it, so those wait until it is back.
 
 ## Test
 
-`tests/known_bugs/test_139_lost_books_stop_all_billing.py`, expected to fail.
+`tests/billing/test_lost_books.py`. `tests/known_bugs/test_139_lost_books_stop_all_billing.py` shows the spend.
 
 ## Options and wrong guesses
 
-An advertiser whose books have never been filed needs no file, and the timeline could know that. For the others, going on without
-the file could issue an invoice twice, so giving it up needs a design of its own.
+Giving the file up is no fix: nothing else says which periods were invoiced, so they would be billed twice. A list of files for
+each advertiser would be exact, but nearly every advertiser has an entry in each merged file, so it would free few and enlarge
+every checkpoint. The first version forgot the shared books, and the new advertiser got rates but no invoice.
 
 ## Cost
 
-None.
+One number for each advertiser, and one name for each unmerged large entry, in the checkpoint. Not timed.

@@ -143,7 +143,7 @@ class View(Struct, frozen=True):
     @classmethod
     def of(cls, timeline: Timeline, advertiser: str) -> "View":
         books = books_of(timeline, advertiser)
-        return cls(advertiser, books.version, books.entries, timeline.select("books"))
+        return cls(advertiser, books.version, books.entries, _volumes_of(timeline, advertiser))
 
     @classmethod
     def of_all(cls, timeline: Timeline) -> dict[str, "View"]:
@@ -175,6 +175,18 @@ class View(Struct, frozen=True):
     def holding(self, store: FileStore, keys: Set[str]) -> set[str]:
         """Those of the keys that it has, in one reading."""
         return self.between(store, min(keys, default=""), max(keys, default="")).keys() & keys
+
+
+def _volumes_of(timeline: Timeline, advertiser: str) -> list[FileRef]:
+    """Only those that may hold its entries, so that the loss of another doesn't concern it."""
+    if advertiser == SHARED:
+        return timeline.select("books")
+    books, owners = timeline.books.get(advertiser), timeline.volume_owners
+    return [
+        volume
+        for volume in timeline.select("books")
+        if books and volume.version >= books.opened and owners.get(volume.name, advertiser) == advertiser
+    ]
 
 
 def books_of(timeline: Timeline, advertiser: str) -> Books:

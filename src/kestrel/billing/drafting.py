@@ -71,6 +71,8 @@ class Drafting(Struct, frozen=True):
     ) -> "Drafting":
         blocks = visible_blocks(timeline, timeline.kept, timeline.exact_until)
         books, shared = View.of(timeline, advertiser), View.of(timeline, SHARED)
+        # It only says which epochs are pinned, and one may be pinned twice.
+        shared = replace(shared, volumes=[volume for volume in shared.volumes if volume.name not in timeline.absent])
         return cls(partition, period, outline(timeline, 0, 0), blocks, books, shared, by, timeline.unjudged(advertiser))
 
 

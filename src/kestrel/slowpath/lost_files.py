@@ -226,6 +226,8 @@ def advise(timeline: Timeline, absence: Absence) -> str:
         return "it is recounted once no other file of those minutes is lacking"
     if absence.file.kind == "list" and absence.end:
         return _LOST_LIST
+    if absence.file.kind == "books":
+        return "it holds rates and invoices, and can't be given up; bring back a holder, or put it back from a backup"
     if _needs_operator(timeline, absence):
         return (
             "bring back a node that holds it, or put it back from a backup; "

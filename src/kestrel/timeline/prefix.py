@@ -38,6 +38,8 @@ class Books(Struct):
     entries: dict[str, bytes] = {}
     size: int = 0
     """The bytes that were booked, filed ones included. It only chooses the worker that reads them."""
+    opened: int = 0
+    """The position of its first entry. No earlier file holds any."""
 
 
 class Prefix(Struct):
@@ -86,6 +88,8 @@ class Prefix(Struct):
     runs: list[RunRef] = []
     """In log order, without gaps. The ids of earlier positions have expired."""
     books: dict[str, Books] = {}
+    volume_owners: dict[str, str] = {}
+    """By name, the advertiser of each file of the books that was written for it alone."""
     lost: list[tuple[int, int]] = []
     """Ranges of positions (after, before) that clients may have heard of, but whose records this log doesn't have."""
     exports: list[int] = []

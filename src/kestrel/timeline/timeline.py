@@ -524,7 +524,7 @@ class Timeline(Prefix):
         return min(self.exact_until, (self.archived_time - self.settings.retention_ms) // MINUTE_MS, *owed)
 
     def _book(self, record: records.Book) -> bool:
-        books = self.books.get(record.advertiser, Books())
+        books = self.books.get(record.advertiser, Books(opened=self.position))
         if books.version != record.seen or record.settled not in (None, self.settled):
             return False
         if record.settled is not None:
@@ -536,6 +536,7 @@ class Timeline(Prefix):
         books.size += len(record.value) + sum(map(len, record.more.values()))
         books.size += sum(file.size for file in record.files)
         self._add(record.files)
+        self.volume_owners |= {file.name: record.advertiser for file in record.files}
         self.books[record.advertiser] = books
         return True
 
@@ -549,6 +550,7 @@ class Timeline(Prefix):
             return False
         self._drop([self.files[name] for name in record.removed])
         self._add(record.added)
+        self.volume_owners = {name: owner for name, owner in self.volume_owners.items() if name in self.files}
         for advertiser, keys in record.keys.items():
             books, filed = self.books[advertiser], set(keys)
             books.entries = {key: value for key, value in books.entries.items() if key not in filed}
