@@ -20,12 +20,14 @@ The timeline notes when each advertiser's books were opened, and which files wer
 out the files that can't hold its entries. An invoice pins its epochs again if the file that may have pinned them is absent.
 Status advises a backup.
 
-Two parts are open. Spend adds up a whole partition in one job, which needs every file. And a merged file may hold any advertiser
-that is older than it, so those wait until it is back.
+Spend lists the others as unknown, and begins its sheet again when they change.
+
+A merged file may hold any advertiser that is older than it, so those wait until it is back. No fix is possible for them: all
+three copies of their invoices are gone, and a guess could bill twice.
 
 ## Test
 
-`tests/billing/test_lost_books.py`. `tests/known_bugs/test_139_lost_books_stop_all_billing.py` shows the spend.
+`tests/billing/test_lost_books.py`.
 
 ## Options and wrong guesses
 

@@ -185,12 +185,18 @@ def snapshot_of(
     start, end = max(timeline.floor, (now - KNOWN_MINUTES) // DAY_MINUTES * DAY_MINUTES), timeline.exact_until
     shown = visible(timeline.select("block", start, end), timeline.schedule, start, end) if start < end else []
     uncounted = [(each.uncounted_from, each.end) for each in timeline.absent.values() if each.hides(0, each.end)]
+    volumes = timeline.select("books")
+    absent = {volume for volume in volumes if not timeline.holds([volume.name])}
+    rated = _rated(timeline, 0) if absent else ()
+    unpriced = frozenset(name for name in rated if absent.intersection(View.of(timeline, name).volumes))
+    changed = [name for name in _rated(timeline, position) if name not in unpriced]
     return Snapshot(
         follows=follows,
         minute=now,
         unreadable=[(0, timeline.floor), *uncounted],
-        books=[View(name, 0, dict(timeline.books[name].entries), []) for name in _rated(timeline, position)],
-        volumes=timeline.select("books"),
+        books=[View(name, 0, dict(timeline.books[name].entries), []) for name in changed],
+        volumes=[volume for volume in volumes if volume not in absent],
+        unpriced=unpriced,
         blocks=[(block, (max(low, block.start), min(high, block.end))) for block, (low, high) in shown],
         live=[each for each in live if each.minute >= end],
         live_from=end,

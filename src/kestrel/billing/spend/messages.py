@@ -80,3 +80,5 @@ class Snapshot(Struct, frozen=True):
     """Of another sheet, whose open windows have since been counted under another definition."""
     archives: list[FileRef] = []
     """Of those windows."""
+    unpriced: frozenset[str] = frozenset()
+    """The advertisers whose rates may lie in a file that is absent."""

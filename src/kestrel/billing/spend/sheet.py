@@ -48,6 +48,7 @@ class Sheet:
     def __init__(self) -> None:
         self.id, self.updates, self.used = secrets.randbits(48), 0, 0.0
         self.is_bloated = False
+        self.unpriced: frozenset[str] = frozenset()
         self._campaigns = Campaigns()
         self._books: dict[str, View] = {}
         self._accounts: dict[int, Account] = {}
@@ -69,7 +70,7 @@ class Sheet:
         self._written: dict[tuple[str | None, int | None], Pieces] = {}
 
     def update(self, store: FileStore, snapshot: Snapshot) -> None:
-        self.updates += 1
+        self.updates, self.unpriced = self.updates + 1, snapshot.unpriced
         campaigns = self._campaigns
         repriced = self._review_accounts(store, snapshot)
         changes = [*self._read_blocks(store, snapshot), *self._read_live(snapshot)]
@@ -102,7 +103,8 @@ class Sheet:
             if len(self._written) >= 8:
                 self._written.clear()
             self._written[key] = in_pieces(self._as_json(*key))
-        unknown = self._unknown if request.advertiser is None else self._unknown & {request.advertiser}
+        unknown = self._unknown | self.unpriced
+        unknown = unknown if request.advertiser is None else unknown & {request.advertiser}
         return Written((self.id, self.updates), self._written[key], sorted(unknown))
 
     def _review_accounts(self, store: FileStore, snapshot: Snapshot) -> bool:
@@ -245,6 +247,8 @@ def write_spend(store: FileStore, request: ReadSpend, basis: Snapshot | tuple[in
     if sheet is None or sheet.is_bloated or follows not in (None, (sheet.id, sheet.updates)):
         return None
     if isinstance(basis, Snapshot):
+        if follows and basis.unpriced != sheet.unpriced:
+            return None
         sheet.update(store, basis)
     sheet.used, _sheets[request.partition] = now, sheet
     return sheet.write(request)
