@@ -1,7 +1,5 @@
 # An invoice quoted notices on adjustments that they didn't cause
 
-**Status:** partly fixed.
-
 **Found by** a model that tested the web pages in Chromium. Two replays each changed one campaign, and every adjustment quoted both
 notices. The chart's detail quoted them on untouched windows, and an invoice dropped them silently if they couldn't be read.
 
@@ -13,10 +11,13 @@ a campaign. An invoice and its CSV say when the notices could not be read.
 
 **Options.** The existing `campaign=NAME` would take a request for each adjustment, and an invoice can have thousands.
 
-**What remains.** A replay records the campaigns that it changed, but not their minutes. So its notice can still appear on another
-period or window of the same campaign. That needs a new record at the switch, for which there was no time.
+**Minutes.** The first fix knew campaigns but not their minutes, so a notice still appeared on other periods of a changed campaign.
+The switch now compares the listed campaigns by the minute (`epochs/changed_minutes.py`). Doing so for 90 days of every campaign
+would read billions of counts, so past 2,000,000 it compares days, and past 20,000 ranges it keeps one for each campaign. A period
+that only overlaps such a rough range quotes the notice as perhaps about other times.
 
-**Test.** `tests/dashboard/test_invoice_notices.py`; the chart's narrowing has no test of its own.
-`tests/known_bugs/test_088_notices_on_wrong_adjustments.py` shows what remains.
+**Test.** `tests/dashboard/test_invoice_notices.py` and `tests/slowpath/test_changed_minutes.py`; the chart's narrowing has no test
+of its own.
 
-**Cost.** Up to 10,000 names for each of ten replays in that answer, only when they are asked for.
+**Cost.** Up to 10,000 names and 20,000 ranges for each of ten replays in the checkpoint, and in that answer when they are asked
+for. A switch reads the changed campaigns' blocks once or twice more. Not timed.

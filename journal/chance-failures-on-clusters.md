@@ -53,3 +53,11 @@ kinds. They found nothing, and nor did plain load. Stalls just long enough for a
   and partitions rest between moves, as designed. I did not trace which of the two held it.
 - I expected a serving process to answer one poll after a revocation, if both reach it together. Five tries with the process
   stopped meanwhile all got 401.
+
+## An order that appeared after its client had left
+
+`test_every_request_survives_being_cancelled_at_each_of_its_awaits` failed once on a busy machine, with 409 for "epoch 4 is
+replaying". The list of epochs is read afresh from the store, so by the code the order of a request that was cancelled during its
+write was stored only after the test had listed and cancelled the others. That is allowed: a request without an answer may take
+effect, and the 409 named it. The test now cancels such an order and repeats the same request. It excuses only a 409 that names the
+epoch after the last one that it saw.

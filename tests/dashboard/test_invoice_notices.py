@@ -2,8 +2,9 @@
 
 from playwright.sync_api import expect
 
+from tests.cluster import wait_until
 from tests.dashboard.pages import MINUTE, QUICK, events, minutes_ago, save, set_rates
-from tests.known_bugs.clusters import order
+from tests.known_bugs.clusters import clicks, order
 from tests.serving.reading import ok
 
 
@@ -29,3 +30,21 @@ def test_each_adjustment_quotes_only_the_replay_that_changed_it(start_cluster, d
     board.page.reload()
     expect(board.page.locator("#invoice-adjustments")).to_contain_text("The notices could not be read.")
     assert quoted()["A"] == "The notices could not be read."
+
+
+def test_each_period_quotes_only_the_replay_that_changed_it(start_cluster, dashboard):
+    cluster, start = start_cluster(*QUICK), minutes_ago(3000)
+    set_rates(cluster, "a1", cpc="1")
+    save(cluster, clicks(5, start, publisher="A") + clicks(5, start + MINUTE, publisher="B"))
+
+    def issue(minute):
+        period = {"from": start + minute * MINUTE, "to": start + (minute + 1) * MINUTE}
+        return wait_until(lambda: ok(cluster.post("/v1/invoices", {"advertiser": "a1", **period})))["id"]
+
+    first, second = issue(0), issue(1)
+    for name in "AB":
+        order(cluster, add={"block_publishers": [name]}, replay_from=start, notice=f"About {name}.")
+    board = dashboard(cluster, "a1", view="invoices", invoice=issue(2))
+    expect(board.page.locator("#invoice-adjustments")).to_contain_text("About A.")
+    quoted = {row["corrects_invoice"]: row["notice"] for row in board.csv("invoice") if row["row"] == "adjustment"}
+    assert quoted == {first: "About A.", second: "About B."}

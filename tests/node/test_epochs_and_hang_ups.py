@@ -21,15 +21,24 @@ def test_every_request_survives_being_cancelled_at_each_of_its_awaits(start_clus
     def epochs():
         return cluster.get("/v1/epochs", node=1).json()["epochs"]
 
+    settled = []
+
     def settle():
         """An order may have been stored just before its client left. All but activated ones are given up."""
-        for each in epochs():
+        settled[:] = epochs()
+        for each in settled:
             if each["state"] != "cancelled" and not each["activated"]:
                 assert cluster.post(f"/v1/epochs/{each['epoch']}/cancel", node=1).status == 200
 
     def insist(method, path, body=None, after_each=lambda: None):
+        def ask():
+            return cluster.request(method, path, body, node=0, headers={"X-Hang-Up-At": str(wait)}, timeout=120)
+
         for wait in itertools.count(1):
-            reply = cluster.request(method, path, body, node=0, headers={"X-Hang-Up-At": str(wait)}, timeout=120)
+            reply = ask()
+            if after_each is settle and reply.status == 409 and f"epoch {len(settled) + 1} is".encode() in reply.body:
+                settle()  # The last client left while the store was writing its order, which appeared only after that.
+                reply = ask()
             if reply.status != 410:
                 assert reply.status in (200, 202) and wait > 1, reply.body
                 return reply.json()

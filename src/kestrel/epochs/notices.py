@@ -83,7 +83,12 @@ def describe(restatement: Restatement, advertiser: str, campaign: str | None) ->
 def _changed_campaigns(restatement: Restatement, advertiser: str) -> dict[str, object]:
     listed = restatement.campaigns.get(advertiser)
     complete = listed is not None and advertiser not in restatement.abridged
-    return {"campaigns": {"changed": sorted(listed or ()), "complete": complete}}
+    minutes = {
+        campaign: [{"from": format_minute(start), "to": format_minute(end)} for start, end in ranges]
+        for campaign, ranges in restatement.minutes.get(advertiser, {}).items()
+    }
+    changed = {"changed": sorted(listed or ()), "complete": complete}
+    return {"campaigns": changed | {"minutes": minutes, "rough": restatement.rough}}
 
 
 def _before_and_after(counts: tuple[int, ...]) -> dict[str, object]:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.schedule import replay_end
+from kestrel.epochs.changed_minutes import with_minutes
 from kestrel.slowpath.replay import compare
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range
@@ -44,7 +45,8 @@ def restate_with_later(
                 listed[campaign], room = row, room - 1
             else:  # Its earlier counts were not kept.
                 abridged.add(name)
-    return only_changed(replace(first, counts=counts, campaigns=campaigns, abridged=tuple(sorted(abridged))))
+    restated = replace(first, counts=counts, campaigns=campaigns, abridged=tuple(sorted(abridged)))
+    return only_changed(with_minutes(store, restated, blocks, schedule, number, *scope))
 
 
 def _sum(one: tuple[int, ...], other: tuple[int, ...]) -> tuple[int, ...]:
@@ -76,8 +78,8 @@ def compare_totals(
     for advertiser, campaign, counts in islice(filter(None, chain.from_iterable(turns)), CAMPAIGNS):
         campaigns[advertiser][campaign] = counts
     abridged = tuple(name for name, listed in campaigns.items() if len(listed) < len(changed[name]))
-    end = min(end, replay_end(schedule, number))
-    return Restatement(start, end, totals, campaigns, abridged)
+    restated = Restatement(start, min(end, replay_end(schedule, number)), totals, campaigns, abridged)
+    return with_minutes(store, restated, blocks, schedule, number, start, end, frozen)
 
 
 def _most_changed(row: _Row) -> tuple[int, str]:

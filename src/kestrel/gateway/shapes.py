@@ -206,7 +206,9 @@ SCHEMAS: dict[str, Schema] = {
                     _RANGE | _RESTATED,
                     {
                         "campaign": record({"changed": nullable(FLAG)}, _RESTATED),
-                        "campaigns": record(changed=array(TEXT), complete=FLAG),
+                        "campaigns": record(
+                            changed=array(TEXT), complete=FLAG, minutes=mapping(array(record(_RANGE))), rough=FLAG
+                        ),
                     },
                 )
             )

@@ -216,6 +216,15 @@ def preview(
     return changes
 
 
+def served_and_staged(
+    blocks: Sequence[FileRef], schedule: Schedule, number: int, start: int, end: int, frozen: Sequence[Range]
+) -> Iterator[tuple[int, FileRef, Range]]:
+    """Side 0 or 1, a block, and minutes in which it is on that side. Frozen minutes keep the served blocks."""
+    end = min(end, replay_end(schedule, number))
+    for side, epochs in enumerate((schedule, keeping(frozen, schedule, [(0, Epoch(number))]))):
+        yield from ((side, *each) for each in visible(blocks, epochs, start, end))
+
+
 def compare(
     store: FileStore,
     blocks: Sequence[FileRef],
@@ -225,17 +234,15 @@ def compare(
     end: int,
     frozen: Sequence[Range],
 ) -> Iterator[tuple[tuple[str, str], list[int], list[int]]]:
-    """Each advertiser and campaign, with its served and its staged counts. Frozen minutes keep the served ones."""
-    end = min(end, replay_end(schedule, number))
+    """Each advertiser and campaign, with its served and its staged counts."""
     places: dict[bytes, int] = defaultdict(count().__next__)
     sums = np.zeros((0, 2, len(COUNT_NAMES)), np.int64)
-    for side, epochs in enumerate((schedule, keeping(frozen, schedule, [(0, Epoch(number))]))):
-        shown = visible(blocks, epochs, start, end)
-        for (block, minutes), path in zip(shown, store.need(block for block, _ in shown), strict=True):
-            for rows in read_batches(path, block, np.array(minutes), ALL_KEYS):
-                own = np.fromiter(map(places.__getitem__, rows.keys), np.int64, len(rows.keys))
-                if len(places) > len(sums):
-                    sums = np.pad(sums, ((0, len(places)), (0, 0), (0, 0)))
-                sums[own, side] += np.add.reduceat(rows.values, run_starts(rows.key), axis=1).T
+    shown = list(served_and_staged(blocks, schedule, number, start, end, frozen))
+    for (side, block, minutes), path in zip(shown, store.need(block for _, block, _ in shown), strict=True):
+        for rows in read_batches(path, block, np.array(minutes), ALL_KEYS):
+            own = np.fromiter(map(places.__getitem__, rows.keys), np.int64, len(rows.keys))
+            if len(places) > len(sums):
+                sums = np.pad(sums, ((0, len(places)), (0, 0), (0, 0)))
+            sums[own, side] += np.add.reduceat(rows.values, run_starts(rows.key), axis=1).T
     for key, (before, after) in zip(places, sums[: len(places)].tolist(), strict=True):
         yield split_key(key), before, after

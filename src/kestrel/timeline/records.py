@@ -132,6 +132,10 @@ class Restatement(Struct, frozen=True, array_like=True):
     """The same by campaign, where they differ. Replays before release 0.3.0 have none."""
     abridged: tuple[str, ...] = ()
     """The advertisers with more changed campaigns than `campaigns` has room for."""
+    minutes: dict[str, dict[str, tuple[tuple[int, int], ...]]] = {}
+    """Where each of `campaigns` changed. Replays before release 0.4.0 have none."""
+    rough: bool = False
+    """Those ranges may also hold minutes that did not change."""
 
 
 class Switch(_Record, frozen=True):

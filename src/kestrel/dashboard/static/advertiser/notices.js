@@ -1,11 +1,19 @@
 // Finds the operators' notices that explain an invoice's adjustments.
 
-const UNSURE = "(Perhaps about other campaigns.)";
+const UNSURE = "(Perhaps about other campaigns or times.)";
 
-/** Gives `changed(campaign)` for one of the `replays` of the epoch notes. That is null where it was not kept. */
+const inMs = ({ from, to }) => ({ from: Date.parse(from), to: Date.parse(to) });
+
+/** Gives `changed(campaign, from, to)` for one of the epoch notes' `replays`. That is null where it was not kept. */
 export function changedBy(replay) {
-  const names = new Set(replay?.campaigns.changed);
-  return (campaign) => names.has(campaign) || (replay?.campaigns.complete ? false : null);
+  const { changed, complete, minutes, rough } = replay?.campaigns ?? {};
+  const [names, rangesOf] = [new Set(changed), new Map(Object.entries(minutes ?? {}))];
+  return (campaign, from, to) => {
+    if (!names.has(campaign)) return complete ? false : null;
+    const ranges = (rangesOf.get(campaign) ?? [replay]).map(inMs).filter((range) => range.from < to && from < range.to);
+    if (!ranges.length) return false;
+    return (rangesOf.has(campaign) && !rough) || ranges.some((range) => from <= range.from && range.to <= to) || null;
+  };
 }
 
 /** The parts of an invoice's `basis` that lie in a period. Times in answers sort as text. */
@@ -40,9 +48,9 @@ export async function noticesFor({ api, advertiser }, invoice, earlier, read) {
     }
   }
   const changed = new Map(epochs.map((epoch) => [epoch, changedBy(replays[epoch])]));
-  const quotes = ({ invoice, campaign }) =>
+  const quotes = ({ invoice, campaign, from, to }) =>
     (found.get(invoice) ?? []).flatMap((epoch) => {
-      const did = changed.get(epoch)(campaign);
+      const did = changed.get(epoch)(campaign, Date.parse(from), Date.parse(to));
       return did === false ? [] : did ? notes[epoch] : `${notes[epoch]} ${UNSURE}`;
     });
   return new Map(byRules.map((line) => [line, [...new Set(quotes(line))]]));

@@ -34,7 +34,7 @@ export class Reasons {
   }
 
   /** The operators' notice, if the window was recounted by an epoch that changed a campaign that is shown in it. */
-  noticeOf({ kind, cause, epoch, campaigns }, chosen) {
+  noticeOf({ kind, cause, epoch, start, end, campaigns }, chosen) {
     if (kind !== "exact" || cause === "close") return undefined;
     if (epoch > 1 && !(epoch in this.#notes) && performance.now() > this.#notesAskedAt + RETRY_MS) {
       this.#notesAskedAt = performance.now();
@@ -46,7 +46,8 @@ export class Reasons {
     }
     if (!(epoch in this.#notes)) return undefined;
     const mayHide = (name) => name === OTHER && (chosen == null || !campaigns.has(chosen));
-    const concerns = (name) => mayHide(name) || ((chosen ?? name) === name && this.#changed[epoch](name) !== false);
+    const mayHaveChanged = (name) => this.#changed[epoch](name, start, end) !== false;
+    const concerns = (name) => mayHide(name) || ((chosen ?? name) === name && mayHaveChanged(name));
     return [...campaigns.keys()].some(concerns) ? this.#notes[epoch] : undefined;
   }
 
