@@ -11,9 +11,12 @@ staged replay therefore catches up once half its hold is used, by when they can 
 
 **Rejected.** Refusing the activation is honest, but the credit is lost all the same. Holding retention for ever keeps users' addresses.
 
-**What remains.** The replay still loses its expired minutes, without a refusal, if it had not counted all their events (it was
-paused, or a cut of retention overtook it), if a staged block of theirs is lost, or if an archive of theirs was given up.
+**Paused, or overtaken.** The first fix still lost the minutes of a paused replay, silently. A pause now yields to that one round.
+A cut of retention or a lost file can take them all the same, and then no exact credit can be computed: the timeline notes it, and
+activation gets 409. Making the cut wait for the replay would keep addresses that an operator has asked to delete. A replay that
+is activated already goes on with the rest, and its `from` says where it began.
 
 **Cost.** Blocks and block lists of expired minutes stay for as long as the replay is unfinished.
 
-**Tests.** `tests/timeline/test_expiring_replays.py`.
+**Tests.** `tests/timeline/test_expiring_replays.py` and `tests/billing/test_overtaken_replay.py`. The earlier test of the open part
+wanted the timeline to refuse the switch, which would have left an activated replay unable to end.

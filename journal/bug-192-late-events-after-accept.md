@@ -1,4 +1,4 @@
-# Bug 192: late events that pass a suspended rule are invoiced after an acceptance
+# Bug 192: late events that passed a suspended rule were invoiced after an acceptance
 
 ## Who found it
 
@@ -16,18 +16,20 @@ came later.
 
 ## Fix
 
-None. It is open.
+The record that publishes an amendment already names its advertisers and minutes. Under an accepted suspension the timeline notes
+those as it does events on which a rule raised, in the same step that makes them billable. A backfill does so for the events that
+waited.
 
 ## Test
 
-`tests/known_bugs/test_192_late_events_after_accept.py`, expected to fail.
+`tests/timeline/test_unjudged_holds.py`.
 
 ## Options and wrong guesses
 
-On paper: hold the minutes of every block that is newer than the acceptance. Blocks aren't per advertiser, so steady late traffic
-would make `accept` useless. Left to try: the leader reports late events under a suspension by advertiser, as it does those on
-which a rule raised.
+Holding the minutes of every newer block would make `accept` useless, as blocks aren't per advertiser. Having the leader report
+late events as it writes them would need a new record, and would miss those that were written before the acceptance and counted
+after it.
 
 ## Cost
 
-None.
+An advertiser with steady late events for the accepted minutes must be accepted again before each invoice, or replayed.

@@ -1,4 +1,4 @@
-# Bug 193: an order with a recent replay_from misses a closing window
+# Bug 193: an order with a recent replay_from missed a closing window
 
 ## Who found it
 
@@ -11,20 +11,22 @@ rules, and the next got the new ones.
 
 ## Cause
 
-The rest of bug 54: `with_open_minutes` in `epochs/progress.py` skips orders that replay.
+The rest of bug 54: `with_open_minutes` in `epochs/progress.py` skipped orders that replay.
 
 ## Fix
 
-None. It is open.
+An order notes the open windows unless its replay begins at or before them, and gets the same recount as any other. It is `active`
+only after that.
 
 ## Test
 
-`tests/known_bugs/test_193_closing_with_replay_from.py`, expected to fail. It checks only what the order records.
+`tests/simulator/test_activation.py`: the case "its own replay", and what an order notes.
 
 ## Options and wrong guesses
 
-Left to try: begin such a replay at the oldest open window. Those windows get the new rules in any case.
+Beginning the replay at the oldest open window is simpler, but a staged order has begun its replay long before that window is
+known.
 
 ## Cost
 
-None.
+Each activation of a replay asks every leader one question more.

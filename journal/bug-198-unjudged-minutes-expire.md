@@ -1,4 +1,4 @@
-# Bug 198: the hold on unjudged events ends with retention
+# Bug 198: the hold on unjudged events ended with retention
 
 ## Who found it
 
@@ -11,21 +11,24 @@ invoice was issued for 100.00, unmarked.
 
 ## Cause
 
-`unjudged` in `timeline/prefix.py` looks only at minutes that still have blocks, and exemptions are dropped at the floor. The
-counts that are carried into the books have no mark.
+`unjudged` looked only at minutes that still had blocks, and exemptions were dropped at the floor. The counts that are carried
+into the books have no mark.
 
 ## Fix
 
-None. It is open.
+As minutes become final, the timeline moves their unjudged ranges into `expired_unjudged`, by epoch and advertiser, and keeps them
+until they are accepted. "Final" and not "expired", since a replay that was staged earlier can still judge expired minutes.
 
 ## Test
 
-`tests/known_bugs/test_198_unjudged_minutes_expire.py`, expected to fail.
+`tests/timeline/test_unjudged_holds.py`.
 
 ## Options and wrong guesses
 
-Left to try: keep those ranges past retention until they are accepted, as the ranges of an accepted loss are kept.
+Keeping the exemptions themselves for ever would also need the schedule for ever, to know which still govern. A mark on the
+carried counts would miss billed periods whose adjustment is still due.
 
 ## Cost
 
-None.
+The checkpoint keeps up to 16 ranges for each of 10,000 pairs of epoch and advertiser until someone accepts them, and status says
+so for as long.

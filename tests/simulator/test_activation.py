@@ -1,6 +1,7 @@
 """What happens beside an epoch's activation: closings, late events, previews and further orders."""
 
 import asyncio
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -33,7 +34,7 @@ def delaying(functions, seconds):
     return jobs_go_through(delay)
 
 
-@pytest.mark.parametrize("beside", ["nothing", "a later epoch", "a staged replay"])
+@pytest.mark.parametrize("beside", ["nothing", "a later epoch", "a staged replay", "its own replay"])
 def test_a_window_that_closes_during_an_activation_is_counted_again(beside):
     async def story(world):
         scene, number = Scene(world), 2
@@ -44,7 +45,8 @@ def test_a_window_that_closes_during_an_activation_is_counted_again(beside):
             number = 3
         await scene.until(scene.closes_at - 1000)
         with delaying((subtotal_archive, subtotal_tail), 10):
-            activate(world, Epoch(number, BLOCK), open_from=(timeline.closed_until,))
+            own = {"replay_from": scene.minute + 1} if beside == "its own replay" else {}
+            activate(world, Epoch(number, BLOCK), open_from=(timeline.closed_until,), **own)
             await soon(lambda: timeline.closed_until > scene.minute)
             assert timeline.epoch_of(scene.minute).number == 1
             if beside == "a later epoch":
@@ -58,11 +60,22 @@ def test_a_window_that_closes_during_an_activation_is_counted_again(beside):
         assert await scene.window() == ("exact", "epoch", 0)
         assert timeline.epoch_of(scene.minute - 1).number == 1
         await asyncio.sleep(20)
-        assert not timeline.replay and timeline.in_force.number == (2 if beside == "nothing" else 3)
+        assert not timeline.replay and timeline.in_force.number == (2 if beside in ("nothing", "its own replay") else 3)
         known = await progress._beginnings(scene.leader, progress.AskBeginnings(scene.number))
         assert known.first_minutes[number] == scene.minute
 
     simulate(SEED, story)
+
+
+@pytest.mark.parametrize(("replay_from", "open_from"), [(None, (100,)), (109, (100,)), (100, ()), (50, ())])
+async def test_an_order_notes_the_open_windows_that_it_does_not_replay(replay_from, open_from):
+    async def call(*_):
+        return 100
+
+    view = SimpleNamespace(settings=SimpleNamespace(partitions=1))
+    node = SimpleNamespace(leaders=SimpleNamespace(call=call), view=view)
+    order = await progress.with_open_minutes(node, orders.Order(Epoch(2), replay_from, activated=True))
+    assert order.open_from == open_from
 
 
 def test_orders_that_come_together_each_give_their_notice_to_their_own_advertisers():

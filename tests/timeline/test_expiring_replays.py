@@ -4,7 +4,8 @@ import pytest
 
 from kestrel.billing.filing import plan_filing
 from kestrel.counting.epoch import Epoch
-from kestrel.epochs.staging import is_falling_behind
+from kestrel.epochs.orders import Order
+from kestrel.epochs.staging import is_falling_behind, is_paused
 from kestrel.timeline import records
 from kestrel.timeline.files import FileRef
 from tests.timeline.test_timeline import NOW, Script, block
@@ -59,6 +60,14 @@ def test_a_replay_keeps_no_minute_whose_late_events_it_has_not_counted(catches_u
         assert script.stage(final_until=timeline.expirable()) and not is_falling_behind(timeline, timeline.replay)
     expire(script)
     assert timeline.replay.start == (START if catches_up else START + 10)
+    assert timeline.replay.forgone_until == (0 if catches_up else START + 10)
+
+
+def test_a_pause_yields_to_the_round_that_keeps_the_oldest_minutes():
+    timeline, order = (script := outlasting()).timeline, Order(Epoch(2), START, paused=True)
+    archive_a_late_event(script)
+    assert not is_paused(order, timeline, timeline.replay)
+    assert script.stage(final_until=timeline.expirable()) and is_paused(order, timeline, timeline.replay)
 
 
 @pytest.mark.parametrize("ending", [records.Cancel(2), records.Forgo(2)])

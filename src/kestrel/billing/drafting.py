@@ -204,8 +204,8 @@ def _check_judged(unjudged: list[Unjudged], drafts: Iterable[Invoice]) -> None:
             if each.start < charge.end and charge.start < each.end:
                 raise Conflict(
                     f"events from {format_minute(max(each.start, charge.start))} on passed custom rule {each.rule!r} "
-                    f"of epoch {each.epoch} without a verdict; replay them under a sound rule, or bill them as they "
-                    f"are with `kestrel replay accept {each.epoch}`"
+                    f"of epoch {each.epoch} without a verdict; replay them under a sound rule unless they have "
+                    f"expired, or bill them as they are with `kestrel replay accept {each.epoch}`"
                 )
 
 

@@ -141,6 +141,7 @@ async def _activate(node: Host, request: Request) -> Response:
             await holding.require_lists(node, order, everything)
             if order.replay_from is not None:
                 await require_archives(node.leaders, order.replay_from)
+                await progress.require_staged_minutes(node, order.epoch.number)
             order = await progress.with_open_minutes(node, order)
             if not await orders.store(node.view, order, revision, turn):
                 continue

@@ -155,7 +155,7 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
             return await partition.propose(Cancel(number, abandons=True))
     elif order.cancelled or order.abandoned or order.replay_from is None:  # In 0.1.0, every epoch began a replay.
         return await partition.propose(Cancel(number, order.abandoned))
-    if order.paused or not replay.gaps():
+    if staging.is_paused(order, timeline, replay) or not replay.gaps():
         return False
     await _hold_lists(node, partition, replay.epoch)
     if not replay.rounds:
@@ -163,7 +163,7 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
         return True
     if staging.is_falling_behind(timeline, replay):
         await staging.next_round(node, partition, replay)
-    if not order.activated or replay.governs is None or timeline.exact_until < replay.governs:
+    if order.paused or not order.activated or replay.governs is None or timeline.exact_until < replay.governs:
         return False
     if not partition.state.able_to_replay:
         raise staging.lacking(node, replay.epoch)

@@ -74,7 +74,7 @@ class Order(Struct, frozen=True, gc=False):
     by: Author | None = None
     activated_by: Author | None = None
     open_from: tuple[int, ...] = ()
-    """Unless it replays: the first minute that was open at its activation, in each partition or else in all."""
+    """The first minute that was open at its activation, in each partition or else in all, unless it replays that."""
     abandoned: bool = False
     """It was activated, but lost a list, and an operator has cancelled what was left of its replay."""
 

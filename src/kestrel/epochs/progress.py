@@ -20,7 +20,7 @@ from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
 from kestrel.epochs.staging import DUTY
 from kestrel.epochs.undo import Beginnings
-from kestrel.errors import Unavailable
+from kestrel.errors import Conflict, Unavailable
 from kestrel.files.slices import in_slices, summaries
 from kestrel.partition.partition import RECOUNTING, Partition
 from kestrel.serving.source import confirmed
@@ -65,6 +65,11 @@ class AskListlessSince(Struct):
     partition: int
 
 
+class AskForgone(Struct):
+    partition: int
+    epoch: int
+
+
 class AskOpen(Struct):
     partition: int
 
@@ -89,6 +94,7 @@ def install(node: Host) -> None:
     node.network.handle(AskProgress, partial(_progress, node))
     node.network.handle(AskListlessSince, partial(_listless_since, node))
     node.network.handle(AskOpen, partial(_first_open, node))
+    node.network.handle(AskForgone, partial(_forgone, node))
     node.network.handle(AskFiles, partial(_files, node))
 
 
@@ -101,7 +107,7 @@ async def _progress(node: Host, request: AskProgress) -> list[Progress]:
     earliest = [*accumulate((began[number] for number in reversed(numbers)), min)][::-1]
     for number, replays, activated in request.epochs:
         found.append(progress := _progress_of(partition, number, replays, activated))
-        if progress.finished and not replays and (order := orders.known(node.view, number)) and not order.ended:
+        if progress.finished and (order := orders.known(node.view, number)) and not order.ended:
             waits = (replay := partition.timeline.replay) is not None and not replay.catches_up
             try:
                 progress.catching_up = not waits and missed_since(partition, order) is not None
@@ -186,9 +192,29 @@ async def _first_open(node: Host, request: AskOpen) -> int:
     return (await confirmed(node, request.partition)).timeline.closed_until
 
 
+async def _forgone(node: Host, request: AskForgone) -> int:
+    replay = (await confirmed(node, request.partition)).timeline.replay
+    return replay.forgone_until if replay and replay.epoch.number == request.epoch else 0
+
+
+async def require_staged_minutes(node: Host, number: int) -> None:
+    """An operator activates what a preview has shown. A partition that doesn't answer holds up no activation."""
+
+    async def ask(partition: int) -> int:
+        with contextlib.suppress(Unavailable):
+            return await node.leaders.call(partition, AskForgone(partition, number), int, ASK_S)
+        return 0
+
+    if until := max(await asyncio.gather(*map(ask, range(node.view.settings.partitions)))):
+        raise Conflict(
+            f"epoch {number} has lost what it had staged before {format_minute(until)}, since those minutes expired, "
+            "so invoices would not get its whole credit; cancel it, and order it again for the minutes that are left"
+        )
+
+
 async def with_open_minutes(node: Host, order: Order) -> Order:
     """For an order that is being activated. A partition that doesn't answer is taken to be as far as any other."""
-    if not order.activated or order.replay_from is not None:
+    if not order.activated or order.history_only:
         return order
 
     async def ask(partition: int) -> int:
@@ -198,6 +224,8 @@ async def with_open_minutes(node: Host, order: Order) -> Order:
 
     answers = await asyncio.gather(*map(ask, range(node.view.settings.partitions)))
     minutes = tuple(each or max(answers) for each in answers if any(answers))
+    if order.replay_from is not None and order.replay_from <= min(minutes, default=END_OF_TIME):
+        return order
     return replace(order, open_from=minutes[:1] if len(set(minutes)) == 1 else minutes)
 
 

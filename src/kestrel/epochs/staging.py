@@ -188,6 +188,11 @@ def is_falling_behind(timeline: Timeline, replay: Replay) -> bool:
     return bool(timeline.books) and max(replay.start, replay.final_until) < soon
 
 
+def is_paused(order: orders.Order, timeline: Timeline, replay: Replay) -> bool:
+    """A pause doesn't stop the round without which a staged replay would lose its oldest minutes."""
+    return order.paused and not (replay.rounds and is_falling_behind(timeline, replay))
+
+
 def describe_hold(timeline: Timeline) -> list[str]:
     """For status. A replay that reaches back to the floor holds it from the start, which is not worth a warning."""
     replay, most = timeline.replay, longest_hold(timeline.settings)
@@ -231,9 +236,9 @@ class _Round:
         """Ends when the round is complete, or early when the order changes. Finished tasks are never repeated."""
         if (self.replay.rounds and self.after == self.through) or not self.replay.gaps():
             return
-        if self._order is None or (self._order.paused and not holding_steps):
-            return
         timeline = self.partition.timeline
+        if self._order is None or (is_paused(self._order, timeline, self.replay) and not holding_steps):
+            return
         extents = await survey(timeline, *timeline.settings.dedup_reach(self.replay.start, self.replay.gaps()[-1][1]))
         if holding_steps:
             for minutes in list(each_task(extents, self.replay.gaps(), self.after, self.through)):

@@ -96,6 +96,7 @@ def outline(timeline: Timeline, start: int, end: int) -> Timeline:
         changed={},
         restated={},
         raised={},
+        expired_unjudged={},
         replay=None,
         files={},
         unheld={},

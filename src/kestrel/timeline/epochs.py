@@ -47,6 +47,8 @@ class Replay(Struct):
     catches_up: bool = False
     final_until: int = 0
     """Finished rounds have covered every record that the minutes before this will ever have."""
+    forgone_until: int = 0
+    """It had staged counts before this minute that invoices could have been given, and has lost them."""
 
     def cover(self, start: int, end: int) -> None:
         start = next((low for low, high in self.done if high == start), start)

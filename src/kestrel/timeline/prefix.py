@@ -1,7 +1,7 @@
 """What a prefix of the log has established, and the questions that this answers. `timeline.py` changes it."""
 
 from bisect import bisect_right
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -19,7 +19,7 @@ from kestrel.timeline.lists import file_of, lists_of, without
 from kestrel.timeline.revisions import Revisions
 from kestrel.timeline.spans import Span
 from kestrel.timeline.table import FileTable
-from kestrel.timeline.unjudged import Accepted, Raised, Unjudged, find
+from kestrel.timeline.unjudged import Accepted, Table, Unjudged, find, listed
 
 FORMAT = 4
 """Each format only adds fields and kinds of file, so the earlier ones read as they are."""
@@ -117,8 +117,11 @@ class Prefix(Struct):
     """By epoch, the last replays that changed any count."""
     exempt: dict[int, tuple[Exemption, ...]] = {}
     """By epoch. They outlast its place in the schedule, since invoices are verified under it."""
-    raised: dict[int, dict[str, Raised]] = {}
-    """By epoch and advertiser, the events on which a custom rule raised, unless they have been accepted."""
+    raised: Table = {}
+    """The events on which a custom rule raised, and late ones that passed a suspended rule, until they are accepted."""
+    expired_unjudged: Table = {}
+    """Those of all kinds in the minutes before `unjudged_from`, which no replay can judge any more."""
+    unjudged_from: int = 0
     accepted: dict[int, Accepted] = {}
     announced: tuple[tuple[int, Exemption], ...] = ()
     """What an `Exempt` record, if that is the last entry, says about the next one."""
@@ -167,7 +170,13 @@ class Prefix(Struct):
 
     def unjudged(self, advertiser: str | None = None) -> list[Unjudged]:
         """Where events have passed a custom rule without its verdict, and no replay or operator has settled that."""
-        return list(find(self.schedule, self.kept, self.exempt, self.accepted, self.raised, advertiser))
+        expired = (
+            each for number in self.expired_unjudged for each in listed(self.expired_unjudged, number, advertiser)
+        )
+        return [*expired, *self.still_judgeable(advertiser)]
+
+    def still_judgeable(self, advertiser: str | None = None) -> Iterator[Unjudged]:
+        return find(self.schedule, self.unjudged_from or self.kept, self.exempt, self.accepted, self.raised, advertiser)
 
     def span_of(self, minute: int) -> Span:
         return self.spans[bisect_right(self.spans, minute, key=lambda span: span.start) - 1]

@@ -10,11 +10,11 @@ from kestrel.counting.caught import added
 from kestrel.counting.epoch import Epoch, Exemption
 from kestrel.counting.schedule import replay_end
 from kestrel.errors import Damaged
-from kestrel.limits import RESTATEMENTS, RULE_EXEMPTIONS
+from kestrel.limits import RESTATEMENTS
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Change
-from kestrel.timeline import records
-from kestrel.timeline.absences import Absence, inside, joined, keeping, outside
+from kestrel.timeline import records, unjudged
+from kestrel.timeline.absences import Absence, Range, inside, joined, keeping, outside
 from kestrel.timeline.epochs import Pending, Replay, during
 from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.lists import absence_of
@@ -23,7 +23,7 @@ from kestrel.timeline.records import Record
 from kestrel.timeline.revisions import note_advertisers, with_revision
 from kestrel.timeline.spans import RECENT_SPANS, Span, overwrite
 from kestrel.timeline.table import FileTable
-from kestrel.timeline.unjudged import ANYONE, Accepted, Raised
+from kestrel.timeline.unjudged import Accepted
 
 _Taking = records.Prepare | records.Enforce | records.BeginEpoch | records.Switch
 
@@ -102,6 +102,7 @@ class Timeline(Prefix):
                     return False
                 self.accepted[record.epoch] = Accepted(self.position, self.exact_until)
                 self.raised.pop(record.epoch, None)
+                self.expired_unjudged.pop(record.epoch, None)
                 return True
             case records.BeginEpoch():
                 return self._may_take(record, record.epoch) and self._begin(record)
@@ -167,7 +168,7 @@ class Timeline(Prefix):
             case records.Switch():
                 return self._may_take(record, self.replay.epoch) and self._switch(self.replay, record)
             case records.Forgo():
-                self.replay.begin_at(max(self.replay.start, self.floor))
+                self._forgo(self.replay, max(self.replay.start, self.floor))
                 return True
             case records.Cancel():
                 return self._cancel(self.replay, record.abandons)
@@ -196,6 +197,7 @@ class Timeline(Prefix):
         self.archived, self.archived_time = record.through, record.through_time
         self._drop([self.files[name] for name in record.removed if name in self.files])
         self._add(record.files)
+        self._note_late([*record.amended.items()])
         self._revise(start for start, _ in record.amended.values())
         note_advertisers(self.advertisers, record.advertisers, self.settings.first_unreached(self.time), self.floor)
         self.deferred = None
@@ -296,6 +298,8 @@ class Timeline(Prefix):
         self._add(record.added)
         for start, end in joined((max(start, self.floor), end) for start, end in record.minutes):
             self._mark(start, end, record.through, "amendment")
+        waited = [self.absent[name] for name in record.names]
+        self._note_late([(name, (each.start, each.end)) for each in waited for name in each.advertisers])
         # These minutes had no counts, and not all of their raw records are left to count them from.
         uncounted = [(self.absent[name].uncounted_from, self.absent[name].end) for name in record.names]
         recountable = list(outside(self.frozen(), self.floor, END_OF_TIME))
@@ -448,15 +452,18 @@ class Timeline(Prefix):
 
     def _note_raised(self, number: int, found: Sequence[Exemption]) -> list[Exemption]:
         """Takes out the reports of events on which a rule raised, and returns the real exemptions."""
-        by_advertiser: dict[str, list[Exemption]] = defaultdict(list)
-        room = RULE_EXEMPTIONS - sum(map(len, self.raised.values()))
-        for each in (each for each in found if each.raised):
-            has_room = each.advertiser in self.raised.get(number, ()) or len(by_advertiser) < room
-            by_advertiser[each.advertiser if has_room else ANYONE].append(each)
-        for advertiser, reports in by_advertiser.items():
-            own = self.raised.setdefault(number, {})
-            own[advertiser] = own.get(advertiser, Raised()).with_more(reports)
+        unjudged.note(self.raised, number, (each for each in found if each.raised))
         return [each for each in found if not each.raised]
+
+    def _note_late(self, amended: Sequence[tuple[str, Range]]) -> None:
+        """An acceptance does not cover the late events that pass a suspended rule after it."""
+        for number, then in self.accepted.items():
+            for each in (each for each in self.exempt.get(number, ()) if each.last > self.position):
+                marks = (
+                    replace(each, advertiser=name).during(start, min(end, then.exact_until))
+                    for name, (start, end) in amended
+                )
+                unjudged.note(self.raised, number, (mark for mark in marks if mark.start < mark.end))
 
     def _share_exemptions(self) -> None:
         self.schedule = [(first, self.with_exemptions(epoch)) for first, epoch in self.schedule]
@@ -480,8 +487,9 @@ class Timeline(Prefix):
         if not self.floor < floor <= self.expirable():
             return False
         if self.replay and self.replay.start < floor and not (record.spares and self._has_staged(self.replay, floor)):
-            self.replay.begin_at(floor)
+            self._forgo(self.replay, floor)
         self.floor = floor
+        self._keep_unjudged()
         if not self.books:
             self.kept = floor
         # Records just below the floor still decide which ones above it are duplicates.
@@ -497,6 +505,21 @@ class Timeline(Prefix):
         self._forget_epochs()
         return True
 
+    def _forgo(self, replay: Replay, floor: int) -> None:
+        if self.books and replay.rounds and self.counted_ranges(replay.start, floor):
+            replay.forgone_until = floor
+        replay.begin_at(floor)
+
+    def _keep_unjudged(self) -> None:
+        """The counts of expired minutes go into the books, and can still be invoiced."""
+        until, marks = self.final_until, defaultdict(list)
+        for each in self.still_judgeable() if self.books else ():
+            if each.start < until:
+                marks[each.epoch].append(Exemption(each.rule, 0, 0, each.start, min(each.end, until), each.advertiser))
+        for number, own in marks.items():
+            unjudged.note(self.expired_unjudged, number, own)
+        self.unjudged_from = until
+
     def _has_staged(self, replay: Replay, floor: int) -> bool:
         """Whether the minutes that are about to expire could be switched without their raw records."""
         if not (self.books and replay.rounds) or any(
@@ -507,7 +530,7 @@ class Timeline(Prefix):
         return floor <= replay.final_until or all(file.last <= replay.counted for file in expiring)
 
     def _forget_epochs(self) -> None:
-        oldest, reach = self.schedule[0][1].number, self.settings.dedup_start(self.floor)
+        oldest, reach = self.schedule[0][1].number, self.settings.dedup_start(self.final_until)
         self.changed = {number: names for number, names in self.changed.items() if number >= oldest}
         self.restated = {number: each for number, each in self.restated.items() if each.end > self.floor}
         kept = {number: tuple(each for each in all_ if each.end > reach) for number, all_ in self.exempt.items()}

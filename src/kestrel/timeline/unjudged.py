@@ -1,5 +1,6 @@
 """Events that passed a custom rule without its verdict. They are counted as valid, but not invoiced unasked."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
@@ -8,6 +9,7 @@ from msgspec import Struct
 
 from kestrel.counting.epoch import Exemption, Schedule
 from kestrel.counting.schedule import number_ranges
+from kestrel.limits import RULE_EXEMPTIONS
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.absences import Range, joined
 
@@ -17,7 +19,7 @@ ANYONE = ""
 
 
 class Raised(Struct, frozen=True, array_like=True):
-    """One advertiser's events on which an epoch's rules raised."""
+    """One advertiser's events on which an epoch's rules raised, or that they did not judge otherwise."""
 
     rules: tuple[str, ...] = ()
     events: int = 0
@@ -42,6 +44,30 @@ class Unjudged(NamedTuple):
     rule: str
     start: int
     end: int
+    advertiser: str = ANYONE
+
+
+Table = dict[int, dict[str, Raised]]
+"""By epoch and advertiser."""
+
+
+def note(table: Table, number: int, marks: Iterable[Exemption]) -> None:
+    """Once the table is full, further advertisers count as anyone."""
+    by_advertiser: dict[str, list[Exemption]] = defaultdict(list)
+    room = RULE_EXEMPTIONS - sum(map(len, table.values()))
+    for each in marks:
+        has_room = each.advertiser in table.get(number, ()) or len(by_advertiser) < room
+        by_advertiser[each.advertiser if has_room else ANYONE].append(each)
+    for advertiser, own in by_advertiser.items():
+        known = table.setdefault(number, {})
+        known[advertiser] = known.get(advertiser, Raised()).with_more(own)
+
+
+def listed(table: Table, number: int, advertiser: str | None) -> Iterator[Unjudged]:
+    """None stands for any advertiser."""
+    for name, own in table.get(number, {}).items():
+        if advertiser is None or name in (advertiser, ANYONE):
+            yield from (Unjudged(number, rule, *minutes, name) for rule in own.rules for minutes in own.minutes)
 
 
 def coarsened(ranges: Iterable[Range]) -> tuple[Range, ...]:
@@ -56,21 +82,16 @@ def find(
     floor: int,
     exempt: dict[int, tuple[Exemption, ...]],
     accepted: dict[int, Accepted],
-    raised: dict[int, dict[str, Raised]],
+    raised: Table,
     advertiser: str | None,
 ) -> Iterator[Unjudged]:
     """In the minutes that their epochs still govern. None stands for any advertiser."""
     for low, high, number in number_ranges(schedule, floor, END_OF_TIME) if exempt or raised else ():
-        found, then = set(), accepted.get(number, Accepted())
+        found, then = set(listed(raised, number, advertiser)), accepted.get(number, Accepted())
         for each in exempt.get(number, ()):
-            if advertiser is None or each.advertiser in (advertiser, ANYONE):
-                if each.first > then.position:
-                    found.add((each.rule, each.start, each.end))
-                elif each.last > then.position:
-                    found.add((each.rule, max(each.start, then.exact_until), each.end))
-        for name, own in raised.get(number, {}).items():
-            if advertiser is None or name in (advertiser, ANYONE):
-                found.update((rule, *minutes) for rule in own.rules for minutes in own.minutes)
-        for rule, start, end in sorted(found):
-            if max(low, start) < min(high, end):
-                yield Unjudged(number, rule, max(low, start), min(high, end))
+            if (advertiser is None or each.advertiser in (advertiser, ANYONE)) and each.last > then.position:
+                start = each.start if each.first > then.position else max(each.start, then.exact_until)
+                found.add(Unjudged(number, each.rule, start, each.end, each.advertiser))
+        for own in sorted(found):
+            if max(low, own.start) < min(high, own.end):
+                yield own._replace(start=max(low, own.start), end=min(high, own.end))
