@@ -1,10 +1,33 @@
-# An epoch that 0.2.0 staged can lift newer rules
+# Bug 84: two risks of the upgrade from 0.2.0
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that read the docs, the journal and the code.
-- **How it shows:** Across the upgrade from 0.2.0, activating an epoch that was staged before can lift newer rules, and
-  `consume --make-ids` counts twice what both releases read.
-- **Suspected cause:** 0.2.0's orders don't record the rules that they were made from, and its ids for Kafka's messages
-  were made differently.
-- **Test:** `tests/known_bugs/test_084_upgrade_from_0_2.py`, expected to fail. It covers the staged epoch, whose order
-  it rewrites as 0.2.0 stored it. The ids have no test.
+## Who found it
+
+A model that read the docs, the journal and the code.
+
+## How it showed
+
+An epoch that 0.2.0 had staged could be activated after a newer block, and lifted it. And `consume --make-ids` counts twice what
+both releases read.
+
+## Cause
+
+0.2.0's orders don't record the rules that they were made from, and its ids for Kafka's messages were made differently.
+
+## Fix
+
+Such an order is refused if it lacks or changes any rule that is in force.
+
+The ids are open. 0.3.0 was released with its ids, so they must stay. A consumer would have to give the old ids to exactly the
+messages that 0.2.0 sent and did not commit, and nothing records which those are, or which release made a commit.
+
+## Test
+
+`tests/compatibility/test_old_staged_epoch.py`, and `tests/known_bugs/test_084_upgrade_from_0_2.py` for the ids.
+
+## Options and wrong guesses
+
+Refusing every old staged order is simpler, but most lift nothing, and a staged replay can be hours of work.
+
+## Cost
+
+An old order that was meant to lift a rule must be made again.

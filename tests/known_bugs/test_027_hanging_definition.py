@@ -1,4 +1,4 @@
-"""One event on which a plugin's definition hangs stops all saving."""
+"""One event on which the `identity` of a plugin's definition hangs stops all saving."""
 
 import contextlib
 import time
@@ -16,14 +16,15 @@ from kestrel.counting.versions import version
 
 @version(2)
 class Hanging(AsLogged):
-    def blocked(self, events):
+    @staticmethod
+    def identity(events):
         if "odd" in events.text("publisher").to_arrow().to_pylist():
             time.sleep(600)
-        return super().blocked(events)
+        return events.text("id")
 """
 
 
-@known_bug("a definition runs on the node's event loop")
+@known_bug("identities are not screened")
 def test_other_partitions_save_beside_an_event_that_hangs(start_cluster, tmp_path, monkeypatch):
     (tmp_path / "hanging.py").write_text(PLUGIN)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))

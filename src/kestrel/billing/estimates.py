@@ -108,7 +108,7 @@ def _recount(store: FileStore, job: Unfinished) -> dict[str, _Parts]:
     if job.start >= job.end:
         return {}
     epoch, selection = job.epoch, Selection(Minutes(job.start, job.end))
-    if epoch.custom_rules():
+    if epoch.needs_screening():
         exempt = screen_range(store, job.files, epoch, 0, END_OF_LOG, job.start, job.end)
         epoch = replace(epoch, exempt=epoch.exempt + exempt)
     parts, sides = selection.parts(store, job.files), []

@@ -155,7 +155,7 @@ class Counter:
         return invalid
 
     def _apply(self, definition: Definition, columns: Columns, where: Mask) -> Mask:
-        if definition.has_custom_rules and not where.all():
+        if definition.needs_screening and not where.all():
             # Only the selected records are known to have been screened under these rules.
             invalid: Mask = np.zeros(len(columns), self._MARK)
             invalid[where] = self._blocked(definition, columns.take(where), where[where]) if where.any() else False

@@ -45,6 +45,9 @@ class StoredList(Struct, frozen=True, array_like=True):
         return replace(self, name=f"{partition}/{self.name.partition('/')[2]}")
 
 
+PLUGIN = "definition "
+
+
 class Exemption(Struct, frozen=True, array_like=True):
     """The records at the positions [first, last] and in the minutes [start, end) pass a custom rule unasked."""
 
@@ -97,6 +100,15 @@ class Epoch(Struct, frozen=True, gc=False):
     def custom_rules(self) -> bool:
         """Whether it has any, for any minute."""
         return bool(self.rules.custom) or any(epoch.rules.custom for _, epoch in self.earlier)
+
+    @property
+    def plugin(self) -> str:
+        """What exemptions call its version of the definition. Empty if that is built in."""
+        return "" if self.definition == 1 or self.definition in BUILT_IN else f"{PLUGIN}{self.definition}"
+
+    def needs_screening(self) -> bool:
+        """Whether any minute is judged by code that may hang."""
+        return self.custom_rules() or bool(self.plugin) or any(epoch.plugin for _, epoch in self.earlier)
 
     def pieces(self) -> "Schedule":
         """`at`, for all minutes."""

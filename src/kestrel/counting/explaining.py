@@ -33,7 +33,7 @@ class Explainer(Counter):
         marks, blocked = np.zeros(len(columns), UINT8), np.zeros(len(columns), BOOL)
         for rule in definition.apply_rules(columns, blocked):
             marks += (blocked & (marks == 0)).view(UINT8) * self._place(rule)
-        if _has_own_rule(definition):
+        if definition.has_own_rule:
             marks[marks == 0] = self._place(OWN_RULE)
             marks *= definition.blocked(columns)
         return marks  # type: ignore[return-value]
@@ -57,7 +57,7 @@ class Catcher(Counter):
         self.caught = caught
 
     def _blocked(self, definition: Definition, columns: Columns, where: Mask) -> Mask:
-        decided = definition.blocked(columns) if _has_own_rule(definition) else None
+        decided = definition.blocked(columns) if definition.has_own_rule else None
         left = where.copy() if decided is None else where & decided
         blocked = np.zeros(len(columns), BOOL)
         for rule in definition.apply_rules(columns, blocked):
@@ -77,7 +77,3 @@ class Catcher(Counter):
         if events := int(np.count_nonzero(failing)):
             clicks = int(np.count_nonzero(failing & columns.click))
             self.caught = added(self.caught, {rule: (events - clicks, clicks)})
-
-
-def _has_own_rule(definition: Definition) -> bool:
-    return type(definition).blocked is not Definition.blocked

@@ -108,7 +108,11 @@ class Definition:
             if getattr(rules, rule)
         ]
         self._custom = {CUSTOM + name: BoundRule(name, rules.custom[name]).checked() for name in sorted(rules.custom)}
-        self.has_custom_rules = bool(self._custom)
+        self.needs_screening = bool(self._custom)
+
+    @property
+    def has_own_rule(self) -> bool:
+        return type(self).blocked is not Definition.blocked
 
     @staticmethod
     def networks(values: pa.Array) -> _native.Matcher:

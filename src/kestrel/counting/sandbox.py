@@ -1,28 +1,35 @@
-"""Calls custom rules in a child process, which is ended if a call takes too much time or memory."""
+"""Calls rules and definitions of plugins in a child process, which is ended if it takes too much time or memory."""
 
 import contextlib
 import ctypes
 import enum
+import logging
 import mmap
 import multiprocessing
 import os
 import resource
 import signal
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
 import psutil
 import pyarrow as pa
 
 from kestrel import limits
-from kestrel.counting.custom import BoundRule
+from kestrel.counting.columns import Columns
+from kestrel.counting.custom import BoundRule, bare_event
+from kestrel.counting.epoch import PLUGIN, Epoch, Rules
+from kestrel.counting.versions import version_of
 from kestrel.errors import Invalid, Unavailable
-from kestrel.shortage import find_shortage
+from kestrel.shortage import find_shortage, require_spare_resources
+
+log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 0.02
 PR_SET_PDEATHSIG = 1
@@ -36,6 +43,8 @@ STALLED_S = 30.0
 class Fault(enum.StrEnum):
     HUNG = "took too long"
     CRASHED = "ended its process"
+    RAISED = "raised an error"
+    """Only of a definition. An event on which a rule raises needs no exemption."""
     MEMORY = "took too much memory"
     DENIED = "was denied memory, threads, descriptors or CPU time"
     """Never the rule's fault."""
@@ -149,20 +158,50 @@ def _bind(name: str, parameters: bytes) -> BoundRule:
     return rule
 
 
+@lru_cache(maxsize=16)
+def _bind_version(name: str, click_cap: bytes) -> Callable[[Columns], None]:
+    rules = Rules(max_clicks_per_user=msgspec.json.decode(click_cap))
+    definition = version_of(Epoch(0, definition=int(name.removeprefix(PLUGIN))))(rules)
+
+    def judge(events: Columns) -> None:
+        np.zeros(len(events), np.bool_)[:] = definition.blocked(events)
+        definition.shown(events).to_arrow()
+        if definition.click_cap is not None and events.click.any():
+            definition.clicker(events.take(events.click))
+
+    judge(bare_event())
+    return judge
+
+
 def _call(name: str, parameters: bytes, table: bytes | None) -> Trial:
     raised: list[int] = []
     peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
     try:
-        rule = _bind(name, parameters)
-        if table is not None:
-            _, raised = rule.try_table(pa.ipc.open_stream(table).read_all())
+        events = None if table is None else pa.ipc.open_stream(table).read_all()
+        if name.startswith(PLUGIN):
+            judge = _bind_version(name, parameters)
+            if events is not None:
+                judge(Columns.from_arrow(events))
+        elif (rule := _bind(name, parameters)) and events is not None:
+            _, raised = rule.try_table(events)
     except Exception as error:
         if shortage := find_shortage(error):
             return Trial(Fault.MEMORY if isinstance(shortage, MemoryError) and _has_room() else Fault.DENIED)
+        if name.startswith(PLUGIN):
+            log.exception("%s has raised", name)
+            return Trial(Fault.DENIED if _lacks_spare_resources() else Fault.RAISED)
         if not isinstance(error, Invalid):
             raise
     grown = (resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - peak_kib) * limits.KIB
     return Trial(Fault.MEMORY if grown > limits.RULE_MEMORY_BYTES else None, raised=raised)
+
+
+def _lacks_spare_resources() -> bool:
+    try:
+        require_spare_resources()
+    except (OSError, MemoryError, RuntimeError):
+        return True
+    return False
 
 
 def _has_room() -> bool:

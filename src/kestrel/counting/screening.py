@@ -18,8 +18,9 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.custom import read_fields
 from kestrel.counting.definition import by_epoch
 from kestrel.counting.epoch import Epoch, Exemption
-from kestrel.counting.sandbox import Fault, Sandbox
-from kestrel.counting.versions import version_of
+from kestrel.counting.sandbox import CONTROL_S, Fault, Sandbox
+from kestrel.counting.text import Mask
+from kestrel.counting.versions import version_of, without_plugin
 from kestrel.errors import Invalid
 
 log = logging.getLogger(__name__)
@@ -47,28 +48,44 @@ class Raising(Finding):
 
 def check_rules(epoch: Epoch) -> None:
     """Raises `Invalid` for a rule that can't even be tried safely on an event without optional fields."""
+    if epoch.plugin and (fault := _sandbox.attempt(epoch.plugin, _cap_of(epoch), None, CONTROL_S).fault):
+        raise Invalid(f"definition version {epoch.definition} {fault} on an event without optional fields")
     for name, parameters in epoch.rules.custom.items():
         if fault := _sandbox.attempt(name, parameters, None, _allowance(1)).fault:
             raise Invalid(f"custom rule {name!r} {fault} on an event without optional fields; check its parameters")
 
 
 def screen(epoch: Epoch, events: Columns, start: int, end: int, patience: int) -> list[Finding]:
-    """Tries the epoch's custom rules on the events of the minutes [start, end) that are not exempt already.
+    """Tries the epoch's plugins on the events of the minutes [start, end) that are not exempt already.
 
     A rule is given up after more than `patience` failed calls.
     """
     findings: list[Finding] = []
+
+    def search(name: str, parameters: Any, table: pa.Table, asked: Mask) -> list[int] | None:
+        found = (own := _Search(name, parameters, table)).run(patience)
+        records = None if found is None else asked.nonzero()[0][found].tolist()
+        if records != [] or own.failed_calls:
+            findings.append(Finding(name, records, own.failed_calls))
+        if own.raised:
+            findings.append(Raising(name, asked.nonzero()[0][sorted(own.raised)].tolist(), 0))
+        return records
+
     for piece, governed in by_epoch(events, epoch.pieces(), (events.minute >= start) & (events.minute < end)):
-        for name, parameters in piece.rules.custom.items():
-            asked = governed & ~events.exempted(name)
-            if asked.any():
-                search = _Search(name, parameters, read_fields(name, version_of(piece).shown(events.take(asked))))
-                if (found := search.run(patience)) != [] or search.failed_calls:
-                    records = None if found is None else asked.nonzero()[0][found].tolist()
-                    findings.append(Finding(name, records, search.failed_calls))
-                if search.raised:
-                    findings.append(Raising(name, asked.nonzero()[0][sorted(search.raised)].tolist(), 0))
+        sound = governed & ~events.exempted(piece.plugin) if piece.plugin else governed
+        if piece.plugin and sound.any():
+            records = search(piece.plugin, _cap_of(piece), events.take(sound).to_arrow(), sound)
+            sound[slice(None) if records is None else records] = False
+        for version, some in (version_of(piece), sound), (version_of(without_plugin(piece)), governed & ~sound):
+            for name, parameters in piece.rules.custom.items():
+                if (asked := some & ~events.exempted(name)).any():
+                    search(name, parameters, read_fields(name, version.shown(events.take(asked))), asked)
     return findings
+
+
+def _cap_of(epoch: Epoch) -> int | None:
+    """A definition is tried with no other rule."""
+    return epoch.rules.max_clicks_per_user
 
 
 def exemptions_of(events: Columns, finding: Finding, positions: Iterable[int]) -> Iterator[Exemption]:

@@ -5,9 +5,11 @@ from collections.abc import Callable
 from weakref import WeakValueDictionary
 
 import msgspec
+from msgspec.structs import replace
 
 from kestrel.counting.as_logged import AsLogged
 from kestrel.counting.epoch import BUILT_IN, LISTS, NEWEST, Epoch
+from kestrel.counting.guarded import Guarded, built_in_of
 from kestrel.counting.lists import rules_of
 from kestrel.counting.plugins import Registry
 from kestrel.counting.rules import Definition
@@ -38,6 +40,11 @@ def version_of(epoch: Epoch) -> type[Definition]:
     return _VERSIONS.find(epoch.definition)
 
 
+def without_plugin(epoch: Epoch) -> Epoch:
+    """With the built-in version that its own extends."""
+    return replace(epoch, definition=NEWEST if built_in_of(version_of(epoch)) is AsLogged else 1)
+
+
 def definition_of(epoch: Epoch) -> Definition:
     """Raises `Invalid` if this process lacks the epoch's code, or its rules can't be applied."""
     # Parameters are also compared as JSON, since Python holds 1, 1.0 and True equal.
@@ -45,7 +52,8 @@ def definition_of(epoch: Epoch) -> Definition:
     lists = tuple(tuple(getattr(rules, rule)) for rule in LISTS)
     identity = epoch.definition, lists, stored, rules.max_clicks_per_user, msgspec.json.encode(rules.custom)
     if (definition := _compiled.get(identity)) is None:
-        definition = _compiled[identity] = version_of(epoch)(rules_of(epoch))
+        version, whole = version_of(epoch), rules_of(epoch)
+        definition = _compiled[identity] = Guarded(version, epoch.plugin, whole) if epoch.plugin else version(whole)
         if stored or any(lists) or rules.custom:
             _recent.append(definition)
     return definition

@@ -35,13 +35,13 @@ ATTEMPTS = 50
 
 
 async def create(node: Host, request: Request) -> Response:
-    by, edited, edited_from = await author_of(node.view, request), None, -1
+    by, edited, edited_from = await author_of(node.view, request), None, list[int]()
     for _ in range(ATTEMPTS):
         _, turn = await node.view.read(orders.TURN)
         request.require_version(turn, "the list of epochs")
         earlier = await all_orders(node.view)
         # Lists are worked out again only if they depend on rules that an activation has changed meanwhile.
-        activations, fresh = sum(order.activated for order in earlier), False
+        activations, fresh = [order.epoch.number for order in earlier if order.activated], False
         if edited is None or (edited.new.rules is None and edited_from != activations):
             edited, edited_from, fresh = await _edit(node, request.body, earlier), activations, True
         order = await _draft(node, edited, earlier)
@@ -75,7 +75,7 @@ async def _draft(node: Host, edited: Edited, earlier: list[Order]) -> Order:
     edit = order.edit
     past = map(edit.apply, await _rules_to_edit(new, earlier, history)) if edit else ()
     for epoch in [order.epoch, *await asyncio.to_thread(_other_code, order.epoch, past)]:
-        if epoch.rules.custom:
+        if epoch.needs_screening():
             await node.workers.run("rules", check_epoch, epoch)
         await asyncio.to_thread(check, epoch)
     if order.replay_from is not None and order.activated:

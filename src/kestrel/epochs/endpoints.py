@@ -19,10 +19,10 @@ from kestrel.epochs.creating import create
 from kestrel.epochs.describing import all_orders, describe, describe_each, describe_rules, find_order, rules_at
 from kestrel.epochs.differences import PastChanges
 from kestrel.epochs.host import Host
-from kestrel.epochs.ordering import Activation, activate, in_force_among
+from kestrel.epochs.ordering import Activation, activate, in_force_among, require_no_lifting
 from kestrel.epochs.orders import Order
 from kestrel.epochs.progress import AskExemptions, AskFiles
-from kestrel.errors import Conflict
+from kestrel.errors import Conflict, Expired
 from kestrel.http.messages import JSON, Download, Request, Response, json_response
 from kestrel.http.tokens import check_name
 from kestrel.names import partition_of
@@ -58,7 +58,7 @@ async def _list(node: Host, past: PastChanges, spelled_out: dict[int, bytes], re
     """`spelled_out` keeps the rules of the epoch in force, so that a poll reads none of its files."""
     everything = await all_orders(node.view, to_describe=True)
     in_force, rendered = in_force_among(everything).epoch, []
-    async for each in describe_each(node, everything, sees_authors(request)):
+    async for each in describe_each(node, [order for order in everything if not order.expired], sees_authors(request)):
         if each["epoch"] == in_force.number and 0 < sum(one.values for one in in_force.lists.values()) <= LISTED_VALUES:
             rules = spelled_out.get(in_force.number) or b"".join(await lists.whole_rules(node, in_force))
             spelled_out.clear()
@@ -72,6 +72,8 @@ async def _list(node: Host, past: PastChanges, spelled_out: dict[int, bytes], re
 async def _show(node: Host, past: PastChanges, request: Request) -> Response | Download:
     whole = request.flag("lists", True)
     order, _ = await find_order(node.view, request.params["epoch"])
+    if order.expired:
+        raise Expired(f"epoch {order.epoch.number} has expired, with all the minutes that it governed")
     described, epoch = await _described(node, request, order) | await past.describe(order), order.epoch
     if "at" in request.query or "advertiser" in request.query:
         partition = partition_of(
@@ -111,7 +113,7 @@ async def _exemptions(node: Host, request: Request) -> Download:
 async def _accept(node: Host, request: Request) -> Response:
     order, revision = await find_order(node.view, request.params["epoch"])
     request.require_version(revision, f"epoch {order.epoch.number}")
-    if not order.activated:
+    if not (order.activated or order.expired):
         raise Conflict(f"epoch {order.epoch.number} is not activated, so no invoice waits for it")
     await accepting.accept_everywhere(node, order.epoch.number)
     return json_response(await _described(node, request, order))
@@ -138,6 +140,7 @@ async def _activate(node: Host, request: Request) -> Response:
             request.require_version(revision, f"epoch {order.epoch.number}")
             everything = await all_orders(node.view)
             order = replace(activate(order, everything, history_only), activated_by=by)
+            require_no_lifting(order, in_force_among(everything).epoch)
             await holding.require_lists(node, order, everything)
             if order.replay_from is not None:
                 await require_archives(node.leaders, order.replay_from)

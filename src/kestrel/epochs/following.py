@@ -167,7 +167,7 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
         return False
     if not partition.state.able_to_replay:
         raise staging.lacking(node, replay.epoch)
-    if replay.epoch.custom_rules():
+    if replay.epoch.needs_screening():
         # A late event that is still unarchived at the switch is seen by no task, so the leader has to screen it.
         partition.screen.expect(number)
         await archive_all_written(partition)

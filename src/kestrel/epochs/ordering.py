@@ -157,6 +157,26 @@ def activate(order: Order, everything: Sequence[Order], history_only: bool) -> O
     return replace(order, activated=True, history_only=bool(newer))
 
 
+def require_no_lifting(order: Order, in_force: Epoch) -> None:
+    """An order from before 0.3.0 doesn't say which rules it was made from."""
+    if order.based_on is None and not order.history_only and _lifts(order.epoch, in_force):
+        raise Conflict(
+            f"epoch {order.epoch.number} was staged by a release before 0.3.0, and may be older than the rules of "
+            f"epoch {in_force.number}, some of which it would lift; cancel it, and make your change again"
+        )
+
+
+def _lifts(new: Epoch, old: Epoch) -> bool:
+    """Whether any rule of the old one, or a definition that it chose, is missing or different in the new."""
+    return (
+        any(not {*getattr(old.rules, rule)} <= {*getattr(new.rules, rule)} for rule in LISTS)
+        or any(rule not in new.lists or new.lists[rule].digest != each.digest for rule, each in old.lists.items())
+        or any((name, given) not in new.rules.custom.items() for name, given in old.rules.custom.items())
+        or old.rules.max_clicks_per_user not in (None, new.rules.max_clicks_per_user)
+        or (old.number > 1 and old.definition != new.definition)
+    )
+
+
 def _present(start: int, earlier: Sequence[Order], history: Sequence[Beginnings]) -> list[Past]:
     activated, number = [order for order in earlier if order.activated], len(earlier) + 1
     return [undo.before(activated, known, at, number, max(start, known.floor)) for at, known in enumerate(history)]
@@ -178,6 +198,9 @@ def _require_one_rule_set(found: dict[Source, Epoch], in_force: Epoch) -> None:
 
 
 def _undoing(order: Order, number: int, earlier: Sequence[Order], history: Sequence[Beginnings]) -> Order:
+    gone = max((each.epoch.number for each in earlier if each.expired), default=0)
+    if gone and 2 <= number <= next(e.epoch.number for e in earlier[gone:] if e.activated and not e.history_only):
+        raise Conflict(f"the rules from before epoch {number} have expired; give the rules that you want instead")
     if not 2 <= number <= len(earlier) or not earlier[number - 1].activated:
         raise Invalid(f"undo must name an activated epoch after the first, and {number} is none")
     activated = [each for each in earlier if each.activated]

@@ -77,6 +77,8 @@ class Order(Struct, frozen=True, gc=False):
     """The first minute that was open at its activation, in each partition or else in all, unless it replays that."""
     abandoned: bool = False
     """It was activated, but lost a list, and an operator has cancelled what was left of its replay."""
+    expired: bool = False
+    """Only its number is left. It reads as cancelled."""
 
     @property
     def ended(self) -> bool:
@@ -118,11 +120,15 @@ def decode(value: bytes) -> Order:
 
 
 def cancelled(order: Order) -> Order:
-    """Every node holds every order for ever, so only rules that are as short as a note stay on record."""
+    """Every node holds every order for months, so only rules that are as short as a note stay on record."""
     order = replace(order, past=(), edit=None, activated=False, cancelled=True)
     if len(msgspec.json.encode(order.epoch.rules)) <= CANCELLED_RULES_BYTES and not order.epoch.lists:
         return order
     return replace(order, epoch=replace(order.epoch, rules=Rules(), lists={}), rules_dropped=True)
+
+
+def expired(number: int) -> Order:
+    return Order(Epoch(number), cancelled=True, format=4, expired=True)
 
 
 def check_parameters(value: Any, where: str = "custom", depth: int = 0) -> None:

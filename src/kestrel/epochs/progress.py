@@ -239,7 +239,7 @@ async def _beginnings(node: Host, request: AskBeginnings) -> Beginnings:
     partition = await confirmed(node, request.partition)
     if owed := await ReplayFollower().owed_catch_up(node, partition):  # It will move that epoch's beginning.
         raise Unavailable(f"epoch {owed.epoch.number} has yet to recount the windows that closed during its activation")
-    return Beginnings(partition.timeline.floor, partition.timeline.beginnings())
+    return Beginnings(partition.timeline.floor, partition.timeline.beginnings(), partition.timeline.enforced)
 
 
 async def _exemptions(node: Host, request: AskExemptions) -> list[Exemption]:

@@ -13,6 +13,8 @@ class Beginnings(Struct):
     floor: int
     first_minutes: dict[int, int]
     """By epoch. One that was wholly replaced before this was recorded is missing."""
+    enforced: dict[int, int] = {}
+    """By epoch, where it took over the open windows. A replay doesn't move that."""
 
 
 def reach(activated: Sequence[Order], known: Beginnings, number: int) -> int:

@@ -432,6 +432,6 @@ class State:
         self.able = self._supports(epoch for _, epoch in timeline.schedule)
         self.able_to_recount = timeline.pending is None or self._supports([timeline.pending.epoch])
         # Once its custom rules count as screened, a leader that can't go on screening them must write nothing.
-        if timeline.pending and timeline.pending.screened and timeline.pending.epoch.custom_rules():
+        if timeline.pending and timeline.pending.screened and timeline.pending.epoch.needs_screening():
             self.able &= self.able_to_recount
         self.able_to_replay = timeline.replay is None or self._supports([timeline.replay.epoch])

@@ -14,6 +14,7 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch, Exemption, Rules, Schedule
 from kestrel.counting.schedule import epoch_ranges
 from kestrel.counting.screening import Finding, Raising, check_rules, exemptions_of, screen
+from kestrel.counting.versions import without_plugin
 from kestrel.partition.submit import Part
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.store import FileStore
@@ -74,7 +75,7 @@ class Screen:
     def scopes(self, timeline: Timeline, parts: Sequence[Part], pending_too: bool = True) -> list[Scope]:
         """Under which custom rules these events may come to be counted."""
         if self._checked[0] is not timeline.schedule:
-            self._checked = timeline.schedule, any(epoch.custom_rules() for _, epoch in timeline.schedule)
+            self._checked = timeline.schedule, any(epoch.needs_screening() for _, epoch in timeline.schedule)
         if not parts or not (self._checked[1] or timeline.pending or self._switching):
             return []
         start, end = min(p.min_time for p in parts) // MINUTE_MS, max(p.max_time for p in parts) // MINUTE_MS + 1
@@ -117,22 +118,25 @@ class Screen:
 
     def _bare(self, epoch: Epoch) -> Epoch | None:
         """With only the custom rules that are still called, if there are any. Long lists would be slow to send."""
-        if not epoch.custom_rules():
+        if not epoch.needs_screening():
             return None
         suspended = {each.rule for each in epoch.exempt if each.last >= END_OF_LOG}
         suspended |= {rule for number, rule in self._given_up if number == epoch.number}
 
         def bare(piece: Epoch) -> Epoch:
             custom = {name: parameters for name, parameters in piece.rules.custom.items() if name not in suspended}
-            return Epoch(epoch.number, Rules(custom=custom), piece.definition)
+            rules = Rules(custom=custom, max_clicks_per_user=piece.rules.max_clicks_per_user)
+            return Epoch(
+                epoch.number, rules, (without_plugin(piece) if piece.plugin in suspended else piece).definition
+            )
 
         result = replace(bare(epoch), earlier=tuple((until, bare(piece)) for until, piece in epoch.earlier))
-        return result if result.custom_rules() else None
+        return result if result.needs_screening() else None
 
 
 def may_screen(timeline: Timeline) -> bool:
     epochs = [timeline.in_force, *(each.epoch for each in (timeline.pending, timeline.replay) if each)]
-    return any(epoch.custom_rules() for epoch in epochs)
+    return any(epoch.needs_screening() for epoch in epochs)
 
 
 def describe_exemptions(timeline: Timeline) -> list[str]:

@@ -93,6 +93,7 @@ def outline(timeline: Timeline, start: int, end: int) -> Timeline:
         schedule=schedule.outline(timeline.schedule, *((start, end) if start < end else (0, END_OF_TIME))),
         pending=None,
         began={},
+        enforced={},
         changed={},
         restated={},
         raised={},

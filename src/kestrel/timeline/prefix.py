@@ -111,6 +111,8 @@ class Prefix(Struct):
     """The archive of old late records that a closing left unjudged, so as not to wait for the bucket."""
     began: dict[int, int] = {}
     """The first minute that each epoch has ever governed, for undoing those that came after it."""
+    enforced: dict[int, int] = {}
+    """The minute from which each took over the open windows, back to the last that did so before the floor."""
     changed: dict[int, tuple[str, ...]] = {}
     """For each epoch in the schedule that has a notice, the advertisers whose counts it changed."""
     restated: dict[int, records.Restatement] = {}

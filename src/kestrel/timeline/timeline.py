@@ -89,7 +89,7 @@ class Timeline(Prefix):
                 self._keep_lists(file.name for file in record.files)
                 return True
             case records.Prepare():
-                return self._may_take(record, record.epoch) and self._prepare(record.epoch)
+                return self._may_take(record, record.epoch) and self._prepare(record)
             case records.Screened() | records.Enforce():
                 if self.pending is None or self.pending.epoch.number != record.epoch:
                     return False
@@ -315,10 +315,13 @@ class Timeline(Prefix):
         self.switched = self.position
         return True
 
-    def _prepare(self, epoch: Epoch) -> bool:
+    def _prepare(self, record: records.Prepare) -> bool:
+        epoch = record.epoch
         if epoch.number <= (self.pending.epoch if self.pending else self.in_force).number:
             return False
-        self.pending = Pending(epoch, screened=not epoch.custom_rules())
+        # The releases that checked no lists screened no definitions.
+        needs_screening = epoch.needs_screening() if record.needs_lists else epoch.custom_rules()
+        self.pending = Pending(epoch, screened=not needs_screening)
         self.last_epoch = max(self.last_epoch, epoch.number)
         return True
 
@@ -328,11 +331,12 @@ class Timeline(Prefix):
         number, start = record.epoch, self.closed_until
         # The epochs that it passes over begin and end here.
         self.began = dict.fromkeys(range(self.in_force.number + 1, number), start) | self.beginnings()
+        self.enforced = self.enforced | {number: start}
         self._keep_lists(self.in_force.list_files())
         self._govern(start, replace(pending.epoch, continues=self.epoch_of(start).layer))
         self._end_lack_of_lists(start, END_OF_TIME)
         self.pending = None
-        if pending.epoch.custom_rules():
+        if pending.epoch.needs_screening():
             # What its replay exempted from here on was never part of the recount.
             replayed = during(self.exempt.pop(number, ()), 0, start)
             self._exempt(number, (*replayed, *during(pending.epoch.exempt, start, END_OF_TIME)))
@@ -531,6 +535,8 @@ class Timeline(Prefix):
 
     def _forget_epochs(self) -> None:
         oldest, reach = self.schedule[0][1].number, self.settings.dedup_start(self.final_until)
+        aged = max((number for number, start in self.enforced.items() if start <= self.floor), default=0)
+        self.enforced = {number: start for number, start in self.enforced.items() if number >= aged}
         self.changed = {number: names for number, names in self.changed.items() if number >= oldest}
         self.restated = {number: each for number, each in self.restated.items() if each.end > self.floor}
         kept = {number: tuple(each for each in all_ if each.end > reach) for number, all_ in self.exempt.items()}

@@ -1,0 +1,78 @@
+"""An event on which a plugin's definition fails is judged by the built-in one, and holds up only its invoice."""
+
+import json
+
+import pytest
+
+from kestrel.client import Client
+from tests.backup import story
+from tests.cluster import event, wait_until
+from tests.known_bugs.clusters import QUICK, order
+from tests.serving.reading import MINUTE, ok, this_minute
+
+PLUGIN = """
+import os, time
+import numpy as np
+from kestrel.counting.as_logged import AsLogged
+from kestrel.counting.versions import version
+
+def fail(events, method):
+    for each in events.text("server").to_arrow().to_pylist():
+        if each == f"{method} hangs":
+            time.sleep(600)
+        if each == f"{method} raises":
+            raise ValueError(each)
+        if each == f"{method} crashes":
+            os._exit(1)
+
+@version(2)
+class Frail(AsLogged):
+    def blocked(self, events):
+        fail(events, "blocked")
+        users = events.text("user").to_arrow().to_pylist()
+        return super().blocked(events) | np.array([each == "bot" for each in users])
+
+    def clicker(self, clicks):
+        fail(clicks, "clicker")
+        return super().clicker(clicks)
+"""
+FAILURES = "blocked hangs", "blocked raises", "blocked crashes", "clicker hangs", "clicker raises"
+RULES = {"block_publishers": ["bad"], "max_clicks_per_user": 100}
+
+
+@pytest.mark.parametrize("when", ["live", "late", "before"])
+def test_all_events_count_beside_those_on_which_a_definition_fails(start_cluster, tmp_path, monkeypatch, when):
+    (tmp_path / "frail.py").write_text(PLUGIN)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    monkeypatch.setenv("KESTREL_PLUGINS", "frail")
+    cluster, old = start_cluster(*QUICK), story.days_ago(2)
+    ok(cluster.request("PUT", "/v1/advertisers/a1/rates", {"currency": "USD", "cpc": "1"}))
+
+    def send(minute):
+        fields = [{"server": each, "user": "bot"} for each in ("sound", *FAILURES)]
+        fields += [{"server": FAILURES[1], "publisher": "bad"}, {"user": "u"}]
+        with Client(cluster.gateways, cluster.admin_token, timeout=180) as client:
+            client.wait_saved(
+                client.send(event(f"e{n}", type="click", time=minute, **each) for n, each in enumerate(fields))
+            )
+        return minute
+
+    minute = send(old) if when == "before" else None
+    number = order(cluster, definition=2, rules=RULES, replay_from=old)
+    minute = minute or send(old if when == "late" else this_minute())
+    period = {"advertiser": "a1", "from": minute, "to": minute + MINUTE}
+
+    def exact():
+        (window,) = ok(cluster.get("/v1/counts", period))["windows"]
+        return window["kind"] == "exact" and window["campaigns"]["c1"]
+
+    counts = wait_until(exact, "the minute to be exact", 120)
+    assert (counts["clicks"], counts["invalid_clicks"]) == (len(FAILURES) + 1, 2)
+    assert "'definition 2'" in cluster.post("/v1/invoices", period).json()["detail"]
+    assert len(ok(cluster.get(f"/v1/epochs/{number}/exemptions"))["exemptions"]) == len(FAILURES) + 1
+    rules = [json.loads(line).get("rule") for line in cluster.get("/v1/log", period).body.splitlines()]
+    assert rules == ["definition", *[None] * len(FAILURES), "block_publishers", None]
+    assert cluster.cli("audit", "a1", "--from", str(minute), "--to", str(minute + MINUTE)).returncode == 0
+    ok(cluster.post(f"/v1/epochs/{number}/accept"))
+    invoice = ok(cluster.post("/v1/invoices", period))
+    assert invoice["total"] == "6.00" and cluster.cli("invoice", "verify", invoice["id"]).returncode == 0
