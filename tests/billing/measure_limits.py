@@ -73,7 +73,7 @@ def main(cluster: Cluster, cleanup: contextlib.ExitStack) -> None:
     timed("spend", call("GET", "/v1/spend"))
     timed("GET tokens", call("GET", "/v1/tokens"))
     issuer, cluster.admin_token = cluster.admin_token.split(".")[2], cluster.token("admin")
-    timed("revoking their issuer", call("DELETE", f"/v1/tokens/{issuer}"))
+    timed("revoking their issuer", call("DELETE", f"/v1/tokens/{issuer}?keep_issued=true"))
     timed("cut of retention", call("POST", "/v1/settings", {"retention": "20m", "cut": True, "accept_loss": True}))
 
 

@@ -46,11 +46,11 @@ def test_revoking_names_the_valid_tokens_that_came_from_it(shared_cluster):
     ended = issue(cluster, "admin", "ended", leaked["token"])
     issue(cluster, "ingest", "grandchild", ended["token"])
     issue(cluster, "ingest", "unrelated")
-    assert [each["name"] for each in ok(cluster.request("DELETE", f"/v1/tokens/{ended['id']}"))["issued"]] == [
-        "grandchild"
-    ]
+    kept = ok(cluster.request("DELETE", f"/v1/tokens/{ended['id']}?keep_issued=true"))["issued"]
+    assert [(each["name"], each["state"]) for each in kept] == [("grandchild", "valid")]
     shown = cluster.cli("token", "revoke", leaked["token"]).stdout
-    assert child["id"] in shown and "grandchild" in shown and "unrelated" not in shown and "ended" not in shown
+    assert child["id"] in shown and "grandchild" in shown and "unrelated" not in shown
+    assert " ended " not in shown.split(":", 1)[1]
 
 
 def test_a_token_that_its_issuer_cuts_short_says_so(shared_cluster):

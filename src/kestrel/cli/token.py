@@ -33,7 +33,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         kind.add_argument("--name", default="", help="who or what has it, for the list")
         kind.add_argument("--expires-in", metavar="DURATION", help="such as 12h or 90d (default: never)")
     kinds.add_parser("list", help="show the tokens that were issued")
-    kinds.add_parser("revoke", help="end a token, given whole or by its id").add_argument("token")
+    revoke = kinds.add_parser("revoke", help="end a token, given whole or by its id, and all that came from it")
+    revoke.add_argument("token")
+    revoke.add_argument("--keep-issued", action="store_true", help="it wasn't leaked: keep those that came from it")
     for kind in kinds.choices.values():
         options.add_cluster(kind)
 
@@ -45,7 +47,8 @@ def run(args: argparse.Namespace) -> int:
         if args.kind == "revoke":
             fields = args.token.split(".")
             token_id = fields[2] if len(fields) > 2 else args.token
-            answer = client.call("DELETE", f"/v1/tokens/{segment(token_id)}")
+            query = {"keep_issued": "true"} if args.keep_issued else None
+            answer = client.call("DELETE", f"/v1/tokens/{segment(token_id)}", query=query)
             text = f"Revoked {token_id}."
         else:
             owner = {"advertiser": args.advertiser} if args.kind == "advertiser" else {}
@@ -60,7 +63,7 @@ def run(args: argparse.Namespace) -> int:
     else:
         say(text)
         if descendants := answer.get("issued"):
-            say("These tokens came from it, and stay valid. If it was leaked, revoke those that you don't trust:")
+            say(f"These tokens came from it, and {'stay valid' if args.keep_issued else 'have ended too'}:")
             _print(descendants)
     return 0
 

@@ -30,7 +30,8 @@ class Issued(Struct, frozen=True, gc=False):
     name: str
     at: int
     by: str
-    format: Literal[1] = 1
+    format: Literal[1, 2] = 2
+    """2 adds `Token.between`."""
     cut_short: bool = False
     """It expires with its issuer, sooner than was asked for."""
 

@@ -16,7 +16,7 @@ from kestrel.cluster.view import ClusterView
 from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import JSON, Download, Request, Response, json_response
-from kestrel.http.tokens import Kind, Token, Tokens
+from kestrel.http.tokens import OFFSPRING, Kind, Token, Tokens
 
 
 class TokenRequest(Struct, forbid_unknown_fields=True):
@@ -39,19 +39,30 @@ def _asked_expiry(order: TokenRequest, now_ms: int) -> int | None:
     return now_ms + life_ms
 
 
-async def _valid_descendants(token_id: str, view: ClusterView) -> list[Issued]:
-    """Of the tokens that this one issued, those that they issued, and so on. Only admins issue any."""
-    now_ms, valid, admins = times.now_ms(), defaultdict(list), defaultdict(list)
+async def _descendants(token_id: str, view: ClusterView) -> list[Issued]:
+    """The recorded tokens that this one issued, those that they issued, and so on."""
+    children = defaultdict(list)
     async for each in issued(view):
-        if each.token.kind == Kind.ADMIN:
-            admins[each.by].append(each.token.id)
-        if _state(each.token, view, now_ms) == "valid":
-            valid[each.by].append(each)
+        children[token_id if token_id in each.token.ancestors else each.by].append(each)
     found, issuers = list[Issued](), [token_id]
     while issuers:
-        found += valid.pop(issuer := issuers.pop(), ())
-        issuers += admins.pop(issuer, ())
+        found += (some := children.pop(issuers.pop(), []))
+        issuers += [each.token.id for each in some if each.token.kind == Kind.ADMIN]
     return found
+
+
+async def _revoke_with_offspring(token_id: str, caller: Token | None, view: ClusterView) -> list[Issued]:
+    """Returns the recorded ones that this has ended. A token of 0.3.0 may not name that ancestor, and is named here."""
+    tokens, before = [each.token for each in await _descendants(token_id, view)], set(view.revoked)
+    if caller and (token_id in caller.ancestors or any(token.id == caller.id for token in tokens)):
+        raise Conflict(
+            "your own token came from that one, and would end with it, so nothing was revoked. If that one was leaked, "
+            "use a token from `kestrel cluster admin-token`; if not, add keep_issued=true (--keep-issued)"
+        )
+    unmarked = [token for token in tokens if token_id not in token.ancestors]
+    issuers = [token_id, *(token.id for token in unmarked if token.kind == Kind.ADMIN)]
+    await view.revoke(token_id, *(OFFSPRING + each for each in issuers), *(token.id for token in unmarked))
+    return [each for each in await _descendants(token_id, view) if not each.token.is_among(before)]
 
 
 async def _with_list(answer: dict[str, Any], key: str, tokens: list[Issued], view: ClusterView) -> AsyncIterator[bytes]:
@@ -83,11 +94,11 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
 
     async def issue(request: Request) -> Response:
         order, issuer, now_ms = request.json(TokenRequest), request.token or Token("", Kind.ADMIN), times.now_ms()
-        origin = issuer.origin_of_offspring(view.cluster.id)
+        origin, between = issuer.origin_of_offspring(view.cluster.id), issuer.between_of_offspring(view.cluster.id)
         asked = _asked_expiry(order, now_ms)
         expires = min(filter(None, (asked, issuer.expires)), default=None)  # No token outlives its issuer.
         # Under the issuer's own secret, so that whoever has a leaked one gains nothing that outlasts it.
-        text = tokens.mint(order.kind, order.advertiser, origin, expires, issuer.secret)
+        text = tokens.mint(order.kind, order.advertiser, origin, expires, issuer.secret, between)
         token = tokens.read(text)
         await register.add(Issued(token, order.name, now_ms, issuer.id, cut_short=expires != asked), issuer)
         answer = {"token": text, **_claims(token)} | ({"cut_short": True} if expires != asked else {})
@@ -104,10 +115,14 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
         if not re.fullmatch("[0-9a-f]{16}", token_id):
             raise NotFound("that is no token's id; the id is the third part of a token, between dots")
         if request.token and request.token.id == token_id:
-            raise Conflict("a token can't revoke itself, as that could lock you out; issue another admin token first")
-        await view.revoke(token_id)
-        valid = await _valid_descendants(token_id, view)
-        return Download(_with_list({"id": token_id, "revoked": True}, "issued", valid, view), JSON)
+            raise Conflict("a token can't revoke itself, as that could lock you out; use another admin token")
+        if request.flag("keep_issued"):
+            await view.revoke(token_id)
+            found = await _descendants(token_id, view)
+            found = [each for each in found if _state(each.token, view, times.now_ms()) == "valid"]
+        else:
+            found = await _revoke_with_offspring(token_id, request.token, view)
+        return Download(_with_list({"id": token_id, "revoked": True}, "issued", found, view), JSON)
 
     api.route("POST", "/v1/tokens", issue, body_bytes=16 * limits.KIB)
     api.route("GET", "/v1/tokens", list_all)

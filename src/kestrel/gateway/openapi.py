@@ -196,7 +196,11 @@ OPERATIONS = {
     ),
     "POST /v1/tokens": Operation("Issue a token", ref("Token"), 201, ref("NewToken")),
     "GET /v1/tokens": Operation("List the tokens that were issued", ref("Tokens")),
-    "DELETE /v1/tokens/{id}": Operation("Revoke a token", ref("Revocation")),
+    "DELETE /v1/tokens/{id}": Operation(
+        "Revoke a token, and all that came from it",
+        ref("Revocation"),
+        optional={"keep_issued": said(FLAG, "The tokens that came from it then stay valid.")},
+    ),
     "POST /v1/secret/retire": Operation(
         "Retire the cluster's secret, in favour of the one that signed the caller's token",
         record(secret=TEXT, retired=nullable(TEXT), tokens=array(TEXT)),

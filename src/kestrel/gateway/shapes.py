@@ -322,6 +322,6 @@ SCHEMAS: dict[str, Schema] = {
     "Token": record(_CLAIMS, optional={"cut_short": _CUT_SHORT}, token=TEXT),
     "Tokens": record(tokens=array(_LISTED_TOKEN)),
     "Revocation": record(
-        id=TEXT, revoked=FLAG, issued=said(array(_LISTED_TOKEN), "The tokens that came from it, and stay valid.")
+        id=TEXT, revoked=FLAG, issued=said(array(_LISTED_TOKEN), "Those that ended with it, or that were kept.")
     ),
 }

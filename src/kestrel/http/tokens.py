@@ -16,6 +16,10 @@ from kestrel.keyring import Keyring
 _PREFIX = "kst1"
 _MOST_SIGNATURES = 8
 _REMEMBERED = 1024
+_ID_DIGITS = 16
+OFFSPRING = "0" * _ID_DIGITS
+"""A revocation of this and a token's id ends every token that came from that one."""
+MOST_ANCESTORS = 200
 
 
 class Unauthorized(KestrelError):
@@ -44,17 +48,33 @@ class Token(NamedTuple):
     """In epoch milliseconds."""
     secret: str = ""
     """The fingerprint of the one that signed it."""
+    between: tuple[str, ...] = ()
+    """The ids of its other ancestors, which `origin` leaves out. Tokens of 0.3.0 name none."""
+
+    @property
+    def ancestors(self) -> tuple[str, ...]:
+        return (self.origin[_ID_DIGITS:], *self.between) if self.origin else ()
 
     def has_expired(self, now_ms: int) -> bool:
         return self.expires is not None and self.expires <= now_ms
 
     def is_among(self, revoked: Container[str]) -> bool:
-        return self.id in revoked or self.origin in revoked
+        if self.id in revoked or self.origin in revoked:
+            return True
+        return bool(revoked) and any(OFFSPRING + each in revoked for each in self.ancestors)
 
     def origin_of_offspring(self, cluster: str) -> str:
         """A cluster that has an old secret accepts revoked tokens until a restore names them. Origins let the restore
         also revoke whatever those have been used to issue."""
         return self.origin if self.origin.startswith(cluster) else cluster + self.id
+
+    def between_of_offspring(self, cluster: str) -> tuple[str, ...]:
+        if len(self.ancestors) >= MOST_ANCESTORS:
+            raise Invalid(
+                f"this token has {MOST_ANCESTORS} ancestors, and can issue no other; "
+                "use one from `kestrel cluster admin-token`"
+            )
+        return (*self.between, self.id) if self.origin.startswith(cluster) else self.ancestors
 
 
 class Author(Struct, frozen=True):
@@ -115,14 +135,20 @@ class Tokens:
         self._signer = Signer(self.keyring, "token")
 
     def mint(
-        self, kind: Kind, advertiser: str | None = None, origin: str = "", expires: int | None = None, secret: str = ""
+        self,
+        kind: Kind,
+        advertiser: str | None = None,
+        origin: str = "",
+        expires: int | None = None,
+        secret: str = "",
+        between: tuple[str, ...] = (),
     ) -> str:
         """Under the secret with that fingerprint, or else the oldest."""
         if (kind == Kind.ADVERTISER) != (advertiser is not None):
             raise Invalid("an advertiser token needs an advertiser, and the other kinds take none")
         claims = [_PREFIX, kind, secrets.token_hex(8)]
         name = "" if advertiser is None else encode(check_name(advertiser, "advertiser").encode())
-        text = ".".join([*claims, name, origin, str(expires or "")]).rstrip(".")
+        text = ".".join([*claims, name, origin, str(expires or ""), "-".join(between)]).rstrip(".")
         return self._signer.sign(text, secret or next(iter(self.keyring.secrets)))
 
     def read(self, text: str) -> Token:
@@ -132,9 +158,9 @@ class Tokens:
             raise Unauthorized(
                 "this cluster did not issue the token, or has retired its secret; ask an admin to run `kestrel token`"
             )
-        _, kind, token_id, name, origin, expires, *_ = f"{claims}...".split(".")
-        advertiser = decode(name).decode() or None
-        return Token(token_id, Kind(kind), advertiser, origin, int(expires) if expires else None, secret)
+        _, kind, token_id, name, origin, expires, ids, *_ = f"{claims}....".split(".")
+        advertiser, between = decode(name).decode() or None, tuple(ids.split("-")) if ids else ()
+        return Token(token_id, Kind(kind), advertiser, origin, int(expires) if expires else None, secret, between)
 
 
 def check_name(value: str, field: str) -> str:
