@@ -41,6 +41,11 @@ so a second resume of it retried for ever. An order that has ended can't be paus
 on which gateway a client picks.
 
 **Cost.** The client sends a conditional write twice, and a gateway asks the leader for the version before it sets rates.
-A caller without a version may get a 503 that it didn't get before, also on a half-closed connection. Under TLS, a relay that
-stalls while its node runs is not noticed, so there only a version protects.
-`tests/known_bugs/test_033_write_waits_in_relay.py` shows that, and is expected to fail.
+A caller without a version may get a 503 that it didn't get before, also on a half-closed connection.
+
+## A relay that stalls while its node runs
+
+The node can't see that wait. The relay bounds it ([bug 58](bug-058-silently-stale-under-tls.md)), and applies the same two limits.
+It doesn't parse HTTP, so it ends the connection unless the late input begins with events or a read, and holds no write's first
+line. Such a client gets no 503, and the rest of a body of events that waited 2 s is dropped too, to be sent again.
+`tests/gateway/test_slow_relay.py` pauses a relay with a whole write, the end of one, and one behind events.

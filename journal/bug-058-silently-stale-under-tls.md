@@ -1,4 +1,4 @@
-# Bug 58: under TLS, old stream messages say that they are fresh
+# Bug 58: under TLS, old stream messages said that they were fresh
 
 ## Who found it
 
@@ -6,34 +6,33 @@ A model that tested the log, takeovers and ingest.
 
 ## How it showed
 
-With one core, 2,000 streams and 1,000 senders under TLS, messages left the gateway 3 to 5 s old with `stale: false`. `kestrel
-bench` counts such messages, and doesn't fail on them.
+With one core, 2,000 streams and 1,000 senders under TLS, messages left the gateway 3 to 5 s old with `stale: false`.
 
 ## Cause
 
-A serving process stamps a message's age, and the message then waits for the relay. The relay served 256 senders for every 16
-readers.
+A serving process stamps a message's age, and the message then waits for the relay. Polls' answers do too.
 
 ## Fix
 
-Not fixed. The relay now gives readers as much time as senders. The tester's script then held in two runs, and showed in a third
-on a busy machine: 7,434 messages, the oldest 7.2 s. A relay that is slow for everyone still sends old stamps.
+The relay serves its sessions in rounds, and looks ten times a second even when idle. What a round serves was not ready when the
+one before began, which bounds the wait, also across a pause. If that bound is over 0.25 s, the relay reads the stamps in the output
+(`http/delays.py`), and ends the connection if a fresh one has passed 3 s. A gzipped answer has its stamp in a stored block. An
+answer without an age, such as CSV, spend or a 304, is taken to be 2 s old.
 
 ## Test
 
-`tests/known_bugs/test_058_silently_stale_under_tls.py`, expected to fail. It makes each of the relay's writes take 50 ms. The
-benchmark's part has no test.
+`tests/gateway/test_slow_relay.py`. It makes each of the relay's writes take 50 ms.
 
 ## Options and wrong guesses
 
-Left to try: the relay knows a bound on how long a session's output has waited, namely since it last served that session or
-emptied its poller. It could add that to the stamp, if stamps had a fixed width and the relay knew where one lies. Searching the
-bytes for it is not safe, since raw events may hold the same text. Or it could close a stream whose message has waited past the
-limit, at the price of a handshake under overload.
-
-Holding messages back in the serving process until the relay has taken the last one doesn't help, since that last one is the old
-one.
+- Giving readers as much of the relay's time as senders was not enough. The tester's script showed the bug in one run of three,
+  with 7,434 messages, the oldest 7.2 s.
+- Rewriting the stamp would keep the connection, but raw events may hold the same text, and gzip has a checksum. A wrong match
+  that only ends a connection does no harm.
+- Holding messages back in the serving process until the relay has taken the last one doesn't help, since that last one is the old
+  one.
 
 ## Cost
 
-Under a flood, senders get half of a relay's time instead of most of it. That was not timed.
+A reader behind a relay that is seconds late must connect again. The bound can be twice the true wait, so some are dropped early.
+`age_ms` still leaves out the time in the relay, as it does the network's.

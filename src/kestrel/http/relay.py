@@ -12,17 +12,25 @@ import select
 import socket
 import ssl
 import time
+from collections import deque
 from collections.abc import Callable
 from enum import Enum, IntEnum, auto
 from functools import partial
 
 from kestrel import limits
+from kestrel.http import delays
 from kestrel.http.arrivals import arrivals_on_running_loop
+from kestrel.http.preconditions import ABANDONED_S, STALLED_S
 from kestrel.http.sockets import has_hung_up, waited_s
+from kestrel.times import until_tick
 
 _RECORD_BYTES = 16 * limits.KIB
 _READ_BYTES = 256 * limits.KIB
 _SWEEP_S = 1.0
+_LOOK_EVERY_S = 0.1
+"""Even when idle, since a wait is reckoned from the last look."""
+_SEAM_BYTES = 1024
+"""Enough for a write's first line, which may span two reads."""
 _CROWD, _BUSY_PER_S, _GATHER_S = 100, 1000, 0.003
 """With so many connections and messages it lets work gather for that long, since each wake-up is dear."""
 _NAMED = b"\0kestrel "
@@ -56,7 +64,10 @@ def address_of(client: socket.socket) -> str:
 
 
 class _Session:
-    __slots__ = ("deadline", "inner", "inward", "outer", "outward", "rank", "stage", "watched")
+    __slots__ = (
+        "backlog", "deadline", "drained_at", "inner", "inward", "is_dated", "outer", "outward", "rank", "stage",
+        "watched",
+    )  # fmt: skip
 
     def __init__(self, outer: ssl.SSLSocket) -> None:
         self.outer, self.stage, self.rank = outer, Stage.HANDSHAKE, Rank.OTHER
@@ -65,6 +76,25 @@ class _Session:
         """What has been read and not yet written. Nothing more is read meanwhile."""
         self.deadline = time.monotonic() + limits.SLOW_REQUEST_S
         self.watched: dict[int, int] = {}
+        self.drained_at = time.monotonic()
+        """When it last had no output to pass on."""
+        self.is_dated = False
+        self.backlog: bytes | None = None
+        """The end of the last input, if that came too late for a write and more may lie behind it."""
+
+
+class _Lane:
+    """The sessions of one rank, served in rounds. What a round serves was not ready when the one before began."""
+
+    def __init__(self) -> None:
+        self.poller = select.epoll()
+        self.round: deque[tuple[_Session, int, int]] = deque()
+        self.since = self._began = time.monotonic()
+
+    def begin_round(self, sessions: dict[int, _Session]) -> None:
+        self.since, self._began = self._began, time.monotonic()
+        ready = self.poller.poll(0, len(sessions) + 1)
+        self.round.extend((sessions[descriptor], descriptor, events) for descriptor, events in ready)
 
 
 class Relay:
@@ -72,7 +102,7 @@ class Relay:
 
     def __init__(self, context: ssl.SSLContext, deliver: Callable[[socket.socket], bool]) -> None:
         self._context, self._deliver = context, deliver
-        self._pollers = {rank: select.epoll() for rank in Rank}
+        self._lanes = {rank: _Lane() for rank in Rank}
         self._sessions: set[_Session] = set()
         self._by_descriptor: dict[int, _Session] = {}
         self._arrivals = arrivals_on_running_loop()
@@ -96,20 +126,26 @@ class Relay:
                 client.setblocking(False)
                 session = _Session(self._context.wrap_socket(client, server_side=True, do_handshake_on_connect=False))
                 self._sessions.add(session)
-                self._try(session, session.outer.fileno(), select.EPOLLIN)
+                self._try(session, session.outer.fileno(), select.EPOLLIN, time.monotonic())
 
     async def run(self) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._sweep())
+                tasks.create_task(self._keep_looking())
                 while True:
                     await self._work_at_once()
                     await self._work_in_batches()
         finally:
             for session in list(self._sessions):
                 self._close(session)
-            for poller in self._pollers.values():
-                poller.close()
+            for lane in self._lanes.values():
+                lane.poller.close()
+
+    async def _keep_looking(self) -> None:
+        while True:
+            await asyncio.sleep(until_tick(_LOOK_EVERY_S))
+            self._turn()
 
     async def _sweep(self) -> None:
         while True:
@@ -127,13 +163,13 @@ class Relay:
             if self._served > _BUSY_PER_S and len(self._sessions) >= _CROWD:
                 busy.set()
 
-        for poller in self._pollers.values():
-            loop.add_reader(poller.fileno(), work)
+        for lane in self._lanes.values():
+            loop.add_reader(lane.poller.fileno(), work)
         try:
             await busy.wait()
         finally:
-            for poller in self._pollers.values():
-                loop.remove_reader(poller.fileno())
+            for lane in self._lanes.values():
+                loop.remove_reader(lane.poller.fileno())
 
     async def _work_in_batches(self) -> None:
         idle_at = time.monotonic() + 2 * _SWEEP_S
@@ -152,22 +188,28 @@ class Relay:
         return senders_left or others_left
 
     def _serve_some(self, rank: Rank) -> bool:
-        ready = self._pollers[rank].poll(0, _IN_TURN[rank])
-        self._served += len(ready)
-        for descriptor, events in ready:
-            if session := self._by_descriptor.get(descriptor):
-                self._try(session, descriptor, events)
-        return len(ready) == _IN_TURN[rank]
+        lane = self._lanes[rank]
+        if not lane.round:
+            lane.begin_round(self._by_descriptor)
+        self._served += (count := min(len(lane.round), _IN_TURN[rank]))
+        for _ in range(count):
+            session, descriptor, events = lane.round.popleft()
+            if descriptor in session.watched:
+                self._try(session, descriptor, events, lane.since)
+        return count == _IN_TURN[rank]
 
-    def _try(self, session: _Session, descriptor: int, events: int) -> None:
+    def _try(self, session: _Session, descriptor: int, events: int, since: float) -> None:
+        """What it has to read has waited since then at most."""
         try:
-            self._serve(session, descriptor, events)
+            self._serve(session, descriptor, events, since)
         except OSError:
             self._close(session)
 
-    def _serve(self, session: _Session, descriptor: int, events: int) -> None:
+    def _serve(self, session: _Session, descriptor: int, events: int, since: float) -> None:
         if (inner := session.inner) is None:
             self._greet(session)
+            if session.inner is not None:  # A request may have waited behind the handshake's end.
+                self._serve(session, descriptor, select.EPOLLIN, since)
             return
         from_client, blocked = descriptor != inner.fileno(), bool(session.inward or session.outward)
         if session.stage is Stage.ENDED:
@@ -180,9 +222,9 @@ class Relay:
             self._write_outward(session)
         if events != select.EPOLLOUT:
             if from_client and not session.inward:
-                self._read_client(session, inner)
+                self._read_client(session, inner, since)
             elif not from_client and not session.outward:
-                self._read_server(session, inner)
+                self._read_server(session, inner, since)
         if session.stage is Stage.OPEN and (blocked or session.inward or session.outward):
             self._follow(session, inner)
 
@@ -202,24 +244,34 @@ class Relay:
         session.stage = Stage.OPEN
         self._follow(session, session.inner)
 
-    def _read_client(self, session: _Session, inner: socket.socket) -> None:
+    def _read_client(self, session: _Session, inner: socket.socket, since: float) -> None:
         """OpenSSL reads one record at a time, so whatever is left shows in the socket."""
         records: list[bytes] = []
-        with contextlib.suppress(*_NO_INPUT):
-            while not records or (len(records[-1]) == _RECORD_BYTES and len(records) < _READ_BYTES // _RECORD_BYTES):
-                records.append(session.outer.recv(_RECORD_BYTES))
+        _read_records(session.outer, records, _RECORD_BYTES)
+        waited = time.monotonic() - since
+        is_late = waited >= STALLED_S or (waited >= ABANDONED_S and has_hung_up(session.outer))
+        if is_late or session.backlog is not None:
+            _check_late_input(session, records)
         session.inward = data = b"".join(records)
-        if data.startswith((b"POST /v1/events", b"GET ")):
+        if data.startswith(delays.HARMLESS):
             self._rank(session, Rank.OTHER if data.startswith(b"GET ") else Rank.SENDER)
+            session.is_dated = data.startswith(delays.DATED_READS)
         if records and not data:
             raise ConnectionResetError
         self._write_inward(session, inner)
 
-    def _read_server(self, session: _Session, inner: socket.socket) -> None:
+    def _read_server(self, session: _Session, inner: socket.socket, since: float) -> None:
+        began, since = time.monotonic(), max(since, session.drained_at)
+        size = _READ_BYTES if began - since > delays.TRANSIT_S else _READ_BYTES // 4  # All that the socket holds.
         try:
-            session.outward = inner.recv(_READ_BYTES // 4)
+            session.outward = inner.recv(size)
         except BlockingIOError:
             return
+        if len(session.outward) < size:
+            session.drained_at = began
+        waited = time.monotonic() - since
+        if waited > delays.TRANSIT_S and delays.has_gone_stale(session.outward, waited, session.is_dated):
+            raise TimeoutError
         if session.outward:
             self._write_outward(session)
             return
@@ -263,7 +315,7 @@ class Relay:
 
     def _watch(self, session: _Session, wanted: dict[int, int]) -> None:
         """Each step is noted as it succeeds, so that a session can be closed after the kernel has refused one."""
-        poller, watched = self._pollers[session.rank], session.watched
+        poller, watched = self._lanes[session.rank].poller, session.watched
         for descriptor in watched.keys() - wanted.keys():
             poller.unregister(descriptor)
             del self._by_descriptor[descriptor], watched[descriptor]
@@ -278,3 +330,22 @@ class Relay:
         session.outer.close()
         if session.inner is not None:
             session.inner.close()
+
+
+def _read_records(outer: ssl.SSLSocket, records: list[bytes], least_bytes: int) -> bool:
+    """Adds records until one is shorter than that. Returns whether it has read all there is."""
+    try:
+        while not records or (len(records[-1]) >= least_bytes and len(records) < _READ_BYTES // _RECORD_BYTES):
+            records.append(outer.recv(_RECORD_BYTES))
+    except _NO_INPUT:
+        return True
+    return not records[-1]
+
+
+def _check_late_input(session: _Session, records: list[bytes]) -> None:
+    """Reads on, and raises if it may hold a write. The server would take that for new, and undo a later one."""
+    is_all = _read_records(session.outer, records, 1)
+    data = (session.backlog or b"") + b"".join(records)
+    if data and delays.may_hold_write(data, session.backlog is None):
+        raise TimeoutError
+    session.backlog = None if is_all else data[-_SEAM_BYTES:]

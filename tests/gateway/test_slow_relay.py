@@ -1,0 +1,113 @@
+"""What has waited in a TLS relay is neither called fresh nor taken for a new write."""
+
+import contextlib
+import json
+import re
+import select
+import time
+
+import pytest
+
+from kestrel.http import delays
+from kestrel.http.preconditions import STALLED_S
+from kestrel.times import now_ms, parse_time
+from tests.cluster import event, wait_until
+from tests.gateway.harness import Client, request
+from tests.known_bugs.clusters import children, paused, secure, with_startup_code
+
+RATES = "/v1/advertisers/a1/rates"
+SLOW_RELAY = """
+import os, ssl, sys, time
+def send(*arguments, real=ssl.SSLSocket.send):
+    if os.path.exists(os.environ["OVERLOADED"]):
+        end = time.monotonic() + 0.002
+        while time.monotonic() < end:  # A relay that doesn't compute is replaced as hung.
+            pass
+        time.sleep(0.05)
+    return real(*arguments)
+if "relay_process" in " ".join(sys.orig_argv):
+    ssl.SSLSocket.send = send
+"""
+
+
+def test_messages_that_waited_in_the_relay_are_not_called_fresh(start_cluster, tmp_path):
+    cluster, flag = start_cluster("--partitions", "1"), tmp_path / "overloaded"
+    context = secure(cluster, tmp_path, with_startup_code(tmp_path, SLOW_RELAY) | {"OVERLOADED": str(flag)})
+    poller, streams, ages = select.poll(), {}, []
+
+    def drain():
+        """The times that the waiting messages call fresh."""
+        data = b""
+        for descriptor, _ in poller.poll(0):
+            with contextlib.suppress(OSError):
+                while piece := streams[descriptor].recv(1 << 16):
+                    data += piece
+        return [parse_time(text) for text in re.findall('"as_of":"([^"]+)","stale":false', data.decode())]
+
+    with contextlib.ExitStack() as cleanup:
+        for number in range(120):
+            client = cleanup.enter_context(contextlib.closing(Client(cluster.port, context)))
+            client.send(request("GET", f"/v1/counts/stream?advertiser=a{number}", token=cluster.admin_token))
+            client.socket.setblocking(False)
+            streams[client.socket.fileno()] = client.socket
+            poller.register(client.socket, select.POLLIN)
+        wait_until(drain, "fresh messages")
+        flag.touch()
+        cleanup.callback(flag.unlink)
+        # An age counts until the sockets were last seen empty, so a slow test can only make it look smaller.
+        empty_at, end = 0, now_ms() + 8000
+        while (looked_at := now_ms()) < end:
+            ages += [empty_at - as_of for as_of in drain()]
+            empty_at = looked_at
+            time.sleep(0.05)
+    old = [age for age in ages if age > 3200]
+    assert not old
+
+
+def test_a_price_that_waited_in_a_relay_does_not_undo_its_correction(start_cluster, tmp_path):
+    cluster = start_cluster("--partitions", "1")
+    context, token = secure(cluster, tmp_path), cluster.admin_token
+
+    def price(cpc):
+        return request("PUT", RATES, token=token, body=json.dumps({"currency": "USD", "cpc": cpc}).encode())
+
+    events = request("POST", "/v1/events", json.dumps([event("e1", "a1")]).encode(), token)
+    with contextlib.ExitStack() as cleanup:
+        ports = [cluster.port] + 4 * [cluster.port + 20]
+        clients = [cleanup.enter_context(contextlib.closing(Client(port, context))) for port in ports]
+        sound, whole, begun, behind_events, sender = clients
+        for client in clients:
+            wait_until(lambda client=client: client.send(price("1.00")).read().status == 200, "the first price")
+        begun.send(price("45.00")[:-1])
+        wait_until(lambda: sender.send(events).read().status == 200, "the relay to read on")
+        with paused(children(cluster, 2, "relay")):
+            whole.send(price("45.00"))
+            begun.send(b"}")
+            behind_events.send(events).send(price("45.00"))
+            sender.send(events)
+            time.sleep(STALLED_S + 1)
+            wait_until(lambda: sound.send(price("0.45")).read().status == 200, "the correction")
+        assert sender.read().status in (200, 429, 503)
+        for client in whole, begun, behind_events:
+            with contextlib.suppress(OSError):
+                assert not client.input.read()
+        cpc = wait_until(lambda: json.loads(sound.send(request("GET", RATES, token=token)).read().body).get("cpc"))
+    assert cpc == "0.45"
+
+
+@pytest.mark.parametrize(
+    ("output", "is_dated", "lasts_s"),
+    [
+        (b'data: {"stale":false,"age_ms":100,"cursor":1}', True, 2.9),
+        (b'{"stale":false,"age_ms":100}{"stale":false,"age_ms":2500}', False, 0.5),
+        (b'HTTP/1.1 200 OK\r\n\r\n{"as_of":"","stale":false,"advertisers"', True, 1),
+        (b"HTTP/1.1 304 Not Modified\r\n\r\n", True, 1),
+        (b"HTTP/1.1 200 OK\r\n\r\n0,2027-01-07T11:00:00.000Z,false", True, 1),
+        (b'HTTP/1.1 200 OK\r\n\r\n{"stale":true,"age_ms":4000}', True, 1000),
+        (b'HTTP/1.1 200 OK\r\n\r\n{"saved":1}', False, 1000),
+        (b"HTTP/1.1 429 Too Many Requests\r\n\r\n", True, 1000),
+    ],
+)
+def test_an_answer_lasts_while_what_it_says_is_true(output, is_dated, lasts_s):
+    assert not delays.has_gone_stale(output, lasts_s - 0.01, is_dated)
+    assert delays.has_gone_stale(output, lasts_s + 0.01, is_dated) == (lasts_s < 1000)
