@@ -32,6 +32,10 @@ the same of whole answers.
 Going back within a pass would never end under steady late events. Rounds without the last rule end only while the changes of one
 round fit one answer.
 
+The stricter history check then failed at once (seed 11205): a replay had switched between the choice of a slice of amendments and
+its reading, and the new blocks had no marks. Such a slice is now sent whole
+(`test_a_replay_in_the_middle_of_a_pass_hides_no_earlier_amendment`).
+
 ## Cost
 
 A run of several pages takes up to four rounds in place of one, and its last answer can exceed 32 MiB. Not timed.

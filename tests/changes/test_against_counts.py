@@ -209,3 +209,17 @@ def test_a_cursor_that_was_cut_or_mistyped_is_refused():
     for bad in "", "17", "é", text[:-3], text[:9] + text[10:], Cursor(FORMAT, "", Scope(0, 1), [Place()], [1]).text():
         with pytest.raises(Invalid, match="is not a cursor"):
             parse_cursor(bad)
+
+
+def test_a_replay_in_the_middle_of_a_pass_hides_no_earlier_amendment(tmp_path):
+    world = World(tmp_path)
+    world.send(event("first", minute := MIDNIGHT - 50))
+    world.settle()
+    (follower := Follower(world)).check()
+    world.send(event("late", minute))
+    world.settle()
+    follower.place = plan.resume(world.timeline, follower.scope, follower.place)
+    replay(world, Rules(), MIDNIGHT - 60)
+    while follower.place.slice:
+        follower.page()
+    assert follower.table["a", format_minute(minute)]["campaigns"]["c"]["impressions"] == 2

@@ -35,7 +35,13 @@ def resume(timeline: Timeline, scope: Scope, place: Place) -> Place:
     end = scope.round_down(min(part.end, timeline.exact_until))
     if start >= end:
         return next_slice(timeline, scope, place, start)
-    return replace(place, slice=replace(part, start=start, end=end))
+    # A replay since the slice was chosen has dropped the marks of its amendments.
+    whole = part.whole or bool(inside(_recounted(timeline, place.done.position), start, end))
+    return replace(place, slice=replace(part, start=start, end=end, whole=whole))
+
+
+def _recounted(timeline: Timeline, since: int) -> list[Range]:
+    return [(span.start, span.end) for span in timeline.spans if span.cause != "close" and span.version > since]
 
 
 def _above_floor(timeline: Timeline, scope: Scope, place: Place, start: int) -> tuple[Place, int]:
@@ -51,8 +57,7 @@ def next_slice(timeline: Timeline, scope: Scope, place: Place, start: int) -> Pl
     """Moves to the first slice from this minute on that may hold a change, or ends the pass."""
     place, start = _above_floor(timeline, scope, place, start)
     end, since = scope.round_down(min(place.target.exact_until, timeline.exact_until)), place.done.position
-    changed = [(span.start, span.end) for span in timeline.spans if span.cause != "close" and span.version > since]
-    changed.append((place.done.exact_until, end))
+    changed = [*_recounted(timeline, since), (place.done.exact_until, end)]
     whole = joined((max(start, scope.round_down(low)), min(end, scope.round_up(high))) for low, high in changed)
     ranges = [(*each, True) for each in whole] + [(*each, False) for each in outside(whole, start, end)]
     for low, high, is_whole in sorted(ranges):
