@@ -13,6 +13,7 @@ from kestrel.timeline.records import Cutover, Enforce, Record
 from kestrel.timeline.timeline import Timeline
 
 Range = tuple[int, int]
+Amended = dict[str, tuple[Range, ...]]
 
 _NOTED_CUTOVERS = 16
 _NOTED_POSITIONS = 4096
@@ -20,7 +21,7 @@ _NOTED_POSITIONS = 4096
 
 class _Cut(NamedTuple):
     position: int
-    amended: dict[str, Range]
+    amended: Amended
     stamps: list[tuple[int, int]]
     """The minutes that became exact, each with the stamp of its last change."""
 
@@ -50,7 +51,8 @@ class ChangeFeed:
         if isinstance(record, Cutover):
             leaving = fold.changed(0, record.exact_until, []) if fold is not None and self._follows(fold) else []
             if record.amended or leaving:
-                self._cuts.append(_Cut(timeline.position, record.amended, [each[:2] for each in leaving]))
+                amended = {name: record.amended_runs.get(name, (each,)) for name, each in record.amended.items()}
+                self._cuts.append(_Cut(timeline.position, amended, [each[:2] for each in leaving]))
             if len(self._cuts) > _NOTED_CUTOVERS:
                 self._cuts_from = self._cuts.popleft().position
 
@@ -68,7 +70,7 @@ class ChangeFeed:
         changed = fold.changed(self._stamp_at(since), until if known else 0, among, position)
         return {minute: advertisers for minute, _, advertisers in changed if advertisers} if known else None
 
-    def amended(self, since: int) -> list[dict[str, Range]] | None:
+    def amended(self, since: int) -> list[Amended] | None:
         """For each cutover, the exact minutes that late events changed. None if the notes begin too late."""
         if since < self._cuts_from:
             return None

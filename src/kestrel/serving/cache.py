@@ -8,13 +8,13 @@ from __future__ import annotations
 
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import filterfalse
+from itertools import filterfalse, starmap
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
 from kestrel import limits
-from kestrel.serving.messages import LARGE_BYTES, Subject, Update, selection_of
+from kestrel.serving.messages import LARGE_BYTES, Range, Subject, Update, selection_of
 from kestrel.serving.render import EMPTY, NOTHING, Exact, Moment, Watermark, answer_opening, json_windows
 from kestrel.serving.rendered import Rendered
 from kestrel.serving.windows import label_minute
@@ -271,11 +271,12 @@ class Cache:
             elif view.answer is not None and minute in view.answer.minutes:
                 view.answer = None
 
-    def _amend(self, amended: dict[str, tuple[int, int]], effects: Effects) -> None:
-        for advertiser, (start, end) in amended.items():
+    def _amend(self, amended: dict[str, tuple[Range, ...]], effects: Effects) -> None:
+        for advertiser, runs in amended.items():
             for view in self._views_of([advertiser]):
-                view.drop(range(start, end))
-                effects.amended.append((range(start, end), view))
+                for minutes in starmap(range, runs):
+                    view.drop(minutes)
+                    effects.amended.append((minutes, view))
 
     def _relabel(self, before: Timeline, since: int, effects: Effects) -> None:
         """A closed window's counts are also its first exact ones, so a cutover drops nothing."""

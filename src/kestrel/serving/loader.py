@@ -92,9 +92,10 @@ class Loader:
             if outcome is not None:
                 cache.install(view, start, outcome, unchanged)
             ended[view] = Invalid(TOO_LARGE) if outcome is None else ended.get(view)
-        for view, minutes in reversed(batch[len(loaded.ranges) :]):
-            self.add(view, minutes)
         self._done(cache, [*ended.items()])
+        # Last, so that they go next. A view that fills each reply and always wants more would else shut them out.
+        for view, minutes in sorted(reversed(batch[len(loaded.ranges) :]), key=lambda each: each[0] not in ended):
+            self.add(view, minutes)
         return True
 
 

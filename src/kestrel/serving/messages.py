@@ -92,7 +92,7 @@ class Update(Struct, frozen=True, array_like=True):
     """What labels the windows, if more than its position and time has changed."""
     changed: dict[int, list[str]] | None
     """By minute, the watched advertisers whose provisional counts may have changed. None stands for everyone's."""
-    amended: list[dict[str, Range]]
+    amended: list[dict[str, tuple[Range, ...]]]
     doubtful: list[Range]
     """Exact minutes that may have been amended, or may differ from their last provisional counts, for anyone."""
     windows: list[tuple[int, list[Subject], list[bytes]]]

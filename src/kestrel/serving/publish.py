@@ -125,7 +125,7 @@ def update(state: State, fold: Fold, fetch: Fetch, mark: Watermark) -> Update:
     timeline, feed = state.timeline, state.feed
     since = fetch.since if fetch.since <= timeline.position and not timeline.has_lost(fetch.since) else 0
     changed = feed.folded(since, timeline, fold, fetch.watched_until, fetch.watched)
-    amended: list[dict[str, Range]] | None = []
+    amended: list[dict[str, tuple[Range, ...]]] | None = []
     doubtful = []
     if since and since < feed.revised:
         amended, doubtful = feed.amended(since), feed.overtaken(since)

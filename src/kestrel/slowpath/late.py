@@ -26,6 +26,9 @@ from kestrel.storage.ranges import Remote, prefetch
 from kestrel.storage.store import FileStore, Source
 from kestrel.timeline.files import FileRef
 
+_RUNS, _RUNS_EACH = 8192, 64
+"""They bound a cutover's size, and the work of those who follow it."""
+
 
 class LateRecords:
     """The late records of one step, judged against the rest of the step and against the whole archive.
@@ -104,6 +107,21 @@ class LateRecords:
         np.maximum.at(ends, advertiser, minute + 1)
         ranges = zip(self._names, starts.tolist(), ends.tolist(), strict=True)
         return {name: (start, end) for name, start, end in ranges if end}
+
+    def amended_runs(self) -> dict[str, tuple[tuple[int, int], ...]]:
+        """For advertisers whose marks lie apart, the runs of marked minutes. The oldest of very many are joined."""
+        marks = self._advertiser[self._marked].astype(np.int64) << 32 | self._own.minute[self._marked]
+        marks = np.unique(marks)
+        starts, ends = marks[~np.isin(marks - 1, marks)], marks[~np.isin(marks + 1, marks)] + 1
+        ranks, firsts, counts = np.unique(starts >> 32, return_index=True, return_counts=True)
+        runs, room = {}, _RUNS
+        for at in np.argsort(counts, kind="stable")[np.count_nonzero(counts == 1) :].tolist():
+            first, end = firsts[at], firsts[at] + counts[at]
+            if (room := room - (kept := min(end - first, _RUNS_EACH))) < 0:
+                break
+            bounds = np.array([[starts[first], *starts[end - kept + 1 : end]], ends[end - kept : end]]) & 0xFFFFFFFF
+            runs[self._names[ranks[at]]] = tuple(map(tuple, bounds.T.tolist()))
+        return runs
 
     def _named(self, some: Integers) -> list[str]:
         return [self._names[rank] for rank in distinct(self._advertiser.take(some)).tolist()]

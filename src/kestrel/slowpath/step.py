@@ -175,7 +175,7 @@ def run_step(store: FileStore, step: Step) -> Cutover:
         raise NeedsOlderFiles(older)
 
     files: list[FileRef] = []
-    amended = {}
+    amended, runs = {}, {}
     held: Held = {}
     deferred: Held = {}
     advertisers = tuple(records.advertisers[0][:ADVERTISERS].to_pylist()) if records else ()
@@ -190,7 +190,7 @@ def run_step(store: FileStore, step: Step) -> Cutover:
             amendment = LateRecords(store, step.settings, step.files, records, judged)
             records.duplicate[amendment.rows] = amendment.duplicate
             counts, amended = amendment.counts(step.schedule), amendment.amended()
-            marks = amendment.marks(through)
+            marks, runs = amendment.marks(through), amendment.amended_runs()
             files += write_blocks(store, step.partition, step.schedule, {"counts": counts, "marks": marks}, step_edges)
         held = _held(step, records, late)
         state.waiting = {}
@@ -212,6 +212,7 @@ def run_step(store: FileStore, step: Step) -> Cutover:
         files += write_blocks(store, step.partition, step.schedule, {"counts": counts})
         digest = counter.digest(step.closed_until, close_until)
     cutover = Cutover(step.after, through, through_time, close_until, step.switched, tuple(files), digest, amended)
+    cutover = replace(cutover, amended_runs=runs)
     return replace(cutover, held=held, deferred=deferred, removed=_files_of(step.deferred), advertisers=advertisers)
 
 

@@ -40,6 +40,8 @@ class Cutover(_Record, frozen=True):
     """The archive that the last step deferred, and its index. Their records are in `files` now."""
     advertisers: tuple[str, ...] = ()
     """Those of its records."""
+    amended_runs: dict[str, tuple[tuple[int, int], ...]] = {}
+    """Narrower ranges for some of `amended`, which leave out minutes that don't change."""
 
 
 class Sealed(_Record, frozen=True):
