@@ -1,9 +1,35 @@
-# In a flood of long reads, many get neither an answer nor a 429
+# Bug 114: in a flood of long reads, many got neither an answer nor a 429
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "serving".
-- **How it shows:** In a flood of long reads, some get neither an answer nor a 429 for over 10 s.
-- **Suspected cause:** the workers' queue is bounded by number, not by time (`workers/fair.py`), and a late refusal
-  becomes endless retries (`serving/reads.py`).
-- **Test:** `tests/known_bugs/test_114_long_reads_wait.py`, expected to fail. It covers the queue, on one core. A faster
-  core could pass, so it is not strict.
+## Who found it
+
+A model that tested the part "serving".
+
+## How it showed
+
+Fifteen advertisers asked for a day 60 times each, and some reads waited for over 10 s. So did one advertiser's 900, if the
+serving process had been paused for a second.
+
+## Cause
+
+A worker's queue was bounded by number, not by time. A refusal that came too late for a prompt 429 was retried without end.
+
+## Fix
+
+The queue estimates each read's wait from recent turns and from the one that is running. It refuses an advertiser's newest reads
+if they would wait over 2.5 s, apart from its first three. A read that is too old for a prompt 429 may wait twice as long. A
+gateway retries a late refusal only until the read is 2.5 s old.
+
+## Test
+
+`tests/serving/test_long_reads.py`, the tests of prompt jobs in `tests/node/test_fair.py`, and
+`test_a_read_whose_refusals_all_come_late_is_not_tried_for_ever` in `tests/serving/test_channel.py`.
+
+## Options and wrong guesses
+
+Refusing whatever has waited half a second would refuse a dashboard that is behind one export. Light readers are promised their
+turn, so the first three reads of very many advertisers can still make a long queue.
+
+## Cost
+
+An advertiser that sends many slow reads at once gets 429 for those that it used to wait for. A read that reached the queue
+late, and found no room for 2.5 s, gets its 429 after more than a second.

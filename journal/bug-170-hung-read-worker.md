@@ -1,4 +1,4 @@
-# Bug 170: polls wait a minute behind a frozen worker
+# Bug 170: polls waited a minute behind a frozen worker
 
 ## Who found it
 
@@ -10,22 +10,23 @@ With the leader's `read` worker stopped, a poll with a cursor for an advertiser 
 
 ## Cause
 
-Replicas stand in only if the leader fails its check of leadership, which needs no worker. A worker is replaced after a minute,
-whatever its lane.
+Replicas stood in only if the leader failed its check of leadership, which needs no worker. A worker is replaced after a minute.
 
 ## Fix
 
-None has been tried. It is open.
+The reply to that check also says whether a worker that reads counts has a job and does nothing: for 0.2 s, or 2 s for `scan`.
+Then replicas are asked too, for reads with a cursor and for every load of a cache.
 
 ## Test
 
-`tests/known_bugs/test_170_hung_read_worker.py`, expected to fail.
+`tests/serving/test_frozen_worker.py`.
 
 ## Options and wrong guesses
 
-The fix of bug 106 doesn't reach it, since the leader is not in doubt. Asking replicas whenever a load is slow would triple the
-work under overload. A worker that uses no CPU at all could be replaced much sooner.
+Asking replicas whenever a load is slow would triple the work under overload. Replacing an idle worker sooner would end each
+read that waits for a slow bucket.
 
 ## Cost
 
-None.
+While a worker waits for the bucket, slow reads go to all replicas, and one with a cursor may be answered as stale. A long read
+without a cursor still waits for the leader's worker.

@@ -66,6 +66,7 @@ BREAKDOWN_PASSES = 32
 # Reads that wait for one worker of one node: in all, and for each advertiser
 WAITING_READS = 1024
 WAITING_READS_EACH = 64
+READ_WAIT_S = 2.5
 # Large answers that a node holds until their gateways have fetched them
 HELD_ANSWER_BYTES = 256 * MIB
 

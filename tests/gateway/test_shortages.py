@@ -62,7 +62,7 @@ async def test_a_connection_arrives_once_the_shortage_ends(monkeypatch, first, o
 async def test_a_child_process_starts_once_the_shortage_ends(monkeypatch, step):
     briefing = Briefing(Settings(1), [], {}, ["secret"], set())
     setup = Setup("test/serving", logging.WARNING, {}, None, "127.0.0.1")
-    process = supervisor.Supervisor("kestrel.gateway.serving_process", setup, lambda _: briefing, print)
+    process = supervisor.Supervisor("kestrel.gateway.serving_process", lambda: setup, lambda _: briefing, print)
     loop = type(asyncio.get_running_loop())
     left = failing(monkeypatch, {"socketpair": socket, "start_child": supervisor}.get(step, loop), step, errno.EMFILE)
     running = asyncio.create_task(process.run())

@@ -5,7 +5,7 @@ import pytest
 
 from kestrel import limits
 from kestrel.errors import Overloaded
-from kestrel.workers.fair import FairQueue
+from kestrel.workers.fair import FEW_JOBS, FairQueue
 
 
 class Worker:
@@ -15,9 +15,9 @@ class Worker:
         self.now, self.served, self.open = 0.0, [], asyncio.Event()
         self.queue = FairQueue(slots, slots_each, lambda: self.now)
 
-    def ask(self, client, seconds=1.0):
+    def ask(self, client, seconds=1.0, prompt=False):
         async def job():
-            async with self.queue.turn(client):
+            async with self.queue.turn(client, prompt):
                 self.served.append(client)
                 await self.open.wait()
                 await asyncio.sleep(0)
@@ -72,3 +72,17 @@ async def test_clients_that_leave_at_any_moment_free_their_turns(steps):
     await worker.finish(jobs)
     await asyncio.wait_for(worker.ask("a"), 5)
     assert worker.queue.waiting == 0
+
+
+async def test_prompt_jobs_that_would_wait_long_are_refused_once_the_first_has_shown_their_length():
+    worker = Worker()
+    jobs = [worker.ask(f"flood{n}", 0.1, prompt=True) for n in range(4) for _ in range(60)]
+    jobs += [worker.ask("light", 0.1, prompt=True) for _ in range(FEW_JOBS)]
+    outcomes = await worker.finish(jobs)
+    assert worker.now <= limits.READ_WAIT_S + 1 and worker.served.count("light") == FEW_JOBS
+    assert sum(isinstance(each, Overloaded) for each in outcomes) == len(jobs) - len(worker.served)
+
+
+async def test_many_short_prompt_jobs_all_run():
+    worker = Worker()
+    assert await worker.finish([worker.ask("a", 0.01, prompt=True) for _ in range(60)]) == [None] * 60

@@ -55,8 +55,8 @@ class Site(Reader, Sessions):
         self.reads = Reads(self, 2**28)
 
     timeline = property(lambda self: self.state.timeline)
-    doubt = prepare = lambda *_: None
-    turn = turn_in_group = lambda *_: nullcontext()
+    doubt = prepare = reads_have_stalled = lambda *_: None
+    turn = turn_in_group = lambda *_, **__: nullcontext()
 
     def handle(self, kind: type, handler: Any, **_: Any) -> None:
         self.handlers[kind] = handler

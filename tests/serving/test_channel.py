@@ -345,6 +345,21 @@ def test_a_replicas_refusal_is_passed_on_only_in_time_and_slow_reads_share_their
     on_virtual_clock(story(), monkeypatch)
 
 
+def test_a_read_whose_refusals_all_come_late_is_not_tried_for_ever(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def refuse_late(_: ReadCounts) -> None:
+        await asyncio.sleep(1)
+        raise Overloaded("the queue is full")
+
+    async def story() -> None:
+        with running_site(tmp_path) as site, pytest.raises(Overloaded):
+            site.handlers[ReadCounts] = refuse_late
+            await asyncio.wait_for(site.poll(step="hour"), 5)
+
+    on_virtual_clock(story(), monkeypatch)
+
+
 def test_overdue_polls_do_not_become_a_flood_of_long_reads(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     async def story() -> None:
         with running_site(tmp_path) as site:

@@ -34,6 +34,9 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
     def paths(self) -> tuple[str, ...]:
         return self.cert, self.key, self.ca
 
+    def at(self, *paths: str) -> "TlsFiles":
+        return TlsFiles(*paths)
+
     def client_context(self) -> ssl.SSLContext:
         context = ssl.create_default_context(cafile=self.ca)
         context.load_cert_chain(self.cert, self.key, password="")

@@ -33,6 +33,8 @@ class Setup(Struct, frozen=True):
     host: str
     niceness: int = 0
     origin: Origin = Origin()
+    pem: list[bytes] | None = None
+    """What the node has loaded of `tls`, as this process starts."""
 
 
 class Briefing(Struct, frozen=True):

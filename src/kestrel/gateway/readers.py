@@ -98,7 +98,11 @@ class Readers:
         name = next(name for name in names if name not in taken)
         query_names = {operation: set(each) for operation, each in self._server.api.query_names.items()}
         origin = self._node.view.membership.origin
-        setup = Setup(name, logging.getLogger().level, query_names, config.tls, config.advertise, niceness, origin)
+
+        def setup() -> Setup:
+            level, pem = logging.getLogger().level, self._node.certificates.content if self._node.certificates else None
+            return Setup(name, level, query_names, config.tls, config.advertise, niceness, origin, pem)
+
         briefing = self._briefing if kind == "serving" else self._blank_briefing
         process = Supervisor(f"kestrel.gateway.{kind}_process", setup, briefing, self._server.adopt)
         self._tasks[process] = self._node.spawn(process.run())

@@ -15,7 +15,7 @@ class RelayProcess:
     def __init__(self, setup: Setup, _: Briefing, end: socket.socket, tasks: asyncio.TaskGroup) -> None:
         if setup.tls is None:
             raise ValueError("a relay needs a certificate")
-        certificates = Certificates(setup.tls, setup.host)
+        certificates = Certificates(setup.tls, setup.host, setup.pem)
         self._handover = Handover(end, self._adopt)
         self._relay = Relay(certificates.server_context(), self._handover.send)
         tasks.create_task(certificates.run())

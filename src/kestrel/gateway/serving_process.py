@@ -68,7 +68,7 @@ class ServingProcess:
     def __init__(self, setup: Setup, first: Briefing, end: socket.socket, tasks: asyncio.TaskGroup) -> None:
         self._tasks = tasks
         self.origin, self.view = setup.origin, BriefedView(first)
-        certificates = setup.tls and Certificates(setup.tls, setup.host)
+        certificates = setup.tls and Certificates(setup.tls, setup.host, setup.pem)
         self.network = Network(setup.name, self.view.keyring, self.view.resolve, certificates, self)
         self.leaders = Leaders(self.view, self.network)
         api = Api()

@@ -31,9 +31,11 @@ _KILLED = "was killed, or hung"
 
 
 class Supervisor:
-    def __init__(self, module: str, setup: Setup, briefing: Callable[[Supervisor], Briefing], adopt: Adopt) -> None:
+    def __init__(
+        self, module: str, setup: Callable[[], Setup], briefing: Callable[[Supervisor], Briefing], adopt: Adopt
+    ) -> None:
         """Raises `OSError` if there is no descriptor to spare."""
-        self.name, self._module, self._setup, self._briefing = setup.name, module, setup, briefing
+        self.name, self._module, self._setup, self._briefing = setup().name, module, setup, briefing
         self.report = Report()
         self.sent_at = self._heard_at = time.monotonic()
         self.is_ready, self._accepts = False, True
@@ -99,7 +101,7 @@ class Supervisor:
             line = Line(Report, self._hear, (lost := asyncio.Event()).set)
             await asyncio.get_running_loop().connect_accepted_socket(lambda: line, ours)
             cleanup.callback(self._forget, line)
-            line.send(self._setup)
+            line.send(self._setup())
             self._line, self._heard_at = line, time.monotonic()
             await self._watch(child.pid, lost)
             await asyncio.sleep(_EXIT_S)  # Its descriptors close a moment before it has a status.

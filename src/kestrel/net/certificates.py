@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import logging
 import ssl
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
 from kestrel.net.tls import Tls
+from kestrel.resources import memory_file
 
 log = logging.getLogger(__name__)
 
@@ -23,29 +25,40 @@ class PemFiles(Tls, Protocol):
     @property
     def paths(self) -> tuple[str, ...]: ...
 
+    def at(self, *paths: str) -> Tls:
+        """The same, from other files."""
+
 
 class _Loaded(NamedTuple):
     client: ssl.SSLContext
     server: ssl.SSLContext
     expires: float
+    content: list[bytes]
 
 
 class Certificates:
     """Open connections keep the certificate that they began with."""
 
-    def __init__(self, files: PemFiles, host: str) -> None:
+    def __init__(self, files: PemFiles, host: str, first: list[bytes] | None = None) -> None:
+        """A node's child begins with the node's `content` as `first`, since the node may have refused the files."""
         self.alarm = ""
         self._files, self._host = files, host
-        self._content: list[bytes] | None = self._read()
+        self._loaded = self._load(first or self._read())
+        self._sound: list[bytes] | None = self.content
         """What was last loaded and found sound."""
-        self._loaded = self._load()
         try:
             _handshake(self._loaded.client, self._loaded.server, host)
         except ssl.SSLError as error:
-            self._content = None
+            self._sound = None
             self._complain(error)
-        self._listening = files.server_context()
+        with self._in_memory(self.content) as copies:
+            self._listening = copies.server_context()
         self._listening.sni_callback = self._choose
+
+    @property
+    def content(self) -> list[bytes]:
+        """Of the files, as they were when the certificate in use was loaded."""
+        return self._loaded.content
 
     @property
     def expires(self) -> float:
@@ -67,10 +80,10 @@ class Certificates:
     def reload(self) -> None:
         """Takes changed files only if a peer with the same authority would accept them now."""
         try:
-            if (content := self._read()) != self._content:
-                loaded = self._load()
+            if (content := self._read()) != self._sound:
+                loaded = self._load(content)
                 _handshake(loaded.client, loaded.server, self._host)
-                self._content, self._loaded = content, loaded
+                self._sound, self._loaded = content, loaded
                 log.info("now using the certificate in %s", self._files.paths[0])
             self.alarm = ""
         except (OSError, ValueError) as error:
@@ -86,15 +99,26 @@ class Certificates:
     def _read(self) -> list[bytes]:
         return [Path(path).read_bytes() for path in self._files.paths]
 
-    def _load(self) -> _Loaded:
-        server, lenient = self._files.server_context(), self._files.client_context()
+    @contextlib.contextmanager
+    def _in_memory(self, content: list[bytes]) -> Iterator[Tls]:
+        """`ssl` loads keys only from paths."""
+        with contextlib.ExitStack() as stack:
+            copies = [stack.enter_context(open(memory_file("pem"), "wb")) for _ in content]
+            for copy, data in zip(copies, content, strict=True):
+                copy.write(data)
+                copy.flush()
+            yield self._files.at(*(f"/proc/self/fd/{copy.fileno()}" for copy in copies))
+
+    def _load(self, content: list[bytes]) -> _Loaded:
+        with self._in_memory(content) as copies:
+            server, client, lenient = copies.server_context(), copies.client_context(), copies.client_context()
         server.set_alpn_protocols(["http/1.1"])
         lenient.check_hostname = False
         lenient.verify_flags |= _NO_CHECK_TIME
         expires = 0.0
         with contextlib.suppress(ssl.SSLError):
             expires = _expiry(_handshake(lenient, server, None), lenient.get_ca_certs())
-        return _Loaded(self._files.client_context(), server, expires)
+        return _Loaded(client, server, expires, content)
 
     def _choose(self, connection: ssl.SSLSocket | ssl.SSLObject, name: str | None, _: ssl.SSLContext) -> None:
         """OpenSSL calls this early in each handshake, also if the client names no host."""

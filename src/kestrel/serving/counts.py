@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import zlib
 from collections.abc import AsyncIterator
 from functools import lru_cache
 from zoneinfo import ZoneInfo
@@ -16,12 +17,14 @@ from kestrel.names import partition_of
 from kestrel.serving import calendar, render, source
 from kestrel.serving.host import Asker
 from kestrel.serving.render import Watermark
+from kestrel.serving.rendered import Tag, takes_gzip
 from kestrel.serving.windows import Query, Top
 from kestrel.times import format_time, uptime
 
 FEW_WINDOWS = 200
 """A range with more is cut into its windows by a worker."""
 _PIECE_TIMEOUT_S = 30.0
+_GZIP_WBITS = 31
 
 
 class ReadCounts(source.Read, frozen=True):
@@ -43,6 +46,8 @@ class Counts(Struct, frozen=True):
     ranked: int | None = None
     rest: Rest | None = None
     """Where `windows` goes on, if it is large."""
+    tag: bytes = b""
+    """Of all the windows, if a worker has worked it out."""
 
 
 class ReadRest(Struct, frozen=True):
@@ -86,7 +91,12 @@ def query_of(request: Request) -> Query:
     return Query(request.advertiser, campaign_of(request), edges, step != "minute", top_of(request), steps)
 
 
-async def get(node: Asker, request: Request, after: int | None) -> Response | Download:
+def _tag_of(windows: bytes) -> bytes:
+    (tag := Tag()).add(windows)
+    return tag.text
+
+
+async def get(node: Asker, request: Request, after: int | None, is_poll: bool) -> Response | Download:
     advertiser, form = request.advertiser, request.choice("format", "json", "csv")
     read = ReadCounts(
         query_of(request), form == "csv", partition=partition_of(advertiser, node.view.settings.partitions)
@@ -108,16 +118,33 @@ async def get(node: Asker, request: Request, after: int | None) -> Response | Do
     else:
         ranked = b"" if counts.ranked is None else b',"ranked":%d' % counts.ranked
         first = b"".join((render.answer_opening(advertiser), ranked, mark.fields(age_ms), counts.windows))
-        kind, last, headers = JSON, b"]}", None
-    if (rest := counts.rest) is None:
-        return Response(first + last, 200, kind, headers)
+        kind, last, headers = JSON, b"]}", {}
+    rest, packer = counts.rest, None
+    if is_poll:
+        tag = (counts.tag or _tag_of(counts.windows)).decode()
+        headers |= {"ETag": f"W/{tag}", "Vary": "Accept-Encoding"}
+        if not stale and tag in request.headers.get("if-none-match", ""):
+            if rest is not None:
+                node.network.send(rest.node, DropRest(rest.ticket))
+            return Response(status=304, headers=headers, lines=render.Moment(mark, began).lines())
+        if takes_gzip(request.headers.get("accept-encoding", "")):
+            headers["Content-Encoding"], packer = "gzip", zlib.compressobj(1, wbits=_GZIP_WBITS)
+
+    def encoded(text: bytes, is_last: bool) -> bytes:
+        text += last if is_last else b""
+        if packer is None:
+            return text
+        return packer.compress(text) + packer.flush(zlib.Z_FINISH if is_last else zlib.Z_SYNC_FLUSH)
+
+    if rest is None:
+        return Response(encoded(first, True), 200, kind, headers)
 
     async def pieces() -> AsyncIterator[bytes]:
         try:
-            yield first
+            yield encoded(first, False)
             for left in reversed(range(rest.pieces)):
                 piece = await node.network.call(rest.node, ReadRest(rest.ticket), bytes, _PIECE_TIMEOUT_S, bulk=True)
-                yield (render.end_rows(piece, mark.time, stale) if read.csv else piece) + (b"" if left else last)
+                yield encoded(render.end_rows(piece, mark.time, stale) if read.csv else piece, not left)
         finally:
             node.network.send(rest.node, DropRest(rest.ticket))
 

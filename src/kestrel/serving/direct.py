@@ -62,11 +62,13 @@ class DirectReads:
                 layout, known = self._look_up(partition, read)
                 if all(known) and _is_tiny(read, live, cast(list[Exact], known)):
                     return await self._small(partition, read, began, layout, known)
-                async with self._node.workers.turn("read", query.advertiser):
+                async with self._node.workers.turn("read", query.advertiser, prompt=True):
                     return await with_new_snapshots(
                         lambda: self._small(partition, read, began, *self._look_up(partition, read))
                     )
         is_top = query.top is not None and query.top.count <= SMALL_ROWS
+        if not is_top:  # Also now, since a refusal that has waited is too late.
+            self._held.check_room(query.advertiser)
         async with self._node.workers.turn_in_group("scan", TOPS if is_top else EXPORTS, query.advertiser):
             if not is_top:
                 self._held.check_room(query.advertiser)
@@ -116,10 +118,10 @@ class DirectReads:
         check_readable(partition.timeline, read.query.edges[0], read.query.edges[-1])
         captured = capture(partition.timeline, read.query, cells)
         job = write_large, captured, read.csv
-        written, ranked = await read_files(self._node, partition, "scan", captured.blocks, *job)
+        written, ranked, tag = await read_files(self._node, partition, "scan", captured.blocks, *job)
         first, *others = cast(list[bytes], written)
         rest = Rest(self._node.name, self._held.hold(read.query.advertiser, others), len(others)) if others else None
-        return Counts(mark, first, waited_s, ranked, rest)
+        return Counts(mark, first, waited_s, ranked, rest, tag)
 
 
 async def _copy_cells(partition: Partition, query: Query) -> dict[int, Cells]:

@@ -16,6 +16,7 @@ from kestrel.counting.cells import Cells
 from kestrel.errors import Invalid
 from kestrel.serving import calendar, render, top
 from kestrel.serving.render import SHORTEST_ROW_BYTES, Exact, Tally, with_other
+from kestrel.serving.rendered import Tag
 from kestrel.serving.windows import Query, amended, exact_edges, labels_of, outline, visible_blocks
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
@@ -40,21 +41,21 @@ def capture(timeline: Timeline, query: Query, cells: dict[int, Cells]) -> Captur
     return Capture(query, outline(timeline, start, end), visible_blocks(timeline, start, end), cells)
 
 
-def write_large(store: FileStore, captured: Capture, csv: bool) -> tuple[list[PickleBuffer], int | None]:
-    """The text comes in pieces, which reach the node as bytes. With a top, also how many campaigns were ranked."""
+def write_large(store: FileStore, captured: Capture, csv: bool) -> tuple[list[PickleBuffer], int | None, bytes]:
+    """The text in pieces, which reach the node as bytes; with a top, how many campaigns were ranked; and JSON's tag."""
     query = captured.query
     if query.steps is not None:
         step, zone = query.steps
         query = replace(query, edges=calendar.edges(query.edges[0], query.edges[-1], step, calendar.zone_named(zone)))
     counts, marks, ranked = _scan(store, replace(captured, query=query))
     labels = map(amended, labels_of(captured.timeline, query.edges, query.rollup), chain(marks, repeat(Bucket())))
-    windows = zip(labels, counts, strict=True)
+    windows, tag = zip(labels, counts, strict=True), Tag()
     if csv:
         marked = bool(captured.timeline.incomplete_in(query.edges[0], query.edges[-1]))
         texts = (render.csv_rows(query.advertiser, [window], marked) for window in windows)
     else:
         texts = (b"%b%b%b}" % (b"," * bool(at), label.opening(), text) for at, (label, text) in enumerate(windows))
-    return list(map(PickleBuffer, _pieces(texts))), ranked
+    return list(map(PickleBuffer, _pieces(texts if csv else map(tag.add, texts)))), ranked, tag.text
 
 
 def scan_exact(store: FileStore, captured: Capture) -> list[Exact]:

@@ -94,7 +94,8 @@ class Loader:
             ended[view] = Invalid(TOO_LARGE) if outcome is None else ended.get(view)
         self._done(cache, [*ended.items()])
         # Last, so that they go next. A view that fills each reply and always wants more would else shut them out.
-        for view, minutes in sorted(reversed(batch[len(loaded.ranges) :]), key=lambda each: each[0] not in ended):
+        left = batch[len(loaded.ranges) :][::-1]
+        for view, minutes in sorted(left, key=lambda each: each[0] not in ended):
             self.add(view, minutes)
         return True
 

@@ -2,21 +2,22 @@
 
 from __future__ import annotations
 
-import re
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
+from kestrel import limits
 from kestrel.errors import KestrelError
 from kestrel.http.api import Waiter
 from kestrel.http.messages import Request, Response, problem
 from kestrel.serving import source
 from kestrel.serving.admission import UNIT_BYTES
-from kestrel.serving.cache import KEPT_ANSWER_BYTES, Cache
+from kestrel.serving.cache import Cache
 from kestrel.serving.messages import Subject
 from kestrel.serving.render import Moment
+from kestrel.serving.rendered import takes_gzip
 from kestrel.serving.windows import check_kept
 from kestrel.times import uptime
 
@@ -26,7 +27,8 @@ if TYPE_CHECKING:
 MOST_WINDOWS = 180
 _PLAIN_BYTES = 1000
 """A shorter answer fits in one packet as it is."""
-_takes_gzip = re.compile(r"(?:^|,)\s*gzip\s*(?:,|$|;\s*q=(?:1|0\.0*[1-9]))", re.IGNORECASE).search
+_GZIP_BYTES = 2 * limits.MIB
+"""A longer one would hold up the loop. It comes from a replica, and is compressed in pieces."""
 
 
 @dataclass(slots=True, eq=False)
@@ -46,7 +48,7 @@ class Question:
     """Of its last answer."""
 
     def __post_init__(self) -> None:
-        self.gzip = bool(_takes_gzip(self.request.headers.get("accept-encoding", "")))
+        self.gzip = takes_gzip(self.request.headers.get("accept-encoding", ""))
         self.known_tags = self.request.headers.get("if-none-match", "").encode("latin-1")
 
 
@@ -92,7 +94,10 @@ class Poll(Struct, eq=False):
         lines, fields = windows.lines, moment.fields(uptime())
         if question.known_tags and windows.tag in question.known_tags and not moment.stale:
             response = Response(status=304, lines=lines + moment.lines())
-        elif question.gzip and _PLAIN_BYTES < windows.size <= KEPT_ANSWER_BYTES:
+        elif question.gzip and windows.size > _GZIP_BYTES and not moment.stale:
+            question.pass_on(self)
+            return True
+        elif question.gzip and windows.size > _PLAIN_BYTES:
             body = windows.gzip(view.opening + fields, cache.open_version, b"]}")
             response = Response(body, lines=lines + b"Content-Encoding: gzip\r\n")
         else:

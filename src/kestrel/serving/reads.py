@@ -91,7 +91,7 @@ class Reads:
 
     def question(self, request: Request, pass_on: Callable[[Poll], None]) -> Question | None:
         """None unless the cache can hold the answer."""
-        if any(name not in _CACHED and _CACHED_IF.get(name) != value for name, value in request.query.items()):
+        if not _is_plain(request):
             return None
         advertiser, minutes = request.advertiser, _shared_range(request.minute("from"), request.minute("to"))
         check_range(minutes.start, minutes.stop)
@@ -114,7 +114,8 @@ class Reads:
         return await answer or await self.long_read(request, after, arrived)
 
     async def long_read(self, request: Request, after: int | None, arrived: float) -> Reply:
-        return await _in_time(partial(counts.get, self._host, request, after), arrived)
+        is_poll = _is_plain(request) and request.minute("to") - request.minute("from") <= MOST_WINDOWS
+        return await _in_time(partial(counts.get, self._host, request, after, is_poll), arrived)
 
     async def stream(self, request: Request) -> Feed:
         start = LAST_HOUR
@@ -194,15 +195,24 @@ class Reads:
 
 
 async def _in_time(read: Callable[[], Awaitable[T]], arrived: float) -> T:
-    """If a replica's refusal comes too late to be passed on, the read is tried again."""
+    """If a replica's refusal comes too late to be passed on, the read is tried again for a while.
+
+    `arrived` is minus infinity for a reader that would rather wait than ever be refused.
+    """
     while True:
         try:
             return await read()
         except Overloaded:
             await asyncio.sleep(max(0.0, arrived + REFUSE_AFTER_S + _TIMER_ERROR_S - time.monotonic()))
-            if time.monotonic() < arrived + LAST_REFUSAL_S:
+            waited_s = time.monotonic() - arrived
+            if waited_s < LAST_REFUSAL_S or limits.READ_WAIT_S < waited_s < math.inf:
                 raise
         await asyncio.sleep(REFUSE_AFTER_S)
+
+
+def _is_plain(request: Request) -> bool:
+    """It asks for JSON, by the minute."""
+    return all(name in _CACHED or _CACHED_IF.get(name) == value for name, value in request.query.items())
 
 
 def _subject(request: Request) -> Subject:

@@ -1,12 +1,39 @@
 """A poll's windows as text, with their entity tag and their compressed form. Each is made once for each change."""
 
+import re
 import struct
 import zlib
 
-from xxhash import xxh3_64_hexdigest
+from xxhash import xxh3_64
 
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
 _LAST_BLOCK = b"\x01\0\0\xff\xff"
+_OPEN_VERSION = re.compile(rb'"closed":false,"version":\d+')
+_GZIP = re.compile(r"(?:^|,)\s*gzip\s*(?:,|$|;\s*q=(?:1|0\.0*[1-9]))", re.IGNORECASE)
+
+
+def takes_gzip(accept_encoding: str) -> bool:
+    return bool(_GZIP.search(accept_encoding))
+
+
+class Tag:
+    """The entity tag of windows' JSON. It leaves out the versions of open ones, which follow the log."""
+
+    def __init__(self) -> None:
+        self._hash = xxh3_64()
+
+    def add(self, windows: bytes) -> bytes:
+        """Returns them."""
+        self._hash.update(_OPEN_VERSION.sub(b"", windows))
+        return windows
+
+    @property
+    def text(self) -> bytes:
+        return _quoted(self._hash)
+
+
+def _quoted(digest: xxh3_64) -> bytes:
+    return b'"%b"' % digest.hexdigest().encode()
 
 
 class Rendered:
@@ -17,7 +44,7 @@ class Rendered:
     def __init__(self, text: bytes, version: bytes, minutes: range, labelled_at: int) -> None:
         self.minutes, self.labelled_at, self.size = minutes, labelled_at, len(text)
         self._parts = text.split(version) if version else [text]
-        self.tag = b'"%b"' % xxh3_64_hexdigest(b"".join(self._parts)).encode()
+        self.tag = _quoted(xxh3_64(b"".join(self._parts)))
         self.lines = b"ETag: W/%b\r\nVary: Accept-Encoding\r\n" % self.tag
         self._deflated: list[bytes] = []
         self._width = 0

@@ -35,7 +35,7 @@ PATIENCE_S = 3.0
 DOUBT_S = 0.25
 """A leader that has not answered for this long is checked, and again as often."""
 _CONFIRM_TIMEOUT_S = 0.4
-_checks: dict[Hashable, asyncio.Task[bool]] = {}
+_checks: dict[Hashable, asyncio.Task[bool | None]] = {}
 """The checks of leaders that are under way."""
 _unconfirmed: dict[Hashable, tuple[float, float]] = {}
 """From when until when checks have been made, of which none has succeeded."""
@@ -65,6 +65,8 @@ class Read(Struct, frozen=True, kw_only=True):
 
 
 class Confirm(Struct, frozen=True):
+    """Checks a leader. Its reply says whether the workers that read counts are moving."""
+
     partition: int
 
 
@@ -95,7 +97,7 @@ def check_open(node: Host) -> None:
 def install(node: Host) -> None:
     async def confirm(request: Confirm) -> bool:
         await confirmed(node, request.partition)
-        return True
+        return not node.workers.reads_have_stalled()
 
     node.network.handle(Confirm, confirm)
 
@@ -143,7 +145,7 @@ async def ask(node: Asker, read: Read, reply_type: type[T], after: int | None) -
         try:
             if after is not None:
                 with contextlib.suppress(Leaderless):
-                    return await ask_replicas(node, read, reply_type, after)
+                    return await ask_replicas(node, read, reply_type, after, needs_worker=True)
             await leaderless
             raise unanswered(read.partition, after)
         finally:
@@ -210,9 +212,10 @@ def unanswered(partition: int, after: int | None) -> Unavailable:
     return Unavailable(f"partition {partition} has no leader with a quorum{advice}")
 
 
-async def ask_replicas(node: Asker, read: Read, reply_type: type[T], at_least: int) -> T:
+async def ask_replicas(node: Asker, read: Read, reply_type: type[T], at_least: int, needs_worker: bool = False) -> T:
     """Waits until the leader is in doubt. Then asks every replica at once, so that paused ones cost no time."""
-    await _until_leaderless(node, read.partition, 0 if is_doubted(node, read.partition) else _CONFIRM_TIMEOUT_S)
+    patience = 0 if is_doubted(node, read.partition) else _CONFIRM_TIMEOUT_S
+    await _until_leaderless(node, read.partition, patience, needs_worker)
     route, read = node.view.routes.get(read.partition), replace(read, at_least=at_least)
     names = route.nodes if route else ()
     calls = [asyncio.create_task(node.network.call(name, read, reply_type, PATIENCE_S, bulk=True)) for name in names]
@@ -237,14 +240,15 @@ def is_doubted(node: Asker, partition: int) -> bool:
     return since + _CONFIRM_TIMEOUT_S <= time.monotonic() <= until + DOUBT_S
 
 
-async def _until_leaderless(node: Asker, partition: int, patience: float) -> None:
+async def _until_leaderless(node: Asker, partition: int, patience: float, or_stalled: bool = False) -> None:
     """A slow answer may be a heavy one, so only a failed check says that the leader is gone.
 
     All reads that wait share one check, or a busy leader would get several more calls a second for each.
     """
     key = _key_of(node, partition)
 
-    async def check() -> bool:
+    async def check() -> bool | None:
+        """The leader's reply, or None."""
         since, until = _unconfirmed.get(key, (0.0, -math.inf))
         since = since if time.monotonic() <= until + DOUBT_S else time.monotonic()
         _unconfirmed[key], has_failed = (since, math.inf), False
@@ -253,13 +257,13 @@ async def _until_leaderless(node: Asker, partition: int, patience: float) -> Non
         except KestrelError:
             has_failed = True
             await asyncio.sleep(RETRY_S)
-            return False
+            return None
         finally:
             del _checks[key], _unconfirmed[key]
             if has_failed:
                 _unconfirmed[key] = since, time.monotonic()
 
-    def shared_check() -> asyncio.Task[bool]:
+    def shared_check() -> asyncio.Task[bool | None]:
         if key not in _checks:
             _checks[key] = asyncio.create_task(check())
         return _checks[key]
@@ -267,6 +271,8 @@ async def _until_leaderless(node: Asker, partition: int, patience: float) -> Non
     with contextlib.suppress(TimeoutError):
         while True:
             async with asyncio.timeout(patience):
-                while not await asyncio.shield(shared_check()):
+                while (is_moving := await asyncio.shield(shared_check())) is None:
                     pass
+            if or_stalled and not is_moving:
+                return
             await asyncio.sleep(DOUBT_S)

@@ -9,6 +9,11 @@ from dataclasses import dataclass, field
 
 from kestrel import limits
 from kestrel.errors import Overloaded
+from kestrel.overload import REFUSE_AFTER_S
+
+FEW_JOBS = 3
+"""A client's first waiting jobs are not refused for the time that others take."""
+_REFUSAL = "too many long reads are waiting, and this one's advertiser has the most; try again shortly"
 
 
 @dataclass(slots=True, eq=False)
@@ -17,6 +22,8 @@ class _Share:
     """Its virtual time: where it joined, plus the seconds for which it has held turns."""
     running: int = 0
     waiting: deque[asyncio.Future[None]] = field(default_factory=deque)
+    prompt: dict[asyncio.Future[None], float] = field(default_factory=dict)
+    """When each of the waiting jobs came that had better be refused than wait long."""
 
 
 class FairQueue:
@@ -26,10 +33,14 @@ class FairQueue:
         self._free, self._slots_each, self._clock = slots, slots_each, clock
         self._shares: dict[str, _Share] = {}
         self._now = 0.0
+        self._running: dict[asyncio.Future[None], float] = {}
+        """When each turn began."""
+        self._slots, self._turn_s = slots, 0.0
         self.waiting = 0
 
     @asynccontextmanager
-    async def turn(self, client: str) -> AsyncIterator[None]:
+    async def turn(self, client: str, prompt: bool = False) -> AsyncIterator[None]:
+        """A `prompt` job is refused if it would wait long."""
         share = self._shares.get(client) or _Share(self._now)
         self._make_room(share)
         self._shares[client] = share
@@ -39,12 +50,23 @@ class FairQueue:
         share.waiting.append(granted)
         self.waiting += 1
         self._grant()
-        began = None
+        began = review = None
+        if prompt and not granted.done():
+            share.prompt[granted] = self._clock()
+            self._shed(share)
+            # By then the running job may have shown itself to be long.
+            review = asyncio.get_running_loop().call_later(REFUSE_AFTER_S / 2, self._shed, share)
         try:
             await asyncio.shield(granted)
-            began = self._clock()
+            began = self._running[granted] = self._clock()
             yield
         finally:
+            share.prompt.pop(granted, None)
+            if review:
+                review.cancel()
+            if began is not None:
+                took_s = self._clock() - self._running.pop(granted)
+                self._turn_s += (took_s - self._turn_s) / 4 if self._turn_s else took_s
             if not granted.done():
                 share.waiting.remove(granted)
                 self.waiting -= 1
@@ -53,12 +75,25 @@ class FairQueue:
                 share.running -= 1
                 self._free += 1
             self._grant()
+            if began is not None:
+                for each in [each for each in self._shares.values() if len(each.waiting) > FEW_JOBS]:
+                    self._shed(each)
+
+    def _shed(self, share: _Share) -> None:
+        """Refuses the client's newest jobs if they would wait too long. Past a timely 429, they may wait twice that."""
+        now = self._clock()
+        turn_s = max(self._turn_s, now - next(iter(self._running.values()), now))
+        lengths = [len(each.waiting) for each in self._shares.values()] if len(share.waiting) > FEW_JOBS else []
+        while (own := len(share.waiting)) > FEW_JOBS and (came := share.prompt.get(share.waiting[-1])) is not None:
+            rounds = max(own / self._slots_each, sum(min(length, own) for length in lengths) / self._slots)
+            if now - came + rounds * turn_s <= limits.READ_WAIT_S * (1 if now < came + REFUSE_AFTER_S else 2):
+                return
+            share.waiting.pop().set_exception(Overloaded(_REFUSAL))
+            self.waiting -= 1
 
     def _make_room(self, share: _Share) -> None:
         """When the queue is full, the client with the most jobs in it loses its newest."""
-        refusal = Overloaded(
-            "too many long reads are waiting, and this one's advertiser has the most; try again shortly"
-        )
+        refusal = Overloaded(_REFUSAL)
         if len(share.waiting) >= limits.WAITING_READS_EACH:
             raise refusal
         if self.waiting >= limits.WAITING_READS:

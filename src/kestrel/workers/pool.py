@@ -59,6 +59,8 @@ PREPARE_EVERY_S = 5.0
 REVIEW_S = 5.0
 HUNG_S = 60.0
 """A process that has a job, and neither computes nor reads nor writes for this long, is replaced."""
+STALLED_S: dict[Lane, float] = {"read": 0.2, "stream": 0.2, "scan": 2.0}
+"""After so long, its readers may turn to other replicas. It is left alive, as it may only be waiting for the bucket."""
 
 _Line = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -90,11 +92,12 @@ class _Process:
         self._replies.append(asyncio.get_running_loop().create_future())
         return self._replies[-1]
 
-    def is_hung(self, now: float, held: bool) -> bool:
+    def silent_s(self, now: float, held: bool) -> float:
+        """For how long it has been seen to have a job, and to do nothing."""
         signs = signs_of_life(self.child.pid) if self.busy and not held else ()
         if not signs or signs != self._signs:
             self._signs, self._stirred = signs, now
-        return now - self._stirred > HUNG_S
+        return now - self._stirred
 
     def kill(self) -> None:
         self.ended = True
@@ -172,10 +175,12 @@ class _Worker:
     def review(self, now: float) -> None:
         idle_s = BRIEF_IDLE_EXIT_S if self.lane in BRIEF_LANES else IDLE_EXIT_S
         if (process := self.running) and (
-            process.is_hung(now, self.node.pacer.holds(process.child.pid))
-            or (not process.busy and now - process.used > idle_s)
+            self.silent_s(now) > HUNG_S or (not process.busy and now - process.used > idle_s)
         ):
             process.kill()
+
+    def silent_s(self, now: float) -> float:
+        return process.silent_s(now, self.node.pacer.holds(process.child.pid)) if (process := self.running) else 0.0
 
     async def _start(self) -> _Process:
         async with self._starting:
@@ -243,14 +248,14 @@ class Workers:
         job = wire.pack((function, arguments))
         return cast(T, await with_files(self.node.files, lambda: self._lanes[lane].run(job)))
 
-    def turn(self, lane: Lane, client: str) -> AbstractAsyncContextManager[None]:
+    def turn(self, lane: Lane, client: str, prompt: bool = False) -> AbstractAsyncContextManager[None]:
         """A client's fair turn at the lane. Take a job's snapshot inside it, so that waiting costs no memory."""
-        return self._lanes[lane].clients.turn(client)
+        return self._lanes[lane].clients.turn(client, prompt)
 
     @contextlib.asynccontextmanager
     async def turn_in_group(self, lane: Lane, group: str, client: str) -> AsyncIterator[None]:
-        """Groups share the lane equally, however many clients each has. For a lane that does one job at a time."""
-        async with self._lanes[lane].groups[group].turn(client), self.turn(lane, group):
+        """Groups share the lane equally, however many clients each has. For `prompt` jobs, one at a time."""
+        async with self._lanes[lane].groups[group].turn(client, True), self.turn(lane, group):
             yield
 
     async def read(self, lane: Lane, function: Callable[..., T], *arguments: Any) -> T:
@@ -259,6 +264,11 @@ class Workers:
             return await self.run(lane, function, *arguments)
         job = wire.pack((stoppable, (function, *arguments)))
         return cast(T, await with_files(self.node.files, lambda: worker.run(job, stops=True)))
+
+    def reads_have_stalled(self) -> bool:
+        """Each call is also a look at the processes, so the first after a quiet time says no."""
+        now = time.monotonic()
+        return any([self._lanes[lane].silent_s(now) > longest_s for lane, longest_s in STALLED_S.items()])  # noqa: C419
 
     def prepare(self, lane: Lane) -> None:
         """Starts the lane's process ahead of need, and keeps it for as long as this is called now and then."""

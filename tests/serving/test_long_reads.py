@@ -1,4 +1,4 @@
-"""In a flood of long reads, many get neither an answer nor a 429."""
+"""In a flood of long reads, each gets an answer or a 429."""
 
 import asyncio
 from collections import Counter
@@ -6,12 +6,10 @@ from collections import Counter
 from tests.backup.story import DAY
 from tests.cluster import event, wait_until
 from tests.gateway.harness import request
-from tests.known_bugs.expecting import known_bug, require
 from tests.known_bugs.floods import on_one_core
 from tests.serving.reading import MINUTE, save, this_minute
 
 
-@known_bug("the queue of reads is bounded by number, not by time", strict=False)
 async def test_each_long_read_gets_an_answer_or_a_refusal_within_ten_seconds(start_cluster):
     cluster, end = start_cluster("--partitions", "1"), this_minute()
     names = [f"a{n}" for n in range(15)]
@@ -23,4 +21,4 @@ async def test_each_long_read_gets_an_answer_or_a_refusal_within_ten_seconds(sta
     gateways, reads = on_one_core(cluster), [request("GET", path, token=cluster.admin_token) for path in paths]
     outcomes = await asyncio.gather(*(gateways.ask(read, 10) for read in reads for _ in range(60)))
     statuses = Counter(each.status for each in outcomes)
-    require(statuses.keys() <= {200, 429}, f"statuses after 10 s, where 0 is no answer: {statuses}")
+    assert statuses.keys() <= {200, 429}, f"statuses after 10 s, where 0 is no answer: {statuses}"
