@@ -10,25 +10,30 @@ Ten rows, imported again without one, counted 17.
 
 ## Cause
 
-An id holds the row's number, so that equal rows stay apart.
+An id holds the row's number, so that equal rows stay apart, and the first row, so that files do.
 
 ## Fix
 
-None. It is open.
+Ids stay as they are. Before it sends, an import asks `POST /v1/lookalikes` about hashes of its rows, and stops if the cluster counts
+a row like one of them under an id that the run lacks. `--lookalikes skip` then pairs such rows with those events, one with one,
+and sends the rest. The cluster's log is the only state, so this also holds for what earlier releases or other machines imported.
 
 ## Test
 
-`tests/known_bugs/test_125_made_ids_shift.py`, expected to fail.
+`tests/loading/test_lookalikes.py`: rows deleted, sorted, edited and inserted, from files and pipes, with an ingest token.
 
 ## Options and wrong guesses
 
-Numbering a row among its equals, instead of among all rows, would survive deletions and moves. But it changes every id, and each
-file that was imported before would count again. With today's ids kept, no function of the new file can help: it doesn't hold the
-old numbers.
+- Numbering a row among its equals changes every id, and would bill each earlier file again.
+- A record beside the file knows nothing of 0.3.0's imports.
+- Skipping without being told would drop a second server's rows, where a log has few columns.
+- Reading `/v1/log` needs an admin's or analyst's token. Listing all hashes would tell an ingest token how many events there are.
+- Comparing part by part could stop after half of a file, and a salt would then count that half twice.
 
-What is left to try is refusing: an import could ask the cluster whether it has the same row under another number. No endpoint
-answers that today. An edited row can't be told from a new one in any case.
+A row that was both edited and moved, or edited in a file of one row, can't be told from a new one by anything in the file or the log.
 
 ## Cost
 
-None.
+The file is read twice, and its advertisers' raw log once more. Memory grows with the rows. A pipe is sent only once it has ended.
+Files of different servers that have equal rows need a salt each, unless they are imported in one run. An ingest token can learn
+whether an event with a made id exists, if it can guess the event, or its row's number and time.

@@ -14,19 +14,19 @@ Only text, integers and timestamps were hashed.
 
 ## Fix
 
-None. Hashing all columns where a required field has such a type was tried, and undone: it was
-[bug 182](bug-182-made-ids-changed-for-flat-files.md).
+Ids stay. The comparison of [bug 125](bug-125-made-ids-shift.md) stops an import if a different event has a row's id, in the cluster
+or in the same run. `--id-salt` then gives the second file ids of its own. Where `--drop-unmapped` would leave nothing of such
+columns, the event keeps their hash.
 
 ## Test
 
-`tests/known_bugs/test_155_made_ids_ignore_optional_floats.py`, expected to fail.
+`test_parquet_files_that_differ_only_in_floats_or_bytes_both_count` in `tests/loading/test_lookalikes.py`.
 
 ## Options and wrong guesses
 
-Hashing those columns always is one line. But nearly every Parquet file with a price or a flag has right ids today, and would be
-billed again if it were imported again. An import keeps no state, so it can't know which ids a file had. No function of one file
-can both keep its ids and differ from another file's equal ones.
+Hashing those columns would bill nearly every Parquet file with a price again. Doing so only where a required field has such a type
+was tried, and undone: it was [bug 182](bug-182-made-ids-changed-for-flat-files.md).
 
 ## Cost
 
-None.
+That of bug 125. Such a file that 0.3.0 imported with `--drop-unmapped` needs `--lookalikes skip` to be imported again.

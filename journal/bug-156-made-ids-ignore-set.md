@@ -15,18 +15,18 @@ Ids depend on the file alone, so that a run with other flags counts nothing twic
 
 ## Fix
 
-None. It is open.
+Ids stay. The comparison of [bug 125](bug-125-made-ids-shift.md) stops an import if a different event has a row's id.
+`--id-salt` then gives the second file ids of its own.
 
 ## Test
 
-`tests/known_bugs/test_156_made_ids_ignore_set.py`, expected to fail.
+`test_files_that_differ_only_in_a_constant_both_count` in `tests/loading/test_lookalikes.py`.
 
 ## Options and wrong guesses
 
-Hashing the constant campaign cures it, but changes the ids of every file that was imported with that flag, nearly all of which
-are right, and importing one again would bill it twice. Keeping those ids and telling the two files apart exclude each other,
-unless the import asks the cluster what it has under an id, which an ingest token can't. That has not been tried.
+Hashing the constant would bill every file again that was imported with one. Salting unasked would bill a file twice whose
+campaign had been mistyped the first time.
 
 ## Cost
 
-None.
+That of bug 125. Importing a file again with other flags needs `--lookalikes skip`.

@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from kestrel.cli.main import main
 from kestrel.client.transport import Transport
 from tests.cluster import event
@@ -18,6 +20,18 @@ def test_sending_a_shipped_log_counts_nothing_twice(start_cluster, tmp_path):
     assert cluster.cli("send", "--verbatim", log).returncode == 0
     names = [each["advertiser"] for each in ok(cluster.get("/v1/advertisers"))["advertisers"]]
     assert names == ["Acme\u00a0Ltd"]
+
+
+@pytest.mark.parametrize("name", ["Acme\u00a0Ltd", " acme", "Cafe\u0301"])
+def test_an_ingest_token_cleans_only_names_that_were_not_shipped(shared_cluster, tmp_path, monkeypatch, capsys, name):
+    log, token = tmp_path / "kestrel.ndjson.1", shared_cluster.token("ingest")
+    monkeypatch.setenv("KESTREL_URL", shared_cluster.gateways[0])
+    monkeypatch.setenv("KESTREL_TOKEN", token)
+    log.write_text(json.dumps(shipped := event("e1", name)) + "\n")
+    assert main(["send", str(log)]) == 0
+    save(shared_cluster, [shipped])
+    assert main(["send", str(log)]) != 0 and "--verbatim" in capsys.readouterr().err
+    assert shared_cluster.get("/v1/uncleaned-name", {"advertiser": "acme"}, token=token).status == 422
 
 
 def test_a_cleaned_name_needs_no_list_of_all_advertisers(start_cluster, tmp_path, monkeypatch):

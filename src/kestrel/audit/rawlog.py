@@ -9,10 +9,13 @@ from __future__ import annotations
 from collections.abc import AsyncIterator
 from functools import partial
 
+import pyarrow as pa
+import pyarrow.compute as pc
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from kestrel.archive.minutes import Minutes
+from kestrel.audit.marks import marks_of, with_made_ids
 from kestrel.counting.decode import partition_of
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.schedule import between
@@ -47,6 +50,8 @@ class ReadPage(Struct, frozen=True):
     within: tuple[int, int] | None = None
     """The range in milliseconds, if it cuts a minute."""
     schedule: list[tuple[int, Epoch]] = []
+    as_marks: bool = False
+    """In place of lines, the marks of the events that have made ids and are not duplicates, from the floor on."""
 
 
 class Page(Struct, frozen=True):
@@ -68,19 +73,24 @@ async def _get(node: Host, request: Request) -> Download:
     check_range(start, end)
     partition = partition_of(advertiser, node.view.settings.partitions)
     within = (times[0], times[1]) if any(time % MINUTE_MS for time in times) else None
-    return Download(_pages(node, ReadPage(partition, advertiser, start, end, within=within)))
+    return Download(
+        page async for page in pages(node, ReadPage(partition, advertiser, start, end, within=within)) if page
+    )
 
 
-async def _pages(node: Host, request: ReadPage | None) -> AsyncIterator[bytes]:
+async def pages(node: Host, request: ReadPage | None) -> AsyncIterator[bytes]:
     while request is not None:
         page = await source.ask_leader(node, request.partition, request, Page, source.AUDIT_TIMEOUT_S)
-        if page.lines:
-            yield page.lines
+        yield page.lines
         request = page.following
 
 
 async def _read_page(node: Host, request: ReadPage) -> Page:
     partition = await source.confirmed(node, request.partition)
+    if request.as_marks:
+        request = replace(request, start=max(request.start, partition.timeline.floor))
+        if request.start >= request.end:
+            return Page(b"", None)
     request = replace(
         request,
         through=request.through or partition.timeline.position,
@@ -112,6 +122,10 @@ def write_page(store: FileStore, request: ReadPage, settings: Settings, files: b
     history = History(store, settings, request.advertiser, msgpack.decode(files, type=list[FileRef]), tail)
     minutes, lines = Minutes(request.start, request.end), bytearray()
     records, following = read_records(history, minutes, request.after, request.through, PAGE_RECORDS)
+    if request.as_marks:
+        if len(made := with_made_ids(records).combine_chunks()):
+            made = made.filter(pc.not_equal(history.judge(made, request.schedule)[0].cast(pa.string()), "duplicate"))
+        return Page(marks_of(made).tobytes(), None if following is None else replace(request, after=following))
     first, end = request.within or (request.start * MINUTE_MS, request.end * MINUTE_MS)
     for row, (time, line) in enumerate(log_lines(history, records, request.schedule)):
         if len(lines) >= PAGE_BYTES:

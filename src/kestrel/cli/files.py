@@ -7,6 +7,8 @@ import shlex
 import sys
 import time
 from collections.abc import Sequence
+from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 
 from kestrel.cli import options
@@ -40,6 +42,15 @@ def add_arguments(parser: argparse.ArgumentParser, patience: str) -> None:
 
     add_mapping(parser, "for a file without ids: make them from the file and row")
 
+    add = parser.add_argument_group("made ids").add_argument
+    add("--id-salt", metavar="NAME", help="give this file ids of its own; use the same name each time")
+    add(
+        "--lookalikes",
+        choices=("stop", "skip", "send"),
+        default="stop",
+        help="what to do at rows that look like ones imported before (default: stop); send doesn't look for them",
+    )
+
     add = parser.add_argument_group("the run").add_argument
     add("--dry-run", action="store_true", help="print the events as NDJSON and send nothing")
     add("--rejects", metavar="FILE", help="where rejected rows go (default: NAME.rejects.ndjson, in this folder)")
@@ -64,7 +75,9 @@ def add_mapping(parser: argparse.ArgumentParser, made_ids: str) -> None:
 
 
 def run(args: argparse.Namespace, wait: bool) -> int:
-    layout, mapping = _layout(args), mapping_of(args)
+    layout, mapping = _layout(args), replace(mapping_of(args), id_salt=args.id_salt)
+    if args.lookalikes != "stop" and not args.make_ids:
+        raise Invalid("--lookalikes needs --make-ids")
     sources = [Source(name, layout, mapping) for name in args.files]
     stem = "stdin" if args.files[0] == "-" else Path(args.files[0]).name
     path = Path(args.rejects or f"{stem}.rejects.ndjson")
@@ -78,7 +91,12 @@ def run(args: argparse.Namespace, wait: bool) -> int:
         if args.dry_run:
             _print_events(sources, args.from_line, rejects, duplicates)
         else:
-            asyncio.run(_load(args, sources, rejects, duplicates, wait))
+            with ExitStack() as stack:
+                for source in sources if _compares(args) else ():
+                    if source.size is None:
+                        note(f"Reading {source.name} to its end first. For an endless pipe, pass --lookalikes send.")
+                    stack.enter_context(source.kept())
+                asyncio.run(_load(args, sources, rejects, duplicates, wait))
     finally:
         rejects.close()
         if rejects.count:
@@ -92,6 +110,10 @@ def run(args: argparse.Namespace, wait: bool) -> int:
         for warning in source.warnings:
             note(f"Warning: {source.name}: {warning}")
     return 1 if rejects.count else 0
+
+
+def _compares(args: argparse.Namespace) -> bool:
+    return bool(args.make_ids and args.lookalikes != "send")
 
 
 def _explain_duplicates(duplicates: Duplicates) -> None:
@@ -182,12 +204,17 @@ async def _load(
         try:
             async with task_group() as tasks:
                 showing = tasks.create_task(_show_progress(loader, sources))
+                if _compares(args):
+                    is_salted, skips = args.id_salt is not None, args.lookalikes == "skip"
+                    await loader.look_for_lookalikes(sources, args.from_line, is_salted, skips)
                 await loader.load(sources, args.from_line, wait)
                 showing.cancel()
         except (KestrelError, OSError, asyncio.CancelledError):
             _explain_stop(loader, sources)
             raise
     seconds = time.monotonic() - began
+    if loader.skipped:
+        note(f"{plural(loader.skipped, 'row')} left out, as imported before.")
     if args.json:
         summary = {
             "saved": loader.saved,

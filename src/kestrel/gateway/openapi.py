@@ -69,6 +69,15 @@ OPERATIONS = {
     ),
     "GET /v1/receipts/{receipt}": Operation("Ask whether pending events are saved", record(saved=FLAG)),
     "GET /v1/dedup-window": Operation("Ask how far apart duplicates may be", record(milliseconds=COUNT)),
+    "POST /v1/lookalikes": Operation(
+        "Ask which rows of an import are already counted",
+        said(TEXT, 'Lines of `{"marks": …}`, with the marks of each event that has one of those asked.'),
+        body=record(_RANGE, advertiser=NAME, marks=said(TEXT, "Hashes in base64, as `kestrel import` sends them.")),
+        media_type=NDJSON,
+    ),
+    "GET /v1/uncleaned-name": Operation(
+        "Ask whether a name with odd spaces or accents is known", record(known=FLAG), required={"advertiser": NAME}
+    ),
     "GET /v1/counts": Operation(
         "Read counts",
         ref("Counts"),

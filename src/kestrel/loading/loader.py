@@ -4,10 +4,13 @@ import asyncio
 import threading
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any
 
+import numpy as np
+
 from kestrel.client import AsyncClient, Denied
+from kestrel.client.asynchronous import LOG_SILENCE_S
 from kestrel.client.delivery import Parcel
 from kestrel.client.receipts import POLL_S, Receipts
 from kestrel.client.tasks import task_group
@@ -15,8 +18,9 @@ from kestrel.client.transport import Request
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading.duplicates import Duplicates
+from kestrel.loading.lookalikes import Survey, refusal
 from kestrel.loading.rejects import Rejects
-from kestrel.loading.rows import Reject, shown
+from kestrel.loading.rows import Integers, Reject, shown
 from kestrel.loading.source import Part, Source
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.times import now_ms, parse_time
@@ -76,6 +80,7 @@ class Loader:
         self._saved = 0
         self._unfinished: list[tuple[int, int]] = []
         self._next = (0, 1)
+        self._skipped: dict[Source, Integers] = {}
         self.rejects = rejects
         self.sending = True
 
@@ -91,6 +96,25 @@ class Loader:
     def resume_at(self) -> tuple[int, int]:
         """The index of a source and a line in it. All before that is durable or among the rejects."""
         return min([*self._unfinished, self._next])
+
+    @property
+    def skipped(self) -> int:
+        return sum(map(len, self._skipped.values()))
+
+    async def look_for_lookalikes(self, sources: Sequence[Source], from_line: int, is_salted: bool, skip: bool) -> None:
+        """Reads the sources once without sending. Raises if it finds any, unless they are to be skipped."""
+        survey = Survey(len(sources), is_salted)
+        for index, source in enumerate(sources):
+            parts = source.parts() if index == 0 and from_line > 1 else usable_parts(source)
+            while part := await _read_next(parts):
+                await self._learn_dedup_window()
+                await asyncio.to_thread(survey.add, index, await asyncio.to_thread(part.convert))
+        found = await survey.compare(self._client.transport, self._patience, self._duplicates.window_ms)
+        for lines in found:
+            lines[0] = lines[0][lines[0] >= from_line]
+        if not skip and (error := refusal(found, [source.name for source in sources])):
+            raise error
+        self._skipped = dict(zip(sources, map(np.union1d, *found), strict=True))
 
     async def load(self, sources: Sequence[Source], from_line: int, wait: bool) -> None:
         self._next = (0, from_line)
@@ -133,29 +157,36 @@ class Loader:
         """Events that another route has sent as written would count again under the cleaned name."""
         async with self._listing:
             for name in sorted(source.respelled - self._unknown):
-                if await self._has_events(name):
+                if await self._is_known(name):
                     raise Invalid(
                         f"{source.name}: the cluster knows the advertiser {shown(name)} with its odd spaces or "
                         "accents, and cleaning them would make another; pass --verbatim, or mend the name in the file"
                     )
                 self._unknown.add(name)
 
-    async def _has_events(self, advertiser: str) -> bool:
-        """It needs only this advertiser's partition. An ingest token may not ask, and some names can't be sent."""
+    async def _is_known(self, advertiser: str) -> bool:
+        """It needs only this advertiser's partition. An ingest token may not read counts, and asks a slower way."""
+        try:
+            with suppress(Denied):
+                return await self._has_events(advertiser)
+            request = Request("GET", "/v1/uncleaned-name", {"advertiser": advertiser}, silence=LOG_SILENCE_S)
+            return bool((await self._client.transport.call(request, self._patience)).json()["known"])
+        except Invalid:  # Some names can't be sent.
+            return False
 
+    async def _has_events(self, advertiser: str) -> bool:
         async def total(start: int, end: int) -> Any:
             query: dict[str, Any] = {"advertiser": advertiser, "from": start, "to": end, "step": "total"}
             return (await self._client.transport.call(Request("GET", "/v1/counts", query), self._patience)).json()
 
         end = now_ms() // MINUTE_MS * MINUTE_MS + DAY_MINUTES * MINUTE_MS
-        try:
-            floor = parse_time((await total(end - MINUTE_MS, end))["floor"])
-            return any(window["campaigns"] for window in (await total(floor + MINUTE_MS, end))["windows"])
-        except (Denied, Invalid):
-            return False
+        floor = parse_time((await total(end - MINUTE_MS, end))["floor"])
+        return any(window["campaigns"] for window in (await total(floor + MINUTE_MS, end))["windows"])
 
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
         events = (await asyncio.to_thread(part.convert)).since(start[1])
+        if source in self._skipped:
+            events = events.leaving_out(self._skipped[source])
         await self._refuse_renaming(source)
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):

@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 
 from kestrel.errors import Invalid
 from kestrel.loading import jsontext, values
+from kestrel.loading.rowids import unhashed
 from kestrel.loading.rows import Events, Faults, Mask, Reject, Rows, column_key, mask_of, shown
 from kestrel.loading.timeformat import TimeFormat
 
@@ -43,6 +44,8 @@ class Mapping:
     drop_unmapped: bool = False
     verbatim: bool = False
     make_ids: bool = False
+    id_salt: str | None = None
+    """Gives a file made ids of its own."""
     respelled: set[str] = field(default_factory=set, compare=False, repr=False)
     """The advertisers, as written, whose names have been cleaned so far."""
 
@@ -54,6 +57,8 @@ class Mapping:
             )
         if self.make_ids and "id" in self.columns:
             raise Invalid("id has both --map and --make-ids; keep one")
+        if self.id_salt is not None and not (self.make_ids and self.id_salt):
+            raise Invalid("--id-salt needs a name, and --make-ids")
         if both := self.columns.keys() & self.constants.keys():
             raise Invalid(f"{min(both)} has both --map and --set; keep one")
         if self.click_column and "type" in {*self.columns, *self.constants}:
@@ -108,6 +113,8 @@ class Mapping:
             for name, column in plain.items():
                 if column_key(name) not in read:
                     members[self.kept_name(name)] = self._clean(column) if pa.types.is_string(column.type) else column
+        elif rows.ids is not None and (digest := unhashed(rows, self.read_keys)) is not None:
+            members["dropped_hash"] = digest  # Nothing else would tell the row from another file's.
         clicked = self._clicked(plain, faults) if self.click_column else None
         good = np.ones(len(rows.lines), np.bool_)
         good[list(faults.reasons)] = False

@@ -1,22 +1,25 @@
 """Ids for a file that has none. They must never change, or importing a file again would count it twice.
 
 An id is a hash of the file's first row and of the row itself, and then the row's number. So a file keeps its ids when
-it is renamed, compressed, appended to or mended in place, and equal rows stay apart.
+it is renamed, compressed, appended to or mended in place, and equal rows stay apart. What ids can't tell apart,
+`lookalikes.py` finds.
 """
 
+from collections.abc import Collection
 from hashlib import sha256
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from kestrel.counting.text import Text, hash_keys
-from kestrel.loading.rows import Events, Rows
+from kestrel.counting.text import Text, hash_keys, utf8
+from kestrel.loading.rows import Events, Rows, column_key
 from kestrel.loading.values import each, plain
 
 
 class RowIds:
-    def __init__(self) -> None:
+    def __init__(self, salt: str | None) -> None:
+        self._salt = [] if salt is None else [sha256(utf8(salt)).hexdigest()[:16]]
         self._file = ""
         self._rows = 0
 
@@ -31,7 +34,17 @@ class RowIds:
         self._file = self._file or sha256(contents[0].as_py()).hexdigest()
         keys = hash_keys(Text.from_arrow(pa.repeat(self._file, count)), Text.from_arrow(contents))
         digits = np.frombuffer(keys.astype("<u8").tobytes().hex().encode(), "S32")
-        return pc.binary_join_element_wise(pa.array(digits).cast(pa.string()), pa.array(numbers).cast(pa.string()), "-")
+        parts = pa.array(digits).cast(pa.string()), pa.array(numbers).cast(pa.string())
+        return pc.binary_join_element_wise(*parts, *self._salt, "-")
+
+
+def unhashed(rows: Rows, read: Collection[str]) -> pa.Array | None:
+    """A hash of the columns that neither the ids cover nor a field reads, if there are any."""
+    others = _divided(rows)[1]
+    if _all_count(others) or not (left := [each for name, each in others.items() if column_key(name) not in read]):
+        return None
+    keys = hash_keys(Text.from_arrow(_joined([*map(_spelled, left)], len(rows.lines))))
+    return pa.array(keys[:, 0]).cast(pa.string())
 
 
 def _contents(rows: Rows) -> pa.Array:
@@ -40,13 +53,21 @@ def _contents(rows: Rows) -> pa.Array:
     Columns of text, integers and times tell the rows of a flat file apart, and such files' ids hash nothing else. All
     columns count if one is nested or has a dotted name.
     """
-    own = {name: plain(column) for name, column in rows.columns.items() if name not in rows.paths}
-    others = {name: column for name, column in own.items() if "." in name or not _is_simple(column.type)}
-    simple = [_as_integers(column) for name, column in own.items() if name not in others]
-    texts = [*map(_bytes, simple)]
-    if any("." in name or pa.types.is_nested(own[name].type) for name in others):
+    simple, others = _divided(rows)
+    texts = [_bytes(_as_integers(column)) for column in simple]
+    if _all_count(others):
         texts += map(_spelled, others.values())
     return _joined(texts, len(rows.lines))
+
+
+def _divided(rows: Rows) -> tuple[list[pa.Array], dict[str, pa.Array]]:
+    own = {name: plain(column) for name, column in rows.columns.items() if name not in rows.paths}
+    others = {name: column for name, column in own.items() if "." in name or not _is_simple(column.type)}
+    return [column for name, column in own.items() if name not in others], others
+
+
+def _all_count(others: dict[str, pa.Array]) -> bool:
+    return any("." in name or pa.types.is_nested(column.type) for name, column in others.items())
 
 
 def _is_simple(kind: pa.DataType) -> bool:

@@ -12,7 +12,7 @@ import tempfile
 import zipfile
 import zlib
 from collections.abc import Callable, Generator, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -72,7 +72,7 @@ class Source:
     """A file, or standard input if `name` is `-`."""
 
     def __init__(self, name: str, layout: Layout, mapping: Mapping) -> None:
-        self.name = name
+        self.name = self._path = name
         self._layout = layout
         self._mapping = mapping
         self._parquet: Parquet | None = None
@@ -103,13 +103,24 @@ class Source:
         reader = self._parquet or self._text
         return reader.bad_line if reader and not self._layout.replace_bad_bytes else None
 
+    @contextmanager
+    def kept(self) -> Iterator[None]:
+        """Meanwhile it can be read again and again. A pipe is first copied to its end."""
+        with tempfile.NamedTemporaryFile() if self.size is None else nullcontext() as copy:
+            if copy:
+                with self._open() as pipe:
+                    shutil.copyfileobj(pipe, copy)
+                copy.flush()
+                self._path = copy.name
+            yield
+
+    def _open(self) -> io.BufferedReader:
+        is_stdin = self._path == "-"
+        return io.BufferedReader(Blocking(sys.stdin.fileno() if is_stdin else self._path, closefd=not is_stdin))
+
     def parts(self) -> Generator[Part]:
-        row_ids = RowIds() if self._mapping.make_ids else None
-        is_stdin = self.name == "-"
-        with (
-            io.BufferedReader(Blocking(sys.stdin.fileno() if is_stdin else self.name, closefd=not is_stdin)) as file,
-            ExitStack() as stack,
-        ):
+        row_ids = RowIds(self._mapping.id_salt) if self._mapping.make_ids else None
+        with self._open() as file, ExitStack() as stack:
             try:
                 for batch in self._batches(file, stack):
                     if self.size is not None:
