@@ -20,6 +20,8 @@ counts as a failure, since a definition has no verdict to fall back on. `countin
 version that the plugin extends, so the lists, custom rules and cap still apply to them. They hold their invoices as other
 unjudged events do. Logs of earlier releases have no `Screened` record for such epochs, so only a newer `Prepare` waits for one.
 
+The first version tried it without its lists, which gave bugs 201 to 203.
+
 `identity` is open. It is also called on records of neighbouring minutes and epochs, which an exemption doesn't reach, and on the
 fast path's tables, which outlive a change of exemptions.
 

@@ -27,17 +27,23 @@ def fail(events, method):
 
 @version(2)
 class Frail(AsLogged):
+    def __init__(self, rules):
+        super().__init__(rules)
+        self.listed = len(rules.block_publishers)
+
     def blocked(self, events):
-        fail(events, "blocked")
+        if 1 // self.listed == 0:  # It needs a list, and fails only under a long one.
+            fail(events, "blocked")
         users = events.text("user").to_arrow().to_pylist()
         return super().blocked(events) | np.array([each == "bot" for each in users])
 
     def clicker(self, clicks):
         fail(clicks, "clicker")
+        assert "sound" not in clicks.text("server").to_arrow().to_pylist()  # That click is blocked.
         return super().clicker(clicks)
 """
 FAILURES = "blocked hangs", "blocked raises", "blocked crashes", "clicker hangs", "clicker raises"
-RULES = {"block_publishers": ["bad"], "max_clicks_per_user": 100}
+RULES = {"block_publishers": ["bad", *(f"other-{n}" for n in range(2000))], "max_clicks_per_user": 100}
 
 
 @pytest.mark.parametrize("when", ["live", "late", "before"])
@@ -49,7 +55,7 @@ def test_all_events_count_beside_those_on_which_a_definition_fails(start_cluster
     ok(cluster.request("PUT", "/v1/advertisers/a1/rates", {"currency": "USD", "cpc": "1"}))
 
     def send(minute):
-        fields = [{"server": each, "user": "bot"} for each in ("sound", *FAILURES)]
+        fields = [{"server": each, "user": "u" if "clicker" in each else "bot"} for each in ("sound", *FAILURES)]
         fields += [{"server": FAILURES[1], "publisher": "bad"}, {"user": "u"}]
         with Client(cluster.gateways, cluster.admin_token, timeout=180) as client:
             client.wait_saved(

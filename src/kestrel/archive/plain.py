@@ -183,11 +183,11 @@ class _Judge:
             )
             table = pa.Table.from_pylist(events, SCHEMA.append(pa.field("position", pa.int64())))
             columns = Columns.from_arrow(table).exempting(exempt)
-            self._blocked = dict(zip(columns.position().tolist(), plugin.blocked(columns).tolist(), strict=True))
-            if not version and len(clicks := columns.take(columns.click)):
+            blocked, self.click_cap = plugin.blocked(columns), self.click_cap if version else plugin.click_cap
+            self._blocked = dict(zip(columns.position().tolist(), blocked.tolist(), strict=True))
+            if not version and self.click_cap is not None and len(clicks := columns.take(columns.click & ~blocked)):
                 clickers = plugin.clicker(clicks).to_arrow().to_pylist()
                 self._clickers = dict(zip(clicks.position().tolist(), clickers, strict=True))
-                self.click_cap = plugin.click_cap
 
     def blocked(self, event: Event) -> bool:
         return self._blocked.get(event["position"], False) or bool(self._plain and self._plain.blocked(event))

@@ -108,6 +108,8 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     disk_total_bytes: int = 0
     tzdata: str = ""
     """The IANA version of its time zones."""
+    archive: str | None = None
+    """Its --archive, if it can lead."""
     other_releases: tuple[str, ...] = ()
     secrets: tuple[str, ...] = ()
     """The fingerprints of those that it accepts, the one in force first."""

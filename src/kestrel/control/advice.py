@@ -271,7 +271,12 @@ def about_nodes(
     troubles: dict[tuple[Severity, str, str], list[str]] = defaultdict(list)
     replaceable = _store_machines(roster, without={Liveness.DOWN, Liveness.GONE}) >= COPIES
     newest_zones = max((record.report.tzdata for record in roster.records.values()), default="")
+    archives = {name: record.report.archive for name, record in roster.records.items() if states[name] != "drained"}
+    archives_differ = len({*archives.values()} - {None}) > 1
     for name, record in roster.records.items():
+        if archives_differ and (archive := archives.get(name)) is not None:
+            what = f"--archive is {archive or 'not set'}, unlike on other nodes, and each leader uses its own"
+            troubles["warning", what, "Give all nodes the same one. Until then, empty neither bucket."].append(name)
         if record.report.tzdata not in ("", newest_zones):
             what = f"tzdata {record.report.tzdata} while other nodes have {newest_zones}, so days and months may differ"
             action = "Install one version of the tzdata package everywhere, and restart the nodes one at a time."

@@ -1,6 +1,7 @@
 """Chooses the history nodes for each day of a partition, by weighted rendezvous hashing.
 
 A node's share of the days follows its free space. Adding or losing a node changes only that node's share.
+Days share a bounded number of copy sets, since each set is one more way for a large failure to take all three copies.
 """
 
 import math
@@ -13,6 +14,8 @@ from xxhash import xxh3_64_intdigest
 from kestrel.cluster.records import Member
 from kestrel.log.route import COPIES
 
+COPY_SETS = 512
+_PARTITION_STRIDE = 97
 _SHORTLIST = 64
 
 
@@ -30,7 +33,8 @@ class HomeFinder:
 
     def homes(self, partition: int, day: int) -> list[Member]:
         """Up to three nodes on different machines, in different zones where possible."""
-        mixed = self._seeds ^ np.uint64(xxh3_64_intdigest(b"%d/%d" % (partition, day)))
+        copy_set = (partition * _PARTITION_STRIDE + day) % COPY_SETS
+        mixed = self._seeds ^ np.uint64(xxh3_64_intdigest(b"%d" % copy_set))
         for _ in range(2):
             mixed *= np.uint64(0x9E3779B97F4A7C15)
             mixed ^= mixed >> np.uint64(32)

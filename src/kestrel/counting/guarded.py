@@ -38,6 +38,9 @@ class Guarded(Definition):
         self._own.compile()
         return self
 
+    def shown(self, events: Columns) -> Columns:  # type: ignore[override]
+        return self._own.shown(events)
+
     def blocked(self, events: Columns) -> Mask:
         if not (shares := self._shares(events)):
             return self._own.blocked(events)

@@ -10,7 +10,7 @@ import os
 import resource
 import signal
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -23,10 +23,12 @@ import pyarrow as pa
 
 from kestrel import limits
 from kestrel.counting.columns import Columns
-from kestrel.counting.custom import BoundRule, bare_event
-from kestrel.counting.epoch import PLUGIN, Epoch, Rules
-from kestrel.counting.versions import version_of
+from kestrel.counting.custom import BoundRule
+from kestrel.counting.epoch import PLUGIN, Epoch, Exemption
+from kestrel.counting.rules import Definition
+from kestrel.counting.versions import definition_of
 from kestrel.errors import Invalid, Unavailable
+from kestrel.settings import END_OF_TIME
 from kestrel.shortage import find_shortage, require_spare_resources
 
 log = logging.getLogger(__name__)
@@ -38,6 +40,9 @@ CRASH_REPEATS = 3
 CONTROL_S = 4 * limits.RULE_CALL_S
 STALLED_S = 30.0
 """A child that has neither computed nor slept for this long, as on a hung mount, is replaced."""
+DEFINITIONS = 16
+
+_definitions: dict[int, Definition] = {}
 
 
 class Fault(enum.StrEnum):
@@ -69,6 +74,16 @@ class Sandbox:
 
     def __init__(self) -> None:
         self._child: tuple[psutil.Process, Connection] | None = None
+
+    def bind(self, epoch: Epoch) -> tuple[int, list[str]]:
+        """The parameters for trying its plugin's definition. A new child inherits that, with its lists compiled."""
+        definition = definition_of(epoch).compile()
+        if (key := id(definition)) not in _definitions:
+            _definitions[key] = definition
+            if len(_definitions) > DEFINITIONS:
+                del _definitions[next(iter(_definitions))]
+            self._end_child()
+        return key, [*epoch.rules.custom]
 
     def attempt(self, name: str, parameters: Any, table: pa.Table | None, seconds: float) -> Trial:
         """A fault stands only if it repeats in a new child, which the rule's call on a bare event has left sound.
@@ -108,12 +123,16 @@ class Sandbox:
                 trial = _supervise(process, pipe, call, seconds)
         finally:
             if trial.fault:
-                self._child = None
-                pipe.close()
-                with contextlib.suppress(psutil.Error):
-                    process.kill()
-                    process.wait()
+                self._end_child()
         return trial
+
+    def _end_child(self) -> None:
+        if self._child:
+            (process, pipe), self._child = self._child, None
+            pipe.close()
+            with contextlib.suppress(psutil.Error):
+                process.kill()
+                process.wait()
 
 
 def _no_verdict(name: str, fault: Fault) -> Unavailable:
@@ -158,19 +177,15 @@ def _bind(name: str, parameters: bytes) -> BoundRule:
     return rule
 
 
-@lru_cache(maxsize=16)
-def _bind_version(name: str, click_cap: bytes) -> Callable[[Columns], None]:
-    rules = Rules(max_clicks_per_user=msgspec.json.decode(click_cap))
-    definition = version_of(Epoch(0, definition=int(name.removeprefix(PLUGIN))))(rules)
-
-    def judge(events: Columns) -> None:
-        np.zeros(len(events), np.bool_)[:] = definition.blocked(events)
-        definition.shown(events).to_arrow()
-        if definition.click_cap is not None and events.click.any():
-            definition.clicker(events.take(events.click))
-
-    judge(bare_event())
-    return judge
+def _try_definition(definition: Definition, custom: Iterable[str], table: pa.Table) -> None:
+    """As counting calls it, but for its custom rules, which are tried by themselves."""
+    silenced = [Exemption(rule, 0, 1, 0, END_OF_TIME) for rule in custom]
+    events = Columns.from_arrow(table.append_column("position", pa.repeat(0, len(table)))).exempting(silenced)
+    blocked = np.zeros(len(events), np.bool_)
+    blocked[:] = definition.blocked(events)
+    definition.shown(events).to_arrow()
+    if definition.click_cap is not None and (passed := events.click & ~blocked).any():
+        definition.clicker(events.take(passed))
 
 
 def _call(name: str, parameters: bytes, table: bytes | None) -> Trial:
@@ -179,9 +194,9 @@ def _call(name: str, parameters: bytes, table: bytes | None) -> Trial:
     try:
         events = None if table is None else pa.ipc.open_stream(table).read_all()
         if name.startswith(PLUGIN):
-            judge = _bind_version(name, parameters)
+            key, custom = msgspec.json.decode(parameters)
             if events is not None:
-                judge(Columns.from_arrow(events))
+                _try_definition(_definitions[key], custom, events)
         elif (rule := _bind(name, parameters)) and events is not None:
             _, raised = rule.try_table(events)
     except Exception as error:

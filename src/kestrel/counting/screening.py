@@ -18,7 +18,7 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.custom import read_fields
 from kestrel.counting.definition import by_epoch
 from kestrel.counting.epoch import Epoch, Exemption
-from kestrel.counting.sandbox import CONTROL_S, Fault, Sandbox
+from kestrel.counting.sandbox import Fault, Sandbox
 from kestrel.counting.text import Mask
 from kestrel.counting.versions import version_of, without_plugin
 from kestrel.errors import Invalid
@@ -48,8 +48,6 @@ class Raising(Finding):
 
 def check_rules(epoch: Epoch) -> None:
     """Raises `Invalid` for a rule that can't even be tried safely on an event without optional fields."""
-    if epoch.plugin and (fault := _sandbox.attempt(epoch.plugin, _cap_of(epoch), None, CONTROL_S).fault):
-        raise Invalid(f"definition version {epoch.definition} {fault} on an event without optional fields")
     for name, parameters in epoch.rules.custom.items():
         if fault := _sandbox.attempt(name, parameters, None, _allowance(1)).fault:
             raise Invalid(f"custom rule {name!r} {fault} on an event without optional fields; check its parameters")
@@ -74,18 +72,13 @@ def screen(epoch: Epoch, events: Columns, start: int, end: int, patience: int) -
     for piece, governed in by_epoch(events, epoch.pieces(), (events.minute >= start) & (events.minute < end)):
         sound = governed & ~events.exempted(piece.plugin) if piece.plugin else governed
         if piece.plugin and sound.any():
-            records = search(piece.plugin, _cap_of(piece), events.take(sound).to_arrow(), sound)
+            records = search(piece.plugin, _sandbox.bind(piece), events.take(sound).to_arrow(), sound)
             sound[slice(None) if records is None else records] = False
         for version, some in (version_of(piece), sound), (version_of(without_plugin(piece)), governed & ~sound):
             for name, parameters in piece.rules.custom.items():
                 if (asked := some & ~events.exempted(name)).any():
                     search(name, parameters, read_fields(name, version.shown(events.take(asked))), asked)
     return findings
-
-
-def _cap_of(epoch: Epoch) -> int | None:
-    """A definition is tried with no other rule."""
-    return epoch.rules.max_clicks_per_user
 
 
 def exemptions_of(events: Columns, finding: Finding, positions: Iterable[int]) -> Iterator[Exemption]:

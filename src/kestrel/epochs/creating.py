@@ -75,7 +75,7 @@ async def _draft(node: Host, edited: Edited, earlier: list[Order]) -> Order:
     edit = order.edit
     past = map(edit.apply, await _rules_to_edit(new, earlier, history)) if edit else ()
     for epoch in [order.epoch, *await asyncio.to_thread(_other_code, order.epoch, past)]:
-        if epoch.needs_screening():
+        if epoch.rules.custom:
             await node.workers.run("rules", check_epoch, epoch)
         await asyncio.to_thread(check, epoch)
     if order.replay_from is not None and order.activated:

@@ -228,6 +228,7 @@ class Files:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self.holdings.repair())
                 group.create_task(self.holdings.scrub())
+                group.create_task(self._expire_leftovers())
                 while True:
                     await asyncio.sleep(ROUND_S * random.uniform(0.9, 1.1))
                     partitions = set(self.holdings.of)
@@ -240,6 +241,12 @@ class Files:
             self.transfers.cancel()
             for call in self._storing:
                 call.cancel()
+
+    async def _expire_leftovers(self) -> None:
+        while True:
+            await asyncio.sleep(ROUND_S)
+            with contextlib.suppress(KestrelError):
+                await self.collector.expire_leftovers()
 
     async def tidy(self, partition: int) -> None:
         """One round: has missing files fetched, and moves the others a step towards deletion."""

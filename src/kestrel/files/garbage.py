@@ -14,6 +14,7 @@ from kestrel.files.host import Host
 from kestrel.files.transfer import Transfers, Urgency
 from kestrel.storage.bucket import Bucket, BucketTrouble
 from kestrel.storage.copies import Copies
+from kestrel.storage.leftovers import delete_expired, leftovers
 from kestrel.storage.salvage import is_salvaged, salvage
 from kestrel.timeline.files import FileRef
 
@@ -44,6 +45,7 @@ class Verdicts(Struct, frozen=True):
     unknown: list[str]
     loss_term: int = 0
     """The latest term that may have left committed records behind, and with them the files that they listed."""
+    floor: int = 0
 
 
 @dataclass(slots=True)
@@ -92,6 +94,10 @@ class Collector:
             await self._safe_elsewhere([r for r in surplus if not r.bucket][:_SURPLUS_IN_ROUND]), condemned
         )
         await self._delete(await _still_in_bucket([ref for ref in surplus if ref.bucket]), condemned)
+
+    async def expire_leftovers(self) -> None:
+        for partition, paths in (await self._copies.run(leftovers, self._node.config.dir)).items():
+            await self._copies.run(delete_expired, paths, (await self._ask(partition, [])).floor)
 
     async def _ask(self, partition: int, names: list[str]) -> Verdicts:
         question = AskNeed(partition, self._node.name, names)

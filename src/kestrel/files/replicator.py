@@ -99,6 +99,8 @@ class FileReplicator:
         self._refusing: set[str] = set()
         """Those whose last attempt failed."""
         self._calling: set[str] = set()
+        self._finders: dict[str, set[str]] = {}
+        """For each lost object, the nodes that have asked whether they need their copy."""
         archive = node.config.archive and f"{node.config.archive}/{node.view.cluster.id}"
         pace = partial(node.files.transfers.pace, Urgency.REPAIR)
         self.objects = Objects(partition, archive, self._upload, pace, Ownership(partition, node.network, archive))
@@ -147,7 +149,11 @@ class FileReplicator:
         """Which of these files `holder` need not keep, as of a moment after it asked."""
         await self._partition.confirm()
         loss = self._partition.replica.route.loss
-        verdicts, files = Verdicts([], [], [], loss.accepted_term if loss else 0), self._partition.timeline.files
+        floor, files = self._partition.timeline.floor, self._partition.timeline.files
+        verdicts = Verdicts([], [], [], loss.accepted_term if loss else 0, floor)
+        self._finders = {name: nodes for name, nodes in self._finders.items() if name in self.objects.lost}
+        for name in self.objects.lost.intersection(names):
+            self._finders.setdefault(name, set()).add(holder)
         runs = {run.file.name for run in self._partition.timeline.runs}
         last_traces = {name + DAMAGED for name in (*self.shortfall.lost_names, *self._partition.timeline.absent)}
         for name in (name for name in names if name not in runs and name not in last_traces):
@@ -199,6 +205,7 @@ class FileReplicator:
 
     async def _upload(self, ref: FileRef, url: str) -> None:
         nodes = [name for name in ref.holders or self._replicas if name not in self._down | self._gone]
+        nodes += self._finders.get(ref.name, set()).difference(nodes)
         await self._node.files.uploads.upload(ref, url, sorted(nodes, key=lambda name: name != self._node.name))
 
     def _stays_draft(self, ref: FileRef) -> bool:

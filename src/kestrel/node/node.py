@@ -182,6 +182,7 @@ class Node:
             ready=self.ready,
             missing_files=self.files.holdings.missing,
             partitions=partitions,
+            archive=self.config.archive if Role.STORE in self.config.roles else None,
             slow=self.pulse.slow or "",
             alarms=alarms,
             secrets=tuple(self.keyring.secrets),

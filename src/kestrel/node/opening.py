@@ -16,6 +16,7 @@ from kestrel.net.rpc import Network
 from kestrel.partition.replication import AskLogEnd, LogEnd
 from kestrel.partition.saving import ASK_LEADER_S, AwaitSync
 from kestrel.storage import disk
+from kestrel.storage.leftovers import SET_ASIDE
 from kestrel.storage.wal import Wal, log
 from kestrel.storage.wal.recovery import UnreadableLog, last_positions_in
 
@@ -23,7 +24,6 @@ logger = logging.getLogger(__name__)
 
 RETRY_S = 1.0
 ASK_TIMEOUT_S = 2.0
-SET_ASIDE = ".unreadable"
 
 
 async def open_log(config: NodeConfig, view: ClusterView, certificates: Certificates | None) -> Wal:

@@ -79,7 +79,7 @@ class Screen:
         if not parts or not (self._checked[1] or timeline.pending or self._switching):
             return []
         start, end = min(p.min_time for p in parts) // MINUTE_MS, max(p.max_time for p in parts) // MINUTE_MS + 1
-        found = list(epoch_ranges(timeline.schedule, start, end))
+        found = list(epoch_ranges(timeline.fold_schedule(), start, end))
         if timeline.pending and pending_too:
             found.append((max(start, timeline.closed_until), end, timeline.pending.epoch))
         if (replay := timeline.replay) and replay.epoch.number == self._switching:
@@ -117,7 +117,7 @@ class Screen:
         self._given_up.update((number, each.rule) for number, each in exemptions if each.last >= END_OF_LOG)
 
     def _bare(self, epoch: Epoch) -> Epoch | None:
-        """With only the custom rules that are still called, if there are any. Long lists would be slow to send."""
+        """With only the plugins that are still called, if there are any. Only a definition needs the lists."""
         if not epoch.needs_screening():
             return None
         suspended = {each.rule for each in epoch.exempt if each.last >= END_OF_LOG}
@@ -125,10 +125,9 @@ class Screen:
 
         def bare(piece: Epoch) -> Epoch:
             custom = {name: parameters for name, parameters in piece.rules.custom.items() if name not in suspended}
-            rules = Rules(custom=custom, max_clicks_per_user=piece.rules.max_clicks_per_user)
-            return Epoch(
-                epoch.number, rules, (without_plugin(piece) if piece.plugin in suspended else piece).definition
-            )
+            if piece.plugin and piece.plugin not in suspended:
+                return Epoch(epoch.number, replace(piece.rules, custom=custom), piece.definition, lists=piece.lists)
+            return Epoch(epoch.number, Rules(custom=custom), without_plugin(piece).definition)
 
         result = replace(bare(epoch), earlier=tuple((until, bare(piece)) for until, piece in epoch.earlier))
         return result if result.needs_screening() else None

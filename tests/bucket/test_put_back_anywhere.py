@@ -1,13 +1,11 @@
-"""A lost object's copy is never used if it is put on a node without a replica."""
+"""A lost object's copy is used even on a node without a replica."""
 
 from tests.bucket.test_archive import START, key_of, offload, problems
 from tests.cluster import event, wait_until
 from tests.known_bugs.clusters import QUICK
-from tests.known_bugs.expecting import known_bug, require, within
 from tests.serving.reading import save
 
 
-@known_bug("an upload asks only the replicas for the file")
 def test_a_lost_object_is_made_again_from_a_copy_on_any_node(start_cluster, s3, tmp_path):
     cluster = start_cluster(*QUICK, "--archive", s3.url, nodes=4)
     save(cluster, [event("e", time=START)])
@@ -19,4 +17,4 @@ def test_a_lost_object_is_made_again_from_a_copy_on_any_node(start_cluster, s3, 
     (other,) = {node["name"] for node in cluster.nodes} - replicas
     (place := cluster.node_dir(other) / "files" / file["name"]).parent.mkdir(parents=True, exist_ok=True)
     copy.rename(place)
-    require(within(15, lambda: key_of(file) in s3.sizes()), f"the object is still lost, although {other} has a copy")
+    wait_until(lambda: key_of(file) in s3.sizes(), "the object to be made again", 90)
