@@ -1,6 +1,5 @@
 # Encoded publishers and user agents missed their blocks
 
-- **Status:** fixed for the recipe and the import.
 - **Found by** a model that tested inputs.
 - **How it showed:** the pixel recipe logged `Daily%20News`, and W3C import kept `%20` in user agents. Lists loaded
   under 0.2.0 with comments or quotes block nothing, and nothing says so.
@@ -10,6 +9,9 @@
   a file again still counts once.
 - **Test:** `tests/docs/test_shippers.py`, in the real programs. `tests/loading/test_w3c_encoding.py`.
 - **Options and cost:** nginx has no way to replace every `+`, so a pixel's spaces must be `%20`. Other W3C columns stay
-  as written, since another name or id would count again. The lists of 0.2.0 are not mended by this.
-- **What remains** is in `tests/known_bugs/test_053_old_lists_block_nothing.py`, expected to fail.
-  It stores such lines through the API, as 0.2.0's command did.
+  as written, since another name or id would count again.
+- **The lists of 0.2.0:** while orders of that release are left, the first partition's leader looks over each epoch in force, and
+  status names the values that look like whole lines until what they meant is listed too (`epochs/old_lists.py`,
+  `tests/compatibility/test_old_orders.py`). Matching them by their cleaned form would change the counts of epochs that invoices
+  name, and `Channel #5` may be meant as it stands. The earlier test ordered such values under this release, where they are
+  deliberate; the new one stores the order as 0.2.0 did.

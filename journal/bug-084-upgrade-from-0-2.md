@@ -22,7 +22,7 @@ messages that 0.2.0 sent and did not commit, and nothing records which those are
 
 ## Test
 
-`tests/compatibility/test_old_staged_epoch.py`, and `tests/known_bugs/test_084_upgrade_from_0_2.py` for the ids.
+`tests/compatibility/test_old_orders.py`, and `tests/known_bugs/test_084_upgrade_from_0_2.py` for the ids.
 
 ## Options and wrong guesses
 

@@ -8,7 +8,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from kestrel.configure.leader import follow_settings
-from kestrel.epochs import expiring
+from kestrel.epochs import expiring, old_lists
 from kestrel.epochs.following import ENFORCING, ReplayFollower, follow_rules
 from kestrel.epochs.staging import DUTY
 from kestrel.files.replicator import replicate
@@ -48,6 +48,7 @@ async def lead(node: Node, partition: Partition) -> None:
                 tasks.create_task(
                     _repeat(node, partition, expiring.DUTY, expiring.OrderExpirer().work, expiring.EVERY_S)
                 )
+                tasks.create_task(_repeat(node, partition, old_lists.DUTY, old_lists.OldListCheck().work, 2.0))
             tasks.create_task(partition.trouble.keep_running(REPLICATING, lambda: replicate(node, partition)))
     finally:
         node.workers.notify("step", forget_partition, partition.number)
