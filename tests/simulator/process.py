@@ -262,7 +262,10 @@ class Background:
     async def read(self, *job):
         return await self.run(*job)
 
-    def turn(self, lane, client):
+    def turn(self, lane, client, prompt=False):
+        return contextlib.nullcontext()
+
+    def turn_in_group(self, lane, group, client):
         return contextlib.nullcontext()
 
     async def fetch(self, refs):
