@@ -1,13 +1,13 @@
-# The disk queue loses its last 0.1 s at a power cut
+# The disk queue lost its last 0.1 s at a power cut
 
-- **Status:** partly fixed.
+- **Status:** fixed.
 - **Found by** a model that tested the clients.
 - **How it showed:** the sync came 25 to 55 ms after `put` returned.
-- **Cause:** the queue is synced by a timer.
-- **Fix:** `flush` syncs however it ends, and `close` syncs and closes every backlog even if one fails. `put` and
-  `offer` still return before the sync.
-- **Test:** `tests/client/test_queue_folder.py`; for `put`, `tests/known_bugs/test_124_queue_not_synced.py`, expected to
-  fail.
-- **Options and cost:** A sync in each `put` would limit a thread to one event for each sync of the disk. That was not
-  built or measured. A first version synced inside `close` before it stopped the sender, so that `close(timeout=0)` went
-  on sending; two tests caught it.
+- **Cause:** the queue was synced by a timer. A new queue's own folder was not synced into its parent at all.
+- **Fix:** `put` returns once a sync that began after its write has ended. Callers that wait together share one. If any sync
+  has failed since the write, it raises, since Linux reports a lost write only once. `flush` and `close` sync however they end.
+- **Test:** `tests/client/test_queue_syncs.py`, on a disk that keeps only synced bytes and names; `test_queue_folder.py`.
+- **Options and cost:** In 2 s on a busy machine, one thread put 690 events a second and 16 threads 1,850, where `offer` took
+  65,000. `offer` promises never to wait, so it still returns before the sync; `flush` after a run of them is the fast way.
+  The blocking `put` syncs on its caller's thread, so that `on_rejected` can still call it. A first version of `close` synced
+  before it stopped the sender, so that `close(timeout=0)` went on sending; two tests caught it.

@@ -11,22 +11,21 @@ that had returned, and each took a new connection.
 
 ## Cause
 
-The fix of bug 56 exempts the first message after catching up. It is as new as every answer from before it was asked for, but not
-as a poll that ended meanwhile.
+The fix of bug 56 exempted the first message after catching up. And a poll was never compared with what had been given meanwhile.
 
 ## Fix
 
-None. It is open.
+A call gives its answer under the reader's lock. One that another has passed keeps the lock while it catches up: a stream joins its
+next messages to the one that is behind, and a poll asks again. A stream that hasn't caught up in 2 s lets go, and begins again.
 
 ## Test
 
-`tests/known_bugs/test_196_overlapping_reads_go_back.py`, expected to fail.
+`tests/client/test_reader_overlaps.py`. All three failed before.
 
 ## Options and wrong guesses
 
-Without the exemption, steady polls starve the stream. Left to try: a lock that polls and a catching-up stream share, and a repeat
-of any poll that a message has passed. Polls would then wait for a whole range to load, and a busy stream could starve them.
+Without a lock, steady polls starve the stream. Holding it through a reconnection would make polls wait for a whole range to load.
 
 ## Cost
 
-None.
+A poll can wait 2 s for the same reader's stream. An overtaken poll is made twice, and the reader's other calls wait for it.

@@ -10,21 +10,23 @@ With 100 events a second for a dead partition, a healthy advertiser's events wai
 
 ## Cause
 
-Suspected: a fresh request that is wholly refused backs off in its slot (`_try` in `client/sender.py`), and soon all four do.
+A fresh request that was wholly refused backed off in its slot, and soon all four did.
 
 ## Fix
 
-None. It is open.
+The refused advertisers back off instead of the slot: meanwhile their fresh events go to the retries unsent, and the others are sent.
+Only a request that is wholly refused during such a rest sleeps in its slot, since that suggests overload.
 
 ## Test
 
-`tests/known_bugs/test_200_refusals_hold_fresh_events.py`, expected to fail.
+`tests/client/test_resting.py`, with one and four slots. It failed before.
 
 ## Options and wrong guesses
 
-That sleep is also how a sender yields to overload, so it can't just go. Left to try: sorting fresh events by advertiser before
-they are sent, once one has been refused.
+The sleep is also how a sender yields to overload, so it can't just go. An answer doesn't say whether overload or a dead partition is
+the cause, nor which advertisers share a partition. So four requests in one rest that each hold only advertisers who were never
+refused before, and are wholly refused, still fill the slots until that backoff ends.
 
 ## Cost
 
-None.
+An overloaded cluster gets one more request from a sender in each backoff. While refusals last, each event's advertiser is parsed.

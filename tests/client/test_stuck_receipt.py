@@ -28,3 +28,13 @@ async def test_counted_events_leave_the_buffer_behind_one_that_is_not_counted():
                 await sender.put(event(number, "up"), timeout=5)
         except BufferFull:
             raise AssertionError(f"the buffer stays full of events that are counted: {sender.stats}") from None
+
+
+async def test_as_many_stuck_receipts_as_a_sender_follows_do_not_stop_it(monkeypatch):
+    monkeypatch.setattr("kestrel.client.receipts.OUTSTANDING", 20)
+    async with RawTestServer(gateway) as server, AsyncClient(f"http://127.0.0.1:{server.port}", "t") as client:
+        sender = client.sender()
+        for number in range(25):
+            await sender.put(event(number, "down"))
+            await sender.flush(timeout=20)
+        assert sender.stats.waiting + sender.stats.pending == 25

@@ -30,6 +30,8 @@ class Access:
                 raise Invalid(f"{url!r} is not a gateway's address; write it like http://127.0.0.1:7400")
         if not (self.token and self.token.isascii() and self.token.isprintable()):
             raise Invalid("the token is empty or garbled; copy it again from `kestrel token`")
+        if self.ca_file:  # It is read at the first request, when the program may be in another folder.
+            object.__setattr__(self, "ca_file", str(Path(self.ca_file).absolute()))
 
     @classmethod
     def of(cls, gateways: str | Sequence[str], token: str, ca_file: str | os.PathLike[str] | None = None) -> "Access":

@@ -120,7 +120,8 @@ class Sender:
         return self._inner.offer(event)
 
     def put(self, event: Event, timeout: float | None = None) -> None:
-        if not self.offer(event):
+        self._thread.check_process()
+        if not self._inner.put_if_room(event):
             self._thread.run(self._inner.put(event, timeout))
 
     def flush(self, timeout: float | None = None, saved: bool = False) -> None:

@@ -42,11 +42,12 @@ class DiskBacklog(Backlog):
         """`users` counts the batches that need each file, and is shared by a sender's backlogs."""
         super().__init__(batch_bytes)
         self._users = users
+        made = [folder for folder in directory.parents if not folder.exists()]
         directory.mkdir(parents=True, exist_ok=True, mode=0o700)
         self._directory = directory
         self._file: int | None = None
         self._path_filling = directory
-        self._unsynced: set[Path] = {directory.parent}
+        self._unsynced: set[Path] = {folder.parent for folder in [directory, *made]}
         self._failed_syncs: set[Path] = set()
         """Also those of a sync that has not ended yet."""
         self._lock = os.open(directory, os.O_RDONLY)

@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncGenerator
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import Any, Unpack
 
 import msgspec
@@ -21,6 +21,8 @@ SILENCE_S = STALE_AFTER_MS / 1000
 """A stream carries a message each second, so one that is silent for this long is dead."""
 STALE_GATEWAY_S = 5.0
 """A gateway that has only stale answers for this long may be cut off, and another may do better."""
+CATCH_UP_S = 2.0
+"""Polls wait this long at most for a stream that they have passed. Its next message is due within a second."""
 REACH_MINUTES = WINDOWS_IN_ANSWER - 3
 """How far back a stream asks when it reconnects: a little within the limit, which moves with the cluster's clock."""
 
@@ -58,12 +60,19 @@ class AsyncReader:
         self._timeout = timeout
         self.advertiser = advertiser
         self.cursor = cursor
+        self._turn = asyncio.Lock()
+        """For moving the cursor. A call that another has passed keeps it while it catches up, and so can't starve."""
 
     async def counts(self, start: Time, end: Time, **options: Unpack[CountsOptions]) -> Counts:
         span = {"from": time_text(start), "to": time_text(end)}
-        query: dict[str, Any] = {"advertiser": self.advertiser, **span, **options, "after": self.cursor}
-        request = Request("GET", "/v1/counts", query)
-        return self._seen((await self._transport.call(request, self._timeout)).json())
+
+        async def ask() -> Any:
+            query: dict[str, Any] = {"advertiser": self.advertiser, **span, **options, "after": self.cursor}
+            return (await self._transport.call(Request("GET", "/v1/counts", query), self._timeout)).json()
+
+        answer = await ask()
+        async with self._turn:
+            return self._seen(await ask() if self._is_behind(answer) else answer)
 
     async def stream(
         self, start: Time | None = None, campaign: str | None = None, top: int | None = None
@@ -75,7 +84,7 @@ class AsyncReader:
         query = {"advertiser": self.advertiser, "campaign": campaign, "top": top, "advice": "true"}
         first = None if start is None else time_text(start)
         last: Counts | None = None
-        heard_at, is_catching_up, seeks_floor = 0.0, False, False
+        heard_at, seeks_floor = 0.0, False
         backoff, silence = Backoff(self._timeout), SILENCE_S
         while True:
             if first is not None and last is not None:
@@ -91,14 +100,11 @@ class AsyncReader:
                         if seeks_floor and first is not None:
                             first, seeks_floor, reopens = _still_in_reach(first, message, uptime()), False, True
                             break
-                        # Such a message can't just be skipped, since later ones hold only what changes. The first
-                        # after catching up is behind only the polls that overlap it, which must not starve the stream.
-                        is_behind = message["cursor"] < (self.cursor or 0) and not is_catching_up
-                        reopens = is_catching_up = is_behind or ageing.is_too_old(message)
-                        if reopens:
+                        if (message := await self._caught_up(message, messages, ageing)) is None:
+                            reopens = True
                             break
                         last, heard_at, backoff, silence = message, uptime(), Backoff(), SILENCE_S
-                        yield self._seen(message)
+                        yield message
                         if not message["stale"]:
                             fresh_at = time.monotonic()
                         elif time.monotonic() - fresh_at > STALE_GATEWAY_S and len(self._transport.gateways) > 1:
@@ -115,6 +121,26 @@ class AsyncReader:
                     yield {**last, "cursor": self.cursor or 0, "stale": True, "age_ms": None, "windows": []}
                 if not await self._transport.pause(error, backoff):
                     raise
+
+    async def _caught_up(self, message: Counts, messages: AsyncGenerator[Any], ageing: _Ageing) -> Counts | None:
+        """Joins the message with as many later ones as bring it up to the cursor. None if the stream must begin again.
+
+        It can't just be skipped, since later ones hold only what changes.
+        """
+        with suppress(TimeoutError, StopAsyncIteration):
+            async with self._turn, asyncio.timeout(CATCH_UP_S):
+                while not ageing.is_too_old(message):
+                    if not self._is_behind(message):
+                        return self._seen(message)
+                    if message["stale"]:
+                        raise Unconfirmed("the gateway's stream is stale, and behind this reader")
+                    earlier, message = message, await anext(messages)
+                    windows = {window["start"]: window for window in earlier["windows"] + message["windows"]}
+                    message["windows"] = [windows[start] for start in sorted(windows)]
+        return None
+
+    def _is_behind(self, answer: Counts) -> bool:
+        return answer["cursor"] < (self.cursor or 0)
 
     async def _messages(self, request: Request) -> AsyncGenerator[Any]:
         is_error = False

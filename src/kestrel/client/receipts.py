@@ -15,7 +15,7 @@ ASKED_AT_ONCE = 32
 LONGEST_WAIT_S = 60.0
 """A receipt that is not due is asked about again after an eighth of its age, or this."""
 OUTSTANDING = 50_000
-"""With this many receipts open, a sender waits for the cluster to catch up."""
+"""With this many receipts open, an import waits for the cluster to catch up, and a sender merges the oldest."""
 
 Ended = Callable[[bool], None]
 """Told whether a receipt's events were saved. If not, the cluster has lost them, as in a restore."""
@@ -82,12 +82,20 @@ class Receipts:
             now = time.monotonic()
             each.ask_at = now + min((now - each.since) / 8, LONGEST_WAIT_S, self._timeout / 2)
             return False
+        self._end(each, saved)
+        return True
+
+    def give_up_oldest(self) -> None:
+        """Ends a tenth of them as if they were lost. Not during `collect`."""
+        for each in list(self._open)[: 1 + len(self._open) // 10]:
+            self._end(each, saved=False)
+
+    def _end(self, each: _Open, saved: bool) -> None:
         del self._open[each]
         self.pending -= each.count
         self.saved += each.count if saved else 0
         if each.ended:
             each.ended(saved)
-        return True
 
     async def settle(self) -> None:
         """Waits for them all, for as long as some come due within each timeout."""

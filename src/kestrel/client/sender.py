@@ -3,6 +3,7 @@
 Events wait in one of four backlogs, each with requests of its own:
 
 - Fresh ones get one try. The newest go first, so that live counts don't wait for what piled up during an outage.
+  After a request is refused whole, its advertisers' fresh events go straight to the retries for a while.
 - What is left over moves to the retries, which back off and try until a gateway answers.
 - What a gateway refuses again moves to the refused, which try for as long as it takes. So a partition that is down
   delays only its own advertisers' events.
@@ -22,14 +23,14 @@ from functools import partial
 from pathlib import Path
 from typing import Self, TypedDict
 
-import msgspec
-
 from kestrel.client.backlog import Backlog, Batch
 from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Event, Parcel, Rejection, encode_event
 from kestrel.client.diskqueue import DiskBacklog
 from kestrel.client.errors import BufferFull, Undelivered
 from kestrel.client.receipts import POLL_S, Receipts
+from kestrel.client.resting import Rest, advertiser_of
+from kestrel.client.syncing import Syncs
 from kestrel.client.transport import Transport
 from kestrel.errors import Invalid, KestrelError, Unavailable
 from kestrel.limits import KIB, MIB
@@ -96,10 +97,11 @@ class AsyncSender:
         self._backlogs = _open_backlogs(batch_bytes, queue_dir)
         self._fresh, self._retries, self._refused, self._held = self._backlogs
         self._refused_at: dict[bytes, float] = {}
+        self._rest = Rest()
         self._pending: set[Batch] = set()
         self._pending_count = 0
         self._lock = threading.Lock()  # `offer` and `stats` are called from any thread.
-        self._syncing = asyncio.Lock()
+        self._syncs = Syncs(self._backlogs, self._lock)
         self._collecting = asyncio.Lock()
         self._receipts = Receipts(transport, timeout)
         self._saved = self._rejected = self._flushing = 0
@@ -136,9 +138,19 @@ class AsyncSender:
             return True
 
     async def put(self, event: Event, timeout: float | None = None) -> None:
-        """Takes the event, waiting for room in the buffer if need be. Raises BufferFull if none comes in time."""
+        """Takes the event, and syncs it if there is a disk queue. Raises BufferFull if no room comes in time."""
+        failures = self._syncs.failures
         if not self.offer(event) and not await self._until(lambda: self.offer(event), timeout):
             raise BufferFull(f"the sender's buffer is full{self._why()}")
+        if self._queue_dir:
+            await self._syncs.wait(failures)
+
+    def put_if_room(self, event: Event) -> bool:
+        """As `offer`, but blocks its thread until the event is synced."""
+        failures = self._syncs.failures
+        if (is_taken := self.offer(event)) and self._queue_dir:
+            self._syncs.run(failures)
+        return is_taken
 
     async def flush(self, timeout: float | None = None, saved: bool = False) -> None:
         """Waits until the events taken so far are durable in the cluster or rejected; with `saved`, counted.
@@ -269,13 +281,14 @@ class AsyncSender:
         if not batches:
             return
         events = [event for sound, _ in contents for event in sound]
+        events, resting = self._rest.divide(events, sent_at) if backlog is self._fresh else (events, [])
         parcel = Parcel.of(events)
         if events:
             await parcel.attempt(self._transport, patient=True)
-        self._obstacle = parcel.obstacle
+            self._obstacle = parcel.obstacle
         left = parcel.unsent()
         progressed = len(left) < len(events) or not events or (backlog is self._retries and parcel.answered)
-        if progressed:
+        if progressed and events:
             backoff.reset()
         delay = backoff.next_delay(parcel.retry_after, sent_at) if left else 0.0
         for each in (self._retries, self._refused) if left else ():
@@ -283,17 +296,28 @@ class AsyncSender:
                 self._retry_at[each] = time.monotonic() + delay
         if left and backlog is self._held:
             self._retry_at[backlog] = time.monotonic() + delay
+        sleeps = backlog is self._fresh and not progressed
+        if backlog is self._fresh and parcel.answered:
+            self._rest.note(events, left, time.monotonic())
+            sleeps = sleeps and not self._rest.begin(delay, time.monotonic())
         if backlog is not self._fresh and not progressed:
             with self._lock:
                 for batch in batches:
                     backlog.put_back(batch)
         else:
-            await self._settle(backlog, batches, events, parcel, [each for _, damaged in contents for each in damaged])
-        if backlog is self._fresh and not progressed:
+            damaged = [each for _, damaged in contents for each in damaged]
+            await self._settle(self._sort_out(backlog, parcel, resting), backlog, batches, events, parcel, damaged)
+        if sleeps:
             await asyncio.sleep(delay)
 
     async def _settle(
-        self, backlog: Backlog, batches: list[Batch], events: list[bytes], parcel: Parcel, damaged: list[Rejection]
+        self,
+        sorted_out: dict[Backlog, list[bytes]],
+        backlog: Backlog,
+        batches: list[Batch],
+        events: list[bytes],
+        parcel: Parcel,
+        damaged: list[Rejection],
     ) -> None:
         """Reports and requeues before the batches go, so that a crash in between repeats rather than loses."""
         rejected = damaged + [Rejection(each.event, each.reason) for each in parcel.delivery.rejected]
@@ -302,7 +326,6 @@ class AsyncSender:
                 self._on_rejected(rejection)
             except Exception:
                 log.exception("on_rejected failed for %r", rejection)
-        sorted_out = self._sort_out(backlog, parcel)
         with self._lock:
             copies = [(target, target.hold(left, batches)) for target, left in sorted_out.items() if left]
         try:
@@ -327,9 +350,9 @@ class AsyncSender:
             self._saved += parcel.delivery.saved
             self._rejected += len(rejected)
 
-    def _sort_out(self, source: Backlog, parcel: Parcel) -> dict[Backlog, list[bytes]]:
+    def _sort_out(self, source: Backlog, parcel: Parcel, resting: list[bytes]) -> dict[Backlog, list[bytes]]:
         """Where each of the parcel's leftovers waits next."""
-        now, left = time.monotonic(), [(_advertiser(event), event) for event in parcel.unsent()]
+        now, left = time.monotonic(), [(advertiser_of(event), event) for event in [*parcel.unsent(), *resting]]
         if not left:
             return {}
         self._refused_at = {name: at for name, at in self._refused_at.items() if now - at < REFUSED_FOR_S}
@@ -342,16 +365,13 @@ class AsyncSender:
 
     async def _sync(self) -> bool:
         """Whether all is durable. What is not is tried again at the next call."""
-        synced = True
-        async with self._syncing:
-            with self._lock:
-                jobs = [backlog.syncer() for backlog in self._backlogs]
-            for job in filter(None, jobs):
-                try:
-                    await asyncio.to_thread(job)
-                except OSError as error:
-                    self._obstacle, synced = error, False
-        return synced
+        try:
+            if self._queue_dir:
+                await self._syncs.wait(self._syncs.failures)
+        except OSError as error:
+            self._obstacle = error
+            return False
+        return True
 
     async def _follow_receipts(self) -> None:
         while True:
@@ -361,6 +381,8 @@ class AsyncSender:
     async def _collect(self) -> None:
         async with self._collecting:
             await self._receipts.collect()
+            if self._receipts.full:  # Sent again, the events of many receipts share one.
+                self._receipts.give_up_oldest()
 
     async def _look_for_lost_receipts(self, timeout: float | None) -> None:
         """The last chance to send their events again."""
@@ -375,17 +397,8 @@ class AsyncSender:
                 self._saved += batch.count
                 self._held.drop(batch)
             else:
-                log.warning("the cluster has lost %d pending events; sending them again", batch.count)
+                log.warning("%d pending events are lost or long overdue; sending them again", batch.count)
                 self._held.put_back(batch)
-
-
-class _Named(msgspec.Struct):
-    advertiser: msgspec.Raw = msgspec.Raw()
-
-
-def _advertiser(event: bytes) -> bytes:
-    """As JSON, since the event may be invalid."""
-    return bytes(msgspec.json.decode(event, type=_Named).advertiser)
 
 
 def _open_backlogs(batch_bytes: int, queue_dir: str | os.PathLike[str] | None) -> list[Backlog]:

@@ -1,0 +1,81 @@
+"""What `put` has taken survives a power cut."""
+
+import asyncio
+import errno
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from kestrel.client import AsyncClient, Client
+from tests.client.fake_gateway import event
+
+NOWHERE = "http://127.0.0.1:1"
+
+
+class Disk:
+    """Keeps only what was synced: a file's bytes, and a folder's names."""
+
+    def __init__(self, root):
+        self.root, self.kept, self.syncs = str(root), {}, 0
+
+    def fsync(self, descriptor):
+        self.syncs += 1
+        path = os.readlink(f"/proc/self/fd/{descriptor}")
+        self.kept[path] = os.listdir(descriptor) if os.path.isdir(path) else os.pread(descriptor, 1 << 20, 0)
+
+    def has(self, number, path=None):
+        content = self.kept.get(path := path or self.root, [])
+        if isinstance(content, bytes):
+            return b'"e%d"' % number in content
+        return any(self.has(number, f"{path}/{name}") for name in content)
+
+
+@pytest.fixture
+def disk(tmp_path, monkeypatch):
+    disk = Disk(tmp_path)
+    monkeypatch.setattr(os, "fsync", disk.fsync)
+    return disk
+
+
+async def test_tasks_share_the_syncs_that_put_waits_for(tmp_path, disk):
+    async def put(number):
+        await sender.put(event(number))
+        assert disk.has(number)
+
+    async with AsyncClient(NOWHERE, "t") as client:
+        sender = client.sender(queue_dir=tmp_path / "new" / "queue", linger=60)
+        await asyncio.gather(*map(put, range(200)))
+        await sender.close(timeout=0)
+    assert disk.syncs < 100
+
+
+def test_the_blocking_put_waits_for_its_sync(tmp_path, disk):
+    def put(number):
+        sender.put(event(number))
+        return disk.has(number)
+
+    with Client(NOWHERE, "t") as client, ThreadPoolExecutor(4) as threads:
+        sender = client.sender(queue_dir=tmp_path / "queue")
+        kept = list(threads.map(put, range(40)))
+        sender.close(timeout=0)
+    assert all(kept)
+
+
+async def test_a_failed_sync_fails_every_put_that_waited_for_it(tmp_path, monkeypatch):
+    errors = [OSError(errno.EIO, "I/O error")]
+
+    def fsync(_):
+        while sender.stats.waiting < 3:
+            time.sleep(0.001)
+        if errors:
+            raise errors.pop()
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    async with AsyncClient(NOWHERE, "t") as client:
+        sender = client.sender(queue_dir=tmp_path)
+        outcomes = await asyncio.gather(*(sender.put(event(n)) for n in range(3)), return_exceptions=True)
+        await sender.put(event(3))
+        await sender.close(timeout=0)
+    assert all(isinstance(each, OSError) for each in outcomes)
