@@ -1,18 +1,39 @@
-# A restore revived tokens that were revoked after the backup
+# Bug 127: a restore revived tokens that were revoked after the backup
 
-**Status:** fixed where the old metadata survives in the same etcd. Otherwise open, and no fix is possible.
+## Who found it
 
-**Found by** a model that read the docs, the journal and the code.
+A model that read the docs, the journal and the code.
 
-**Cause.** The restored cluster takes every token that the secret signed, and knew only the backup's revocations.
+## How it showed
 
-**Fix.** The runbook restores into a new namespace, usually of the same etcd, so the later revocations are often still
-there. The manifest names the old namespace, and a restore takes over the revocations that it finds in it, if it still holds the cluster
-that was backed up (`_still_on_record` in `backup/restoring.py`). Earlier backups are tried with the default namespace.
+Under the old secret, a restored cluster took a token that had been revoked after the backup.
 
-**Why the rest can't be fixed.** Take two tokens from before the backup, and revoke one after it. If only the backup and the
-secret survive, they are the same whichever it was. So the restored cluster accepts both tokens or neither. Neither is what a new
-secret does, which the runbook offers. As the default it would break the promise that ad servers may keep retrying through a restore.
+## Cause
 
-**Tests.** `test_a_token_revoked_after_the_backup_stays_revoked_if_etcd_has_survived` in `tests/backup/test_updates.py`.
-`tests/known_bugs/test_127_restore_revives_tokens.py` shows the rest, and is expected to fail.
+It took every token that the secret signed, and knew only the backup's revocations.
+
+## Fix
+
+If the old namespace is still in the same etcd, the restore takes over its revocations (`_still_on_record` in
+`backup/restoring.py`). If not, it ends every token that the old cluster or its ancestors issued, except ingest tokens, and
+whatever those have issued on the new cluster. `--keep-tokens` leaves them valid.
+
+Only partly, then: ingest tokens, and admin tokens made straight from the secret, still come back.
+
+## Test
+
+`tests/backup/test_lapsed_tokens.py`, and `test_a_token_revoked_after_the_backup_stays_revoked_if_etcd_has_survived` in
+`tests/backup/test_updates.py`. `tests/known_bugs/test_127_restore_revives_tokens.py` shows the rest. A test in
+`tests/backup/test_disasters.py` now passes `--keep-tokens`, since they expect an old admin token to work.
+
+## Options and wrong guesses
+
+Take two tokens from before the backup, and revoke one after it. If only the backup and the secret survive, they are the same
+whichever it was, so a restore accepts both or neither. That was first taken to rule out any fix, but it holds for each kind
+apart. Ending ingest tokens would give every ad server 401 as the cluster opens, and a sender that doesn't retry that loses its
+events. A token made from the secret names no cluster and no time, so an old one looks like the one that runs the restore. A new
+secret ends both kinds.
+
+## Cost
+
+After a restore without the old metadata, readers and admins need new tokens, unless the operator knows that none was revoked.

@@ -44,7 +44,7 @@ def test_a_restoring_cluster_holds_clients_off_and_revives_no_token(old, tmp_pat
         honest = [old.kept, issue(old.kept)]
         new.restart(0, 1, 2)  # The logs then skip positions, as a restore makes them do.
         new.wait_healthy()
-        assert run(new, "restore", old.folder)["outcome"] == "restored"
+        assert run(new, "restore", old.folder, "--keep-tokens")["outcome"] == "restored"
         new.stop()
         new.start()
         assert story.total(story.counts(new, old.start, old.start + 2 * DAY)) == 240
@@ -63,11 +63,11 @@ def test_more_revocations_than_fit_in_one_request_outlast_a_backup_and_a_restore
     with Cluster(first, *FLAGS, "--restoring") as new:
         begin = {"backup": Restoration(Folder(old.folder)).id, "settings": new.status()["settings"], "revoked": many}
         ok(new.post("/v1/restore", begin))
-        run(new, "restore", old.folder)
+        run(new, "restore", old.folder, "--keep-tokens")
         run(new, "backup", tmp_path / "backup")
         assert len(Mirror.read(new.node_dir(0)).items) < 100
     with Cluster(second, *FLAGS, "--restoring") as newer:
-        run(newer, "restore", tmp_path / "backup")
+        run(newer, "restore", tmp_path / "backup", "--keep-tokens")
         for node in range(3):
             wait_until(lambda node=node: newer.get("/v1/token", token=old.revoked, node=node).status == 401)
         assert newer.get("/v1/token", token=old.kept).status == 200

@@ -84,9 +84,9 @@ async def test_tokens_that_name_only_their_origin_are_found_by_their_records():
 def test_a_token_names_every_ancestor_across_clusters_up_to_the_limit():
     tokens, ids = Tokens("s" * 32), []
     token = tokens.read(tokens.mint(Kind.ADMIN))
-    for generation in range(MOST_ANCESTORS):
+    while len(token.ancestors) < MOST_ANCESTORS:
         ids.append(token.id)
-        cluster = f"{1 + generation // 7:016x}"
+        cluster = f"{1 + len(ids) // 7:016x}"
         origin, between = token.origin_of_offspring(cluster), token.between_of_offspring(cluster)
         token = tokens.read(tokens.mint(Kind.ADMIN, origin=origin, between=between))
     assert all(token.is_among({OFFSPRING + each}) for each in ids)

@@ -1,4 +1,4 @@
-"""A restore revives tokens that were revoked after the backup."""
+"""A restore revives ingest tokens that were revoked after the backup."""
 
 import shutil
 
@@ -12,7 +12,7 @@ from tests.serving.reading import ok
 @known_bug("the restored cluster knows only the backup's revocations")
 def test_a_revoked_token_stays_revoked_after_a_restore(start_cluster, tmp_path):
     old = start_cluster(*QUICK)
-    leaked = old.post("/v1/tokens", {"kind": "analyst"}).json()
+    leaked = old.post("/v1/tokens", {"kind": "ingest"}).json()
     story.run(old, "backup", tmp_path / "backup")
     ok(old.request("DELETE", f"/v1/tokens/{leaked['id']}"))
     wait_until(lambda: old.get("/v1/token", token=leaked["token"]).status == 401, "the revocation")

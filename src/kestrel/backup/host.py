@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from kestrel.cluster.view import ClusterView
     from kestrel.files.files import Files
     from kestrel.http.api import Api
+    from kestrel.net.certificates import Certificates
     from kestrel.net.rpc import Network
     from kestrel.partition.partition import Partition
     from kestrel.storage.wal import Wal
@@ -25,6 +26,7 @@ class Host(Protocol):
     wal: Wal
     files: Files
     api: Api | None
+    certificates: Certificates | None
 
     def leading(self, number: int) -> Partition: ...
 

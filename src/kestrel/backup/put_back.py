@@ -28,7 +28,7 @@ class Restoration:
     def __init__(self, source: Destination) -> None:
         """Raises unless every file is there, before any cluster is touched."""
         self.id, self.manifest = source.read()
-        self._source = source
+        self._source, self.ended_tokens = source, False
         lacking = set(self.manifest.lacking)
         self._partitions = [(timeline, source.files_of(timeline, lacking)) for timeline in self.manifest.timelines]
         self.files = [ref for _, refs in self._partitions for ref in refs]
@@ -43,7 +43,7 @@ class Restoration:
 
         await for_each(self.files, check, FILES_AT_ONCE)
 
-    async def run(self, client: AsyncClient) -> bool:
+    async def run(self, client: AsyncClient, keep_tokens: bool = False) -> bool:
         """False if the cluster had been restored from this backup already."""
 
         async def restore(partition: tuple[FileRef, list[FileRef]]) -> None:
@@ -63,8 +63,11 @@ class Restoration:
                 self.manifest.cluster,
                 self.manifest.namespace,
                 self.manifest.ancestors,
+                keep_tokens,
             )
-            if (await client.call("POST", "/v1/restore", begin, silence=4 * ANSWER_S))["done"]:
+            answer = await client.call("POST", "/v1/restore", begin, silence=4 * ANSWER_S)
+            self.ended_tokens = answer.get("ended_tokens", False)
+            if answer["done"]:
                 return False
         await for_each(self._partitions, restore, PARTITIONS_AT_ONCE)
         parts = list(_in_parts([*shared.orders, *self.rebuilt_orders]))

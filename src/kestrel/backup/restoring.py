@@ -16,6 +16,7 @@ from kestrel.backup.export import stored_orders
 from kestrel.backup.host import Host
 from kestrel.backup.wire import Begin, Finish, flags_of, parse_file, parse_number
 from kestrel.cluster import identity, revocations
+from kestrel.cluster.issued import issued
 from kestrel.cluster.records import CLUSTER, REVOKED, SHARED
 from kestrel.cluster.restore import Restore
 from kestrel.cluster.view import ClusterView
@@ -23,7 +24,7 @@ from kestrel.epochs import orders
 from kestrel.errors import Conflict, Damaged, Invalid, Unavailable
 from kestrel.files.slices import in_slices
 from kestrel.http.messages import Request, Response, decode_json, json_response
-from kestrel.http.tokens import Unauthorized
+from kestrel.http.tokens import LAPSED, Unauthorized
 from kestrel.limits import MIB
 from kestrel.meta import codec
 from kestrel.meta.batches import batches
@@ -40,6 +41,7 @@ _ORDER_BYTES = 2 * MIB
 """More than etcd takes in one write."""
 _ORIGIN_DIGITS = 32
 _TOKEN_OR_ORIGIN = re.compile("([0-9a-f]{16}){1,2}")
+_CLUSTER = re.compile("[0-9a-f]{16}")
 _NOT_NEW = (
     "this cluster already holds events, rates or epochs, or has had its settings changed; a restore needs a new one, "
     "and has changed nothing. Start one with --restoring, which keeps senders out"
@@ -61,17 +63,25 @@ async def _begin(node: Host, request: Request) -> Response:
             "the backup was counted under other settings than this cluster's; "
             f"start a new cluster with {flags_of(begin.settings)}, or with the same under [counting] in machine.toml"
         )
-    barred = await _barred(node.view, [*begin.revoked, *await _still_on_record(node, begin)])
+    later = await _still_on_record(node, begin)
+    barred = await _barred(node.view, [*begin.revoked, *(later or ())])
     if request.token and request.token.is_among(barred):
         raise Unauthorized(f"the backup says that token {request.token.id} was revoked; use another admin token")
+    lapsed = set() if later is not None or begin.keep_tokens else _former_clusters(node.view, begin)
     current, revision = await node.restore_lock.read()
+    is_done = current is not None and current.stage == "done"
+    if request.token and not is_done and lapsed.intersection(request.token.clusters):
+        raise Unauthorized(
+            "the old cluster issued your token, and may have revoked it since the backup; use one from "
+            "`kestrel cluster admin-token`, or pass --keep-tokens if no token was revoked since"
+        )
     if current and current.stage in ("loading", "done"):
         if current.backup != begin.backup:
             how = "was restored" if current.stage == "done" else "is being restored"
             raise Conflict(f"this cluster {how} from another backup; a restore needs a new one")
         if current.stage == "loading":
-            await node.view.revoke(*(barred - node.view.revoked))
-        return json_response({"done": current.stage == "done"})
+            await _revoke(node.view, barred, lapsed)
+        return _begun(node.view, begin, is_done)
     if current is None or not current.closed:
         # Checked before closing as well, so that a restore aimed at a working cluster never interrupts it.
         if not await _is_new(node):
@@ -80,19 +90,37 @@ async def _begin(node: Host, request: Request) -> Response:
         return await _begin(node, request)
     new = await _is_new(node)
     if new:
-        await node.view.revoke(*(barred - node.view.revoked))
+        await _revoke(node.view, barred, lapsed)
     loading = Restore(begin.backup, "loading", source=begin.cluster, ancestors=begin.ancestors)
     await node.restore_lock.write(loading if new else Restore(begin.backup, "refused"), revision)
     if not new:
         raise Conflict(_NOT_NEW)
-    return json_response({"done": False})
+    return _begun(node.view, begin, False)
 
 
-async def _still_on_record(node: Host, begin: Begin) -> list[str]:
+def _former_clusters(view: ClusterView, begin: Begin) -> set[str]:
+    if begin.cluster == view.cluster.id:
+        return set()
+    return {each for each in (begin.cluster, *begin.ancestors) if _CLUSTER.fullmatch(each)} - {view.cluster.id}
+
+
+def _begun(view: ClusterView, begin: Begin, is_done: bool) -> Response:
+    return json_response({"done": is_done} | ({"ended_tokens": True} if LAPSED + begin.cluster in view.revoked else {}))
+
+
+async def _revoke(view: ClusterView, barred: set[str], lapsed: set[str]) -> None:
+    """An ingest token outlasts its lapsed cluster, but not if one of that cluster's admins has just issued it here."""
+    await view.revoke(*(barred | {LAPSED + each for each in lapsed}) - view.revoked)
+    if lapsed:
+        offspring = {each.token.id async for each in issued(view) if lapsed.intersection(each.token.clusters)}
+        await view.revoke(*offspring - view.revoked)
+
+
+async def _still_on_record(node: Host, begin: Begin) -> list[str] | None:
     """The revocations of the backed-up cluster, later ones too, if its namespace has survived in this etcd."""
     if begin.namespace == node.config.namespace:
-        return []
-    store = replace(node.config, namespace=begin.namespace).open_meta()
+        return None
+    store = replace(node.config, namespace=begin.namespace).open_meta(node.certificates)
     try:
         if (former := await identity.read_cluster(store)) and former.id == begin.cluster:
             return [each for item in await store.list(REVOKED) for each in revocations.ids_in(item)]
@@ -103,7 +131,7 @@ async def _still_on_record(node: Host, begin: Begin) -> list[str]:
         log.warning("can't read the revocations in the namespace %s: %s", begin.namespace, error)
     finally:
         await store.close()
-    return []
+    return None
 
 
 async def _barred(view: ClusterView, revoked: Sequence[str]) -> set[str]:

@@ -50,6 +50,8 @@ class Begin(Struct, frozen=True):
     namespace: Annotated[str, Meta(pattern="^[A-Za-z0-9._-]{1,100}$")] = DEFAULT_NAMESPACE
     """Where that cluster kept its metadata, if it used etcd."""
     ancestors: Annotated[tuple[ClusterId, ...], Meta(max_length=ANCESTORS)] = ()
+    keep_tokens: bool = False
+    """That cluster's tokens stay valid even if its later revocations can't be read."""
 
 
 class Finish(Struct, frozen=True):

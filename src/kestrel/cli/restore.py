@@ -16,12 +16,17 @@ import time
 from kestrel.backup.put_back import Restoration
 from kestrel.backup.wire import counting_of, flags_of
 from kestrel.cli import backup_progress
-from kestrel.cli.output import print_json, say
+from kestrel.cli.output import note, print_json, say
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     backup_progress.add_arguments(parser)
     parser.add_argument("--check", action="store_true", help="only verify the backup's checksums; needs no cluster")
+    parser.add_argument(
+        "--keep-tokens",
+        action="store_true",
+        help="keep the old cluster's tokens even if its metadata is lost; those revoked since the backup work again",
+    )
 
 
 def run(args: argparse.Namespace) -> int:
@@ -32,6 +37,8 @@ def run(args: argparse.Namespace) -> int:
         outcome = asyncio.run(_restore(args, restoration))
     manifest = restoration.manifest
     facts = backup_progress.summary(manifest, restoration.files, restoration.transferred, time.monotonic() - began)
+    if restoration.ended_tokens:
+        note("The old cluster's later revocations are unknown, so its tokens have ended, except ingest tokens.")
     if args.json:
         print_json({"outcome": outcome, **facts, "flags": flags_of(manifest.settings)})
         return 0
@@ -56,5 +63,6 @@ async def _restore(args: argparse.Namespace, restoration: Restoration) -> str:
         await backup_progress.showing("checking", restoration.transferred, restoration.check())
         return "intact"
     async with backup_progress.connect(args) as client:
-        restored = await backup_progress.showing("restoring", restoration.transferred, restoration.run(client))
+        work = restoration.run(client, args.keep_tokens)
+        restored = await backup_progress.showing("restoring", restoration.transferred, work)
     return "restored" if restored else "already restored"

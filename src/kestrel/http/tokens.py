@@ -19,6 +19,8 @@ _REMEMBERED = 1024
 _ID_DIGITS = 16
 OFFSPRING = "0" * _ID_DIGITS
 """A revocation of this and a token's id ends every token that came from that one."""
+LAPSED = "f" * _ID_DIGITS
+"""A revocation of this and a cluster's id ends every token that came from that cluster, except ingest tokens."""
 MOST_ANCESTORS = 200
 
 
@@ -49,11 +51,16 @@ class Token(NamedTuple):
     secret: str = ""
     """The fingerprint of the one that signed it."""
     between: tuple[str, ...] = ()
-    """The ids of its other ancestors, which `origin` leaves out. Tokens of 0.3.0 name none."""
+    """The ids of its other ancestors, and of earlier clusters that issued those. Tokens of 0.3.0 name none."""
 
     @property
     def ancestors(self) -> tuple[str, ...]:
         return (self.origin[_ID_DIGITS:], *self.between) if self.origin else ()
+
+    @property
+    def clusters(self) -> tuple[str, ...]:
+        """Ids among which is that of each cluster that issued it or an ancestor."""
+        return self.origin[:_ID_DIGITS], *self.between
 
     def has_expired(self, now_ms: int) -> bool:
         return self.expires is not None and self.expires <= now_ms
@@ -61,7 +68,11 @@ class Token(NamedTuple):
     def is_among(self, revoked: Container[str]) -> bool:
         if self.id in revoked or self.origin in revoked:
             return True
-        return bool(revoked) and any(OFFSPRING + each in revoked for each in self.ancestors)
+        if not (revoked and self.origin):
+            return False
+        return any(OFFSPRING + each in revoked for each in self.ancestors) or (
+            self.kind != Kind.INGEST and any(LAPSED + each in revoked for each in self.clusters)
+        )
 
     def origin_of_offspring(self, cluster: str) -> str:
         """A cluster that has an old secret accepts revoked tokens until a restore names them. Origins let the restore
@@ -74,7 +85,9 @@ class Token(NamedTuple):
                 f"this token has {MOST_ANCESTORS} ancestors, and can issue no other; "
                 "use one from `kestrel cluster admin-token`"
             )
-        return (*self.between, self.id) if self.origin.startswith(cluster) else self.ancestors
+        if self.origin.startswith(cluster):
+            return *self.between, self.id
+        return (self.origin[:_ID_DIGITS], *self.ancestors) if self.origin else ()
 
 
 class Author(Struct, frozen=True):
