@@ -6,6 +6,7 @@ from kestrel.counting.epoch import Epoch
 from kestrel.epochs.expiring import expirable
 from kestrel.epochs.orders import FIRST, Order, Past
 from kestrel.epochs.undo import Beginnings
+from tests.backup import story
 from tests.backup.story import DAY, HOUR
 from tests.cluster import wait_until
 from tests.known_bugs.clusters import QUICK, order, polls
@@ -20,6 +21,7 @@ def test_orders_go_once_all_their_minutes_have_expired(start_cluster, tmp_path):
     for number in range(ORDERS - 1):
         assert cluster.post("/v1/epochs", {"rules": {"block_users": [f"u{number}"]}}).status == 202
     last = order(cluster, rules={})
+    story.run(cluster, "backup", tmp_path / "backup")
     (clock := Clock(tmp_path / "clock")).set(3 * DAY)
     cluster.restart(0, 1, 2, env=clock.env)
     wait_until(
@@ -33,7 +35,7 @@ def test_orders_go_once_all_their_minutes_have_expired(start_cluster, tmp_path):
     assert "have expired" in cluster.post("/v1/epochs", {"undo": last - 1}).json()["detail"]
     assert order(cluster, undo=last) == last + 1
     assert ok(cluster.get(f"/v1/epochs/{last + 1}"))["rules"] == {"block_users": [f"u{ORDERS - 2}"]}
-    assert cluster.cli("backup", tmp_path / "backup").returncode == 0
+    story.run(cluster, "backup", tmp_path / "backup")
 
 
 def test_an_order_stays_while_a_partition_a_later_order_or_an_operator_may_need_it():

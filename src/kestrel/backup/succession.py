@@ -67,7 +67,7 @@ def shared_shortfall(old: Shared, new: Shared) -> str:
     epochs = {order.epoch.number: order for order in new.orders}
     for order in old.orders:
         now = epochs.get(order.epoch.number)
-        if now is None or not (now.problem or _continues(order, now)):
+        if now is None or not (now.problem or now.expired or _continues(order, now)):
             return f"has lost epoch {order.epoch.number}, which the backup holds"
     return "has lost revocations that the backup holds" if set(old.revoked) - set(new.revoked) else ""
 
