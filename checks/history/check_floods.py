@@ -1,9 +1,10 @@
 """Checks of what floods were told, against what they left in the counts."""
 
 from .findings import Findings
-from .record import Record, clock
+from .record import REFUSED_WITHIN_MS, Flood, Record, clock
 
-REFUSED_WITHIN_MS = 1000
+UNANSWERED_SHARE = 0.01
+"""An admitted request may take longer to save than a flood waits."""
 
 
 def check(record: Record, findings: Findings) -> None:
@@ -28,8 +29,18 @@ def check(record: Record, findings: Findings) -> None:
                     problems["not written"] = f"{counted} events are counted"
             for name, text in problems.items():
                 findings.fail(name, f"{flood.what} at {clock(shot.sent)}: {text}: {shot}")
+        if flood.steady:
+            _check_steady(flood, findings)
         after = [post for post in record.posts if flood.calm[0] < post.sent < flood.calm[1]]
         findings.seen["requests after floods"] += len(after)
         if failed := [post for post in after if post.done < flood.calm[1] and post.status in (429, 503)]:
             text = f"{len(failed)} requests failed, the last {failed[-1].sent - flood.ended:.0f} ms after its end"
             findings.fail("overload ends", f"{flood.what}: {text}")
+
+
+def _check_steady(flood: Flood, findings: Findings) -> None:
+    silent = sum(shot.is_unanswered for shot in flood.shots)
+    if silent > UNANSWERED_SHARE * len(flood.shots) or not any(shot.status > 0 for shot in flood.shots):
+        findings.fail("quick refusals", f"{flood.what}: {silent:,} of {len(flood.shots):,} requests got no answer")
+    if flood.takeovers > 0:
+        findings.fail("survival", f"{flood.what} caused {flood.takeovers} takeovers")

@@ -5,6 +5,7 @@ It reads an `Order` as JSON on standard input, and writes each request's `Shot` 
 
 import asyncio
 import contextlib
+import fcntl
 import itertools
 import os
 import random
@@ -12,6 +13,7 @@ import re
 import socket
 import struct
 import sys
+import termios
 from urllib.parse import urlsplit
 
 from msgspec import Struct, json, msgpack
@@ -60,8 +62,7 @@ class Flooder:
         await asyncio.sleep(self._draw.random())
         while now() < self._until:
             try:
-                async with asyncio.timeout(self._order.patience_s):
-                    link = await connect(urlsplit(url))
+                link = await self._connect(url)
                 with contextlib.closing(link[1]):
                     if self._order.kind == "hang-ups":
                         await self._hang_up(link)
@@ -69,6 +70,17 @@ class Flooder:
                         pass
             except (OSError, asyncio.IncompleteReadError):
                 await asyncio.sleep(0.05)
+
+    async def _connect(self, url: str) -> Link:
+        """Under TLS a refusal costs as much as a handshake, so only a plain gateway owes every attempt an answer."""
+        began = now()
+        try:
+            async with asyncio.timeout(self._order.patience_s):
+                return await connect(urlsplit(url))
+        except TimeoutError:
+            if url.startswith("http:"):
+                self.shots.append(Shot(next(self._numbers), began, NOT_SENT, waited_ms=int(now() - began)))
+            raise
 
     def _next(self, sending: bool) -> tuple[Shot, bytes]:
         shot = Shot(next(self._numbers), now(), NOT_SENT)
@@ -100,8 +112,12 @@ class Flooder:
         with writer.get_extra_info("socket").dup() as timed:
             async with asyncio.timeout(self._order.patience_s):
                 writer.write(request)
-                head = (await reader.readuntil(b"\r\n\r\n")).lower()
-                sent_ago, received_ago = _LAST_DATA.unpack(timed.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56))
+                try:
+                    head = (await reader.readuntil(b"\r\n\r\n")).lower()
+                except (OSError, EOFError, asyncio.CancelledError):
+                    shot.waited_ms = _silence_ms(timed, reader)
+                    raise
+                sent_ago, received_ago = _last_data(timed)
                 length = _LENGTH.search(head)
                 body = await (reader.readexactly(int(length[1])) if length else _chunks(reader))
         shot.status, shot.retry_after, shot.waited_ms = int(head[9:12]), b"retry-after" in head, sent_ago - received_ago
@@ -130,6 +146,17 @@ class Flooder:
         elif way < 0.6 and writer.can_write_eof():
             writer.write_eof()
         await asyncio.sleep(0.05)
+
+
+def _last_data(link: socket.socket) -> tuple[int, ...]:
+    return _LAST_DATA.unpack(link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56))
+
+
+def _silence_ms(link: socket.socket, reader: asyncio.StreamReader) -> int:
+    """An answer that this process was too busy to read is not the gateway's fault."""
+    sent_ago, received_ago = _last_data(link)
+    is_unread = any(fcntl.ioctl(link, termios.FIONREAD, bytes(4))) or reader._buffer  # type: ignore[attr-defined]
+    return sent_ago - received_ago if is_unread else sent_ago
 
 
 def _request(line: str, body: bytes = b"") -> bytes:

@@ -10,6 +10,7 @@ from msgspec import Struct, field, msgpack
 
 MINUTE = 60_000
 DAY = 1440 * MINUTE
+REFUSED_WITHIN_MS = 1000
 NO_ANSWER = 0
 NOT_SENT = -1
 Counts = dict[str, tuple[int, int, int, int]]
@@ -224,9 +225,13 @@ class Shot(Struct, array_like=True, gc=False):
     durable: int = 0
     in_doubt: int = 0
     waited_ms: int = 0
-    """From its last byte to its answer, as the client's kernel timed it."""
+    """From its last byte to its answer, as the client's kernel timed it. Without one, until it was given up."""
     retry_after: bool = False
     problem: str = ""
+
+    @property
+    def is_unanswered(self) -> bool:
+        return self.status <= 0 and self.waited_ms > REFUSED_WITHIN_MS
 
 
 class Flood(Struct):
@@ -241,6 +246,7 @@ class Flood(Struct):
     """A time by which the overload had to be over, and in which no other fault began."""
     counted: dict[int, int] | None = None
     """By request, its events in the final counts."""
+    takeovers: int = 0
 
 
 class Fault(Struct):

@@ -5,6 +5,7 @@ import contextlib
 import gzip
 import os
 import random
+import re
 import resource
 import sys
 from collections.abc import AsyncIterator, Iterator
@@ -128,9 +129,18 @@ class Strains(Parts):
                 yield
                 await self._expect_answers()
         changes = [new - old for old, new in zip(before, await self._terms(), strict=True)]
-        self._note(f"({sum(changes)} takeovers)")
+        self._note(f"({sum(changes)} changes of leader)")
         if sum(changes) > 2 * len(changes):  # The coordinator may move a leader away from a busy machine, and back.
             self._record.troubles.append(("survival", f"leaders changed {changes} times in {self._fault.what}"))
+
+    async def _takeovers(self) -> int:
+        """Unlike the terms, they leave out the coordinator's handovers."""
+        total = 0
+        for url in self._cluster.urls:
+            while (reply := await self._gateways.request("GET", "/metrics", url=url)).status != 200:
+                await asyncio.sleep(0.2)
+            total += sum(int(float(each)) for each in re.findall(rb"\nkestrel_takeovers (\S+)", reply.body))
+        return total
 
     async def _terms(self) -> list[int]:
         status = await self._gateways.insist([], "GET", "/v1/status")
@@ -167,10 +177,13 @@ class Strains(Parts):
 
     async def _overload(self, order: Order, cores: int = 3) -> None:
         """It must end while the cluster still has only those few cores."""
+        before = await self._takeovers()
         with self._on_few_cores(cores):
             async with self._harmless():
                 flood = await self._flood(order, steady=True)
             await self._await_calm()
+        flood.takeovers = await self._takeovers() - before
+        self._note(f"({sum(each.is_unanswered for each in flood.shots):,} unanswered)")
         self._note(f"({sum(each.status == 429 for each in flood.shots):,} of {len(flood.shots):,} refused)")
 
     async def _await_calm(self) -> None:

@@ -4,8 +4,10 @@ from functools import partial
 
 import pytest
 
-from kestrel.http.arrivals import Arrivals
+from kestrel.http.arrivals import Arrivals, client_of
+from kestrel.http.gate import Gate
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
+from tests.gateway.harness import request
 
 SERVING_S, REFUSING_S = 0.001, 0.0001
 
@@ -13,10 +15,10 @@ SERVING_S, REFUSING_S = 0.001, 0.0001
 class Loop:
     def __init__(self):
         self.now, self.ready, self.served, self.refused = 0.0, [], [], {}
-        self.arrivals = Arrivals(lambda: self.now, self.ready.append)
+        self.arrivals = Arrivals(lambda: self.now, lambda _, serve: self.ready.append(serve))
 
-    def add(self, name, is_read=False, waited_s=0.0):
-        self.arrivals.add(partial(self._take, name), is_read, waited_s)
+    def add(self, name, is_read=False, waited_s=0.0, client=None):
+        self.arrivals.add(partial(self._take, name), is_read, waited_s, client)
 
     def _take(self, name, refusing):
         self.now += REFUSING_S if refusing else SERVING_S
@@ -74,3 +76,62 @@ def test_a_request_that_waited_for_a_paused_process_is_served(loop):
     loop.add("old", waited_s=30)
     loop.run()
     assert loop.served == ["old"]
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+def test_a_light_client_passes_the_newer_crowd_of_a_heavy_one(loop, is_read):
+    loop.add("light", is_read, waited_s=0.4, client="light")
+    for number in range(3000):
+        loop.add(number, is_read, client="heavy")
+    loop.run()
+    assert loop.served[0] == "light"
+
+
+def test_clients_differ_by_token_and_not_by_body():
+    one, same, other = (
+        request("POST", "/v1/events", body, 40 * name) for body, name in zip((b"1", b"2", b"1"), "aab", strict=True)
+    )
+    assert client_of(one) == client_of(same) != client_of(other)
+
+
+def test_a_heavy_client_is_refused_unparsed_while_parsed_events_wait(loop):
+    loop.arrivals.is_backed_up = lambda: True
+    for number in range(400):
+        loop.add(number, client="heavy")
+    for number in range(400, 420):
+        loop.add(number, client="light")
+    loop.run(other_work_s=0.02)
+    assert set(range(400, 420)) <= set(loop.served) and len(loop.refused) > 350
+    assert max(loop.refused.values()) < 1
+
+
+def test_refusals_keep_their_deadline_in_a_busy_loop(loop):
+    for number in range(2000):
+        loop.add(number)
+    loop.run(other_work_s=0.05)
+    assert len(loop.refused) > 1500 and max(loop.refused.values()) < 1
+
+
+def review(gate, start, seconds, wait_s, is_full):
+    for step in range(int(10 * seconds)):
+        gate.review(wait_s, is_full, start + step / 10)
+    return gate.is_narrow
+
+
+def test_the_gate_narrows_only_while_a_crowd_cannot_be_refused_in_time():
+    gate = Gate()
+    assert not review(gate, 0, 60, 0.9, True)
+    assert not review(gate, 60, 1, 1.5, True)
+    assert review(gate, 61, 2, 1.5, True)
+    assert review(gate, 63, 10, 0.1, True)
+    assert not review(gate, 73, 2, 0.0, False)
+
+
+def test_a_pause_does_not_narrow_the_gate():
+    gate = Gate()
+    assert not review(gate, 0, 1, 0.0, False) and not review(gate, 100, 0.4, 99, True)
+
+
+def test_a_narrow_gate_tries_refusing_again():
+    gate = Gate()
+    assert review(gate, 0, 2, 2, True) and not review(gate, 2, 30, 0.1, True)

@@ -3,7 +3,8 @@
 import os
 import resource
 import socket
-from contextlib import ExitStack, suppress
+import sys
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
@@ -104,3 +105,21 @@ def test_a_client_is_refused_even_when_no_descriptor_is_left(web):
 def test_a_client_that_sends_a_large_body_before_it_reads_gets_its_refusal(web, monkeypatch):
     monkeypatch.setattr(limits, "CONNECTIONS", 0)
     assert web.connect().call("POST", "/v1/direct", bytes(9 << 20)).status == 429
+
+
+def test_the_kernel_holds_back_a_crowd_that_cannot_be_refused_in_time(web, monkeypatch):
+    def backlog():
+        info = web.server.listener._sockets[0].getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 32)
+        return int.from_bytes(info[28:], sys.byteorder)  # tcpi_sacked
+
+    def is_served_with(size):
+        with closing(Client(web.port)) as client:
+            assert client.send(HELLO).read().body == b"hello"
+        return backlog() == size
+
+    usual = backlog()
+    monkeypatch.setattr(listener, "_NARROW_BACKLOG", 17)
+    monkeypatch.setattr(web.server.arrivals, "wait_s", lambda: 5.0)
+    eventually(lambda: is_served_with(17))
+    monkeypatch.delattr(web.server.arrivals, "wait_s")
+    eventually(lambda: is_served_with(usual))

@@ -2,28 +2,45 @@
 
 In a queue that is served oldest first, every client may have timed out by its turn, and then none is ever served. So
 a request that has waited too long gets a 429, which costs less. A read never does: its client would stay and ask again,
-and once parsed it is known.
+and once parsed it is known. See `journal/bug-111-timeout-storm.md`.
 """
 
 import asyncio
 import bisect
 import math
 import time
-from collections.abc import Callable
-from operator import itemgetter
+from collections.abc import Callable, Hashable
+from operator import attrgetter
+
+from msgspec import Struct
 
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
-_SHORTEST_SLICE_S, _LONGEST_SLICE_S = TARGET_S / 10, 2 * TARGET_S
+_SHORTEST_SLICE_S, _LONGEST_SLICE_S = TARGET_S / 10, TARGET_S / 2
+_REFUSING_S = 2 * TARGET_S
+"""Refusals have a deadline, so up to this they get as long as all else took."""
+_MOSTLY_GONE = 5000
+"""In so long a line the oldest have left, and hold descriptors."""
+_LIGHT_COUNT, _HALVING_S = 32, 0.5
+"""A client is heavy above about so many arrivals a second."""
 
 Take = Callable[[bool], None]
 """Its argument says whether to refuse."""
 
 
-class Share:
-    """Work that could fill the loop gets half as long as all else took since its last slice.
+class _Arrival(Struct):
+    at: float
+    take: Take
+    client: Hashable
 
-    So it keeps a third of a busy loop, and in an otherwise idle one it holds up no answer for long.
+
+_AT = attrgetter("at")
+
+
+class Share:
+    """Work that could fill the loop gets half as long as all else took since its last slice, within bounds.
+
+    So a busy loop gives it its part, and in an otherwise idle one it holds up no answer for long.
     """
 
     def __init__(self) -> None:
@@ -33,51 +50,112 @@ class Share:
         return min(max((now - self.rested_at) / 2, _SHORTEST_SLICE_S), _LONGEST_SLICE_S)
 
 
-class Arrivals:
-    def __init__(self, clock: Callable[[], float], call_soon: Callable[[Callable[[], None]], object]) -> None:
-        self._clock, self._call_soon = clock, call_soon
-        self._queues: list[list[tuple[float, Take]]] = [[], []]
-        """By time of arrival. Readers and all others take turns, so that a crowd of either can't shut the other out."""
-        self._share, self._planned = Share(), False
+class _Line:
+    """Arrivals of one kind, by time. Those of light clients go first."""
+
+    def __init__(self, is_heavy: Callable[[Hashable], bool]) -> None:
+        self.light: list[_Arrival] = []
+        self.heavy: list[_Arrival] = []
+        self._is_heavy = is_heavy
 
     def __len__(self) -> int:
-        return sum(map(len, self._queues))
+        return len(self.light) + len(self.heavy)
 
-    def add(self, take: Take, is_read: bool, waited_s: float) -> None:
-        bisect.insort(self._queues[is_read], (self._clock() - waited_s, take), key=itemgetter(0))
-        self._plan()
+    def add(self, arrival: _Arrival) -> None:
+        bisect.insort(self.heavy if self._is_heavy(arrival.client) else self.light, arrival, key=_AT)
 
-    def serve(self) -> None:
-        """Takes a slice of time for the newest, and another for the overdue."""
-        queues, clock = self._queues, self._clock
-        if not any(queues):
+    def pop_newest(self, only_light: bool = False) -> _Arrival | None:
+        while self.light and self._is_heavy(self.light[-1].client):
+            self.add(self.light.pop())
+        queue = self.light if self.light or only_light else self.heavy
+        return queue.pop() if queue else None
+
+    def oldest_at(self) -> float:
+        return min(self.light[0].at if self.light else math.inf, self.heavy[0].at if self.heavy else math.inf)
+
+    def pop_older(self, moment: float) -> _Arrival | None:
+        for queue in self.light, self.heavy:
+            if queue and queue[0].at < moment:
+                return queue.pop(0)
+        return None
+
+
+class Arrivals:
+    def __init__(self, clock: Callable[[], float], call_later: Callable[[float, Callable[[], None]], object]) -> None:
+        self._clock, self._call_later = clock, call_later
+        self._refusable, self._patient = _Line(self._is_heavy), _Line(self._is_heavy)
+        """They take turns, so that a crowd of either can't shut the other out."""
+        self._counts: dict[Hashable, int] = {}
+        self._halve_at = self._refused_at = -math.inf
+        self._share, self._planned, self._count = Share(), False, 0
+        self.is_backed_up: Callable[[], bool] = lambda: False
+        """Whether requests wait again once they are parsed. Parsing more of a heavy client's would then be wasted."""
+
+    def __len__(self) -> int:
+        return self._count
+
+    def wait_s(self) -> float:
+        """Of the oldest that can be refused."""
+        return max(0.0, self._clock() - self._refusable.oldest_at())
+
+    def add(self, take: Take, is_patient: bool, waited_s: float, client: Hashable = None) -> None:
+        """A patient one is never refused."""
+        if (now := self._clock()) > self._halve_at:
+            is_recent = now < self._halve_at + 2 * _HALVING_S
+            self._counts = {each: count // 2 for each, count in self._counts.items() if count > 1 and is_recent}
+            self._halve_at = now + _HALVING_S
+        self._counts[client] = self._counts.get(client, 0) + 1
+        (self._patient if is_patient else self._refusable).add(_Arrival(now - waited_s, take, client))
+        self._count += 1
+        self._plan(0)
+
+    def serve(self, is_planned: bool = False) -> None:
+        """Takes a slice of time for the newest. Once in each iteration, it takes others for the overdue."""
+        if not self:
             return
-        slice_s = self._share.slice_s(clock())
-        until = clock() + slice_s
-        while any(queues) and clock() < until:
-            for queue in filter(None, queues):
-                queue.pop()[1](False)
-        until = clock() + slice_s
-        while (now := clock()) < until and (late := [each for each in queues if _is_overdue(each, now)]):
-            for queue in late:
-                queue.pop(0)[1](queue is queues[False])
+        clock, is_held = self._clock, bool(self._refusable.heavy) and self.is_backed_up()
+        slice_s, only_light, has_more = self._share.slice_s(began := clock()), is_held and not is_planned, True
+        while has_more and clock() < began + slice_s:
+            has_more = self._take(self._refusable.pop_newest(only_light)) | self._take(self._patient.pop_newest())
+            only_light = is_held
+        if is_planned:
+            urgent_s = min(max(slice_s, began - self._refused_at), _REFUSING_S)
+            self._take_overdue(self._patient, urgent_s if len(self._patient) > _MOSTLY_GONE else slice_s, False)
+            self._take_overdue(self._refusable, urgent_s, True)
+            self._refused_at = clock()
         self._share.rested_at = clock()
-        if any(queues):
-            self._plan()
+        if self:
+            self._plan(0 if has_more else _LONGEST_SLICE_S)
 
-    def _plan(self) -> None:
+    def _is_heavy(self, client: Hashable) -> bool:
+        return self._counts.get(client, 0) > _LIGHT_COUNT
+
+    def _take_overdue(self, line: _Line, slice_s: float, refusing: bool) -> None:
+        until = self._clock() + slice_s
+        while (now := self._clock()) < until and self._take(line.pop_older(now - REFUSE_AFTER_S), refusing):
+            pass
+
+    def _take(self, arrival: _Arrival | None, refusing: bool = False) -> bool:
+        if arrival is not None:
+            self._count -= 1
+            arrival.take(refusing)
+        return arrival is not None
+
+    def _plan(self, delay_s: float) -> None:
         if not self._planned:
             self._planned = True
-            self._call_soon(self._serve_as_planned)
+            self._call_later(delay_s, self._serve_as_planned)
 
     def _serve_as_planned(self) -> None:
         self._planned = False
-        self.serve()
+        self.serve(is_planned=True)
 
 
 def arrivals_on_running_loop() -> Arrivals:
-    return Arrivals(time.monotonic, lambda serve: asyncio.get_running_loop().call_soon(serve))
+    return Arrivals(time.monotonic, lambda delay_s, serve: asyncio.get_running_loop().call_later(delay_s, serve))
 
 
-def _is_overdue(queue: list[tuple[float, Take]], now: float) -> bool:
-    return bool(queue) and queue[0][0] < now - REFUSE_AFTER_S
+def client_of(request: bytes) -> bytes:
+    """The end of its token. That is unchecked, and only decides the order."""
+    end = request.find(b"\r", request.find(b"earer ", 0, 4096))
+    return request[end - 16 : end]

@@ -17,6 +17,7 @@ import httptools
 from kestrel import limits, metrics
 from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.http.api import Access, Endpoint, Sender
+from kestrel.http.arrivals import client_of
 from kestrel.http.head import (
     SMALL_BYTES,
     Fields,
@@ -235,7 +236,8 @@ class Connection(Socket):
         if is_known and self._take_poll(data):
             self.waiting = False
         elif is_new:
-            self._server.arrivals.add(partial(self._try, self._take_arrival, data), is_read, self.waited_s())
+            take = partial(self._try, self._take_arrival, data)
+            self._server.arrivals.add(take, is_read, self.waited_s(), client_of(data))
         else:
             self._parse(data)
 

@@ -9,19 +9,28 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable
+from functools import cache
 
 from kestrel import limits, metrics
+from kestrel.http.arrivals import Arrivals
+from kestrel.http.gate import Gate
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
-_BACKLOG = 4096
-_SLICE_S = TARGET_S / 2
-"""More would spend a slow core on refusals. What it can't accept waits in the kernel, at no cost."""
+_BACKLOG, _NARROW_BACKLOG = 4096, 256
+_FEW = 64
+"""Behind a narrow gate, no more wait for the parser."""
+_SLICE_S = 2 * TARGET_S
+"""The kernel's queue must stay short: it serves the oldest first, and nobody in it can be preferred or refused."""
 _LINGERING = 32
 """Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
 _DRAINED_BYTES, _DRAIN_EVERY_S = 32 * limits.KIB, 0.2
+_WITH_THE_END = socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL | socket.MSG_MORE
+_DISCARDING, _NOWHERE = socket.MSG_DONTWAIT | socket.MSG_TRUNC, bytearray(limits.MIB)
+"""With `MSG_TRUNC`, TCP drops input without copying it."""
 _TCP_NOTSENT_LOWAT = 25  # A Python that was built for an old libc lacks the name.
 _UNSENT_BYTES = 128 * limits.KIB
 """The kernel would take megabytes, and say nothing until a third had gone. A slow reader would look stalled."""
+_dropped = cache(metrics.DROPPED_CONNECTIONS.labels)
 
 
 def usable_descriptors() -> int:
@@ -31,9 +40,12 @@ def usable_descriptors() -> int:
 
 
 class Listener:
-    def __init__(self, take: Callable[[socket.socket], None], refusal: Callable[[str], bytes]) -> None:
-        """`refusal` gives the answer for a cause."""
-        self._take, self._refusal = take, refusal
+    def __init__(
+        self, take: Callable[[socket.socket], None], refusal: Callable[[str], bytes], arrivals: Arrivals
+    ) -> None:
+        """`refusal` gives the answer for a cause. `arrivals` is where those that it has taken wait."""
+        self._take, self._refusal, self._arrivals = take, refusal, arrivals
+        self._gate = Gate()
         self._sockets: list[socket.socket] = []
         self._refused: deque[socket.socket] = deque()
         self._spare: int | None = None
@@ -62,11 +74,18 @@ class Listener:
         while self._free_descriptor():
             pass
 
-    def refuse(self, client: socket.socket, cause: str) -> None:
-        metrics.DROPPED_CONNECTIONS.labels(cause).inc()
-        with contextlib.suppress(OSError):
-            client.send(self._refusal(cause), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+    def refuse(self, client: socket.socket, cause: str, is_quiet: bool = False) -> None:
+        """`is_quiet` says that it has long sent nothing, so its request has ended unless that has filled the socket."""
+        _dropped(cause).inc()
+        try:
+            client.send(self._refusal(cause), _WITH_THE_END)
             client.shutdown(socket.SHUT_WR)
+        except OSError:
+            client.close()
+            return
+        if is_quiet and not _drain(client, limits.BODY_BYTES):
+            client.close()
+            return
         self._refused.append(client)
         asyncio.get_running_loop().call_later(REFUSE_AFTER_S, _linger, client, _DRAINED_BYTES)
         if len(self._refused) > _LINGERING:
@@ -77,23 +96,36 @@ class Listener:
             self._keep_spare()
             asyncio.get_running_loop().add_reader(listening, self._accept, listening)
 
+    def _rest(self, listening: socket.socket, seconds: float) -> None:
+        (loop := asyncio.get_running_loop()).remove_reader(listening)
+        loop.call_later(seconds, self._watch, listening)
+
     def _accept(self, listening: socket.socket) -> None:
-        until = time.monotonic() + _SLICE_S
+        until, is_narrow, is_full = time.monotonic() + _SLICE_S, self._gate.is_narrow, True
+        family = listening.family
         while time.monotonic() < until:
+            if is_narrow and len(self._arrivals) >= _FEW:
+                self._rest(listening, TARGET_S / 10)
+                break
             try:
-                client, _ = listening.accept()
+                descriptor, _ = listening._accept()  # type: ignore[attr-defined]
             except BlockingIOError:
+                is_full = False
                 break
             except ConnectionAbortedError:
                 continue
             except OSError as error:
                 if error.errno in (errno.EMFILE, errno.ENFILE) and self._free_descriptor():
                     continue
-                (loop := asyncio.get_running_loop()).remove_reader(listening)
-                loop.call_later(TARGET_S, self._watch, listening)
+                self._rest(listening, TARGET_S)
                 break
+            client = socket.socket(family, socket.SOCK_STREAM, 0, descriptor)  # `accept` takes twice as long.
             self.refuse(client, "descriptors") if self._spare is None else self._take(client)
         self._keep_spare()
+        self._gate.review(self._arrivals.wait_s(), is_full, time.monotonic())
+        if self._gate.is_narrow != is_narrow:
+            for each in self._sockets:
+                each.listen(_BACKLOG if is_narrow else _NARROW_BACKLOG)
 
     def _keep_spare(self) -> None:
         if self._spare is None:
@@ -103,7 +135,7 @@ class Listener:
     def _free_descriptor(self) -> bool:
         if self._refused:
             with self._refused.popleft() as client:
-                _drain(client, 1)
+                _drain(client, limits.BODY_BYTES)
         elif self._spare is not None:
             os.close(self._spare)
             self._spare = None
@@ -123,7 +155,9 @@ def _linger(client: socket.socket, least: int, received: int = 0) -> None:
 
 def _drain(client: socket.socket, most: int) -> int:
     size = 0
-    with contextlib.suppress(OSError):
-        while size < most and (data := client.recv(_DRAINED_BYTES, socket.MSG_DONTWAIT)):
-            size += len(data)
+    try:
+        while size < most and (count := client.recv_into(_NOWHERE, 0, _DISCARDING)):
+            size += count
+    except OSError:
+        pass
     return size

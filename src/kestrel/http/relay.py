@@ -117,12 +117,12 @@ class Relay:
         if self.connections > 2 * limits.CONNECTIONS:
             client.close()
         else:
-            self._arrivals.add(partial(self._begin, client), False, waited_s(client))
+            self._arrivals.add(partial(self._begin, client), True, waited_s(client), address_of(client))
 
-    def _begin(self, client: socket.socket, overdue: bool) -> None:
+    def _begin(self, client: socket.socket, _: bool) -> None:
         """A refusal would cost a handshake too, so only a client that has left is turned away."""
         with client, contextlib.suppress(OSError):
-            if not (overdue and has_hung_up(client)):
+            if not has_hung_up(client):
                 client.setblocking(False)
                 session = _Session(self._context.wrap_socket(client, server_side=True, do_handshake_on_connect=False))
                 self._sessions.add(session)

@@ -10,27 +10,30 @@ from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
 from typing import Any
 
-from kestrel import limits, times
+from kestrel import limits, metrics, times
 from kestrel.errors import Overloaded
 from kestrel.http.api import Api, Polls
-from kestrel.http.arrivals import Share, arrivals_on_running_loop
+from kestrel.http.arrivals import Share, arrivals_on_running_loop, client_of
 from kestrel.http.connection import Connection, Mover
 from kestrel.http.listener import Listener, usable_descriptors
 from kestrel.http.messages import Response, problem
 from kestrel.http.preconditions import Stalls
 from kestrel.http.relay import Relay
-from kestrel.http.sockets import SocketBatch, waited_s
+from kestrel.http.sockets import SocketBatch, has_hung_up, waited_s
 from kestrel.http.spool import Spool
 from kestrel.http.wire import Wire
+from kestrel.overload import REFUSE_AFTER_S
 
 _SWEEP_S = 1.0
 _SWEEP_SLICE = 2000
+_CROWD = 100
 _READ_BYTES = 512 * limits.KIB
 _REFUSALS = {
     "crowd": "clients are connecting faster than this gateway can take them; try again, and keep connections open",
     "too_many": "this gateway has as many connections as it can hold; use another, or share them",
     "descriptors": "this gateway has no file descriptor to spare; use another, or share connections",
 }
+_TOO_MANY_REQUESTS = metrics.PROBLEMS.labels(Overloaded.status)
 
 
 class Server:
@@ -45,11 +48,16 @@ class Server:
         """A client that has finished sending may still wait for answers. Under TLS it has left."""
         if tls:
             tls.set_alpn_protocols(["http/1.1"])
-        self.listener = Listener(self._take_plain if tls is None else self._take_encrypted, self._refusal)
         self.others = SocketBatch(self)
         """The connections that repeat no request. They are read at once."""
         self._reading = Share()
+        self._reading_behind_until = 0.0
+        self.is_backed_up: Callable[[], bool] = lambda: False
+        """Whether events wait after they are read."""
         self.arrivals = arrivals_on_running_loop()
+        self.arrivals.is_backed_up = lambda: time.monotonic() < self._reading_behind_until or self.is_backed_up()
+        take = self._take_plain if tls is None else self._take_encrypted
+        self.listener = Listener(take, self._refusal, self.arrivals)
         self.stalls = Stalls()
         self.wire = Wire()
         self.spool = Spool()
@@ -67,6 +75,8 @@ class Server:
         self.informed_until = math.inf
         """After this time it can't tell which tokens are valid, and answers 503."""
         self._revoked = 0
+        self._refusals: dict[str, bytes] = {}
+        """By cause, since the last sweep."""
 
     def adopt(self, client: socket.socket, first: bytes = b"") -> None:
         """`first` is what another process has read from it."""
@@ -105,6 +115,7 @@ class Server:
         self.now = time.monotonic()
         self.wire.next_second(self.avoided)
         self.probes.clear()
+        self._refusals.clear()
         self.enforce_expiry()
         connections = list(self.connections)
         for start in range(0, len(connections), _SWEEP_SLICE):
@@ -175,8 +186,9 @@ class Server:
 
     def _read_others(self) -> None:
         until = (now := time.monotonic()) + self._reading.slice_s(now)
-        while self.others.read([], [], _READ_BYTES) and time.monotonic() < until:
+        while (more := self.others.read([], [], _READ_BYTES)) and time.monotonic() < until:
             pass
+        self._reading_behind_until = time.monotonic() + REFUSE_AFTER_S / 2 if more else 0.0
         self._reading.rested_at = time.monotonic()
 
     def _take_encrypted(self, client: socket.socket) -> None:
@@ -193,18 +205,33 @@ class Server:
         if (probe := self.probes.get(first)) and (response := probe()):
             with client, contextlib.suppress(OSError):
                 client.send(self.wire.whole(response, False, False, True), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
-        elif self.arrivals and first.startswith(b"POST ") and client.fileno() < usable_descriptors():
-            # Behind a queue, a sender waits unopened. That halves the cost of refusing it.
-            self.arrivals.add(partial(self._take_queued, client, first), False, waited_s(client))
-        else:
+        elif not self._must_queue(first) or client.fileno() >= usable_descriptors():
             self.adopt(client, first)
+        elif len(self.arrivals) >= 2 * limits.CONNECTIONS:
+            self.listener.refuse(client, "too_many")
+        else:
+            take = partial(self._take_queued, client, first)
+            self.arrivals.add(take, first.startswith(b"GET "), waited_s(client), client_of(first))
+
+    def _must_queue(self, first: bytes) -> bool:
+        """A client waits unopened, so that the kernel's queue stays short. That one serves the oldest first."""
+        if self.arrivals:
+            return first.startswith((b"POST ", b"GET "))
+        return self.mover is not None and self.mover.belongs_elsewhere(first)
 
     def _take_queued(self, client: socket.socket, first: bytes, refusing: bool) -> None:
-        self.listener.refuse(client, "crowd") if refusing else self.adopt(client, first)
+        if refusing or (len(self.arrivals) > _CROWD and has_hung_up(client) and waited_s(client) > REFUSE_AFTER_S):
+            self.listener.refuse(client, "crowd", is_quiet=True)
+        else:
+            self.adopt(client, first)
 
     def _take_decrypted(self, inner: socket.socket) -> bool:
         self.adopt(inner.dup())
         return True
 
     def _refusal(self, cause: str) -> bytes:
-        return self.wire.whole(problem(Overloaded(_REFUSALS[cause])), False, False, False)
+        if refusal := self._refusals.get(cause):
+            _TOO_MANY_REQUESTS.inc()
+            return refusal
+        self._refusals[cause] = refusal = self.wire.whole(problem(Overloaded(_REFUSALS[cause])), False, False, False)
+        return refusal

@@ -3,6 +3,7 @@
 See `journal/front-overload.md`.
 """
 
+import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterator
 
@@ -31,6 +32,7 @@ class Admission:
         self._overdue: deque[tuple[Arrival, float]] = deque()
         self._overdue_by_connection = Counter[int]()
         self._waiting_bytes = 0
+        self._refused_at = -math.inf
 
     @property
     def has_waiting(self) -> bool:
@@ -39,6 +41,10 @@ class Admission:
     def wait_s(self, now: float) -> float:
         """Of the oldest request that has been neither admitted nor refused."""
         return max(0.0, now - (self._overdue[0][1] if self._overdue else self._fresh.oldest_arrival()))
+
+    def is_backed_up(self, now: float) -> bool:
+        """Whether more requests would only be refused."""
+        return self.wait_s(now) > OVERDUE_S or now < self._refused_at + 2 * OVERDUE_S
 
     def turn(
         self, arrivals: Iterator[Arrival], room: Room, level: Level, in_fair_order: bool, now: float
@@ -69,6 +75,7 @@ class Admission:
         refused = []
         while self._overdue and (self._is_full or self.wait_s(now) > self._refuse_after_s):
             refused.append(self._take_overdue())
+            self._refused_at = now
         return work, refused
 
     @property

@@ -105,6 +105,9 @@ class Ingest:
 
     # What the server calls
 
+    def is_backed_up(self) -> bool:
+        return self._admission.is_backed_up(self._clock())
+
     def form_of(self, request: Request) -> Form:
         return bodies.form_of(request)
 

@@ -76,6 +76,7 @@ class Candidate:
     def __init__(self, replica: "Replica", now: Now, phase: Phase) -> None:
         self.replica = replica
         self.log = replica.log
+        self.is_uninvited = phase is Phase.PRE_VOTE
         self.peers = {node: Peer(node) for node in replica.others()}
         self._replies: dict[str, Fenced] = {}
         self._late: dict[str, Fenced] = {}

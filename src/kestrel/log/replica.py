@@ -58,6 +58,8 @@ class Replica:
         self.watch = Watch(now)
         self.leader: Leader | None = None
         self.candidate: Candidate | None = None
+        self.takeovers = 0
+        """From a silent leader. Handovers don't count."""
         self.fenced = False
         self.diverged = False
         """It holds the effects of records that a `Loss` left behind. The host must start another run."""
@@ -158,6 +160,7 @@ class Replica:
         self._adopt()
         if route.leader == self.node and self.voting and not self.diverged:
             self.leader = Leader(self, now, candidate.peers if candidate else {})
+            self.takeovers += bool(candidate and candidate.is_uninvited)
             self._standbys = (self.node,)
             skipped = route.loss.resume - self.log.last if route.loss else 0
             self.leader.append(now, self.leader.stamp(now), count=max(1, skipped))
