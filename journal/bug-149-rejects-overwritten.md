@@ -14,17 +14,15 @@ The file was emptied unless `--from-line` was given.
 
 ## Fix
 
-It is replaced only if every row in it came from a file that this run reads again from its start. Otherwise the run adds to it.
+A run adds to it. The first fix had an exception, which was [bug 212](bug-212-rotated-logs-rejects.md).
 
 ## Test
 
-`tests/loading/test_nothing_dropped.py::test_a_run_replaces_only_the_rejects_that_it_can_make_again`, which failed before. The
-tester's script held in its one run on the fix.
+`tests/loading/test_nothing_dropped.py::test_a_run_keeps_all_earlier_rejects_and_repeats_none_of_a_file`.
 
 ## Options and wrong guesses
 
-Always adding is simpler, but a run after mending a file would then list old and new rejects together. A file that was rotated
-under the same name still replaces its predecessor's rejects.
+See bug 212.
 
 ## Cost
 

@@ -8,5 +8,5 @@
   another separator. That decodes and logs it.
 - **Test:** `tests/docs/test_shippers.py`, in the real programs.
 - **Options and cost:** Logging encoded names and decoding in syslog-ng was rejected: a rotated log sent by hand would
-  count under other names. Only these requests pay for a second hop. A name with `..` between slashes is still not
-  counted.
+  count under other names. Only these requests pay for a second hop. A name with `..` between slashes is
+  [bug 215](bug-215-pixel-with-dot-segments.md).

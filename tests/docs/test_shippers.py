@@ -146,6 +146,17 @@ def test_a_pixel_is_logged_with_its_plain_names(site):
     assert [tuple(map(json.loads(line).get, keys)) for line in lines] == expected
 
 
+def test_a_name_with_dots_between_slashes_is_never_logged_as_another(site):
+    site.nginx(examples(PAGE, "nginx")[0])
+    browser, log = site.connect(), site.folder / "kestrel.ndjson"
+    plain = ["a/.../b", "../a", "a/..", "a/.b/c"]
+    for campaign in "a/./b", "a/b/../c", *plain:
+        browser.request("GET", f"/click/acme/{quote(campaign, safe='')}/1799064000000/e1.gif")
+        assert browser.getresponse().read().startswith(b"GIF") == (campaign in plain), campaign
+    lines = wait_until(lambda: len(lines := log.read_text().splitlines()) >= len(plain) and lines)
+    assert [json.loads(line)["campaign"] for line in lines] == plain
+
+
 def test_a_run_of_pixels_with_long_headers_does_not_stop_the_shipper(site):
     site.nginx(examples(PAGE, "nginx")[0])
     browser, served = site.connect(), now_ms()

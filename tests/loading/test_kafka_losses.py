@@ -25,11 +25,11 @@ AVRO = b"\0\0\0\0\7\4e1\2"
 
 
 @contextlib.asynccontextmanager
-async def relaying(brokers, folder, verdict="saved", topic="events"):  # noqa: F811
+async def relaying(brokers, folder, verdict="saved", topic="events", mapping=None):  # noqa: F811
     async with FakeGateway(lambda *_: verdict) as gateway, AsyncClient(gateway.url, "token") as client:
         member = Topic(topic, {"bootstrap.servers": brokers.address, "group.id": "g", "session.timeout.ms": "6000"})
-        rejects, stop = Rejects(folder / "rejects", append=True), asyncio.Event()
-        running = relay.Relay(member, client.transport, Mapping(), rejects, 8, print)
+        rejects, stop = Rejects(folder / "rejects"), asyncio.Event()
+        running = relay.Relay(member, client.transport, mapping or Mapping(), rejects, 8, print)
         task = asyncio.create_task(running.run(stop))
         try:
             async with asyncio.timeout(120):
@@ -76,6 +76,14 @@ async def test_avro_among_json_stops_it_with_only_the_messages_before_committed(
     assert (run.gateway.written, brokers.committed()) == (["0", "1"], 2)
 
 
+async def test_the_error_at_avro_names_the_key_for_which_earlier_messages_are_held(brokers, tmp_path):  # noqa: F811
+    brokers.produce([event("0"), AVRO, event("2", uid="u")], partition=0)
+    async with relaying(brokers, tmp_path, mapping=Mapping({"user": ("uid",)})) as run:
+        with pytest.raises(Invalid, match=r"Earlier messages are not committed either.* has uid"):
+            await run.task
+    assert (run.gateway.written, brokers.committed()) == ([], 0)
+
+
 async def test_deletions_are_reported_in_a_partition_that_has_no_committed_offset(brokers, tmp_path):  # noqa: F811
     brokers.produce([event("first")], partition=0)
     async with relaying(brokers, tmp_path, topic="^event.*"):
@@ -96,6 +104,20 @@ async def test_a_new_group_reports_only_what_was_deleted_after_it_began(brokers,
     async with relaying(brokers, tmp_path) as run:
         await until(lambda: brokers.committed() == 400)
         assert run.relay.totals.saved + run.relay.totals.skipped == 400 - first
+
+
+async def test_a_new_groups_second_member_reports_nothing_that_was_deleted_before_the_first(brokers, tmp_path):  # noqa: F811
+    await overflow(brokers, "events")
+    brokers.produce([event("other")], partition=1)
+    first = Topic("events", {"bootstrap.servers": brokers.address, "group.id": "g", "session.timeout.ms": "6000"})
+    async with contextlib.aclosing(SimpleNamespace(aclose=first.close)), asyncio.timeout(120):
+        assert await first.find_deleted() == []
+        while not await first.poll(False):
+            pass
+        assert await first.commit({kafka.Partition("events", 1): 1})  # As if partition 0's broker were slow.
+    async with relaying(brokers, tmp_path) as run:
+        await until(lambda: brokers.committed() == 201)
+        assert run.relay.totals.skipped == 0
 
 
 async def test_a_partition_that_was_paused_at_its_end_resumes_with_its_next_message(brokers):  # noqa: F811

@@ -186,15 +186,17 @@ def test_a_list_in_a_flag_that_takes_one_value_is_refused(read, flag):
     assert values(read(table(event()), "--set", "advertiser=Acme, Inc"), "advertiser") == ["Acme, Inc"]
 
 
-def test_a_run_replaces_only_the_rejects_that_it_can_make_again(tmp_path):
+def test_a_run_keeps_all_earlier_rejects_and_repeats_none_of_a_file(tmp_path):
     def rejected(name, row):
         (tmp_path / "e.csv").write_text(text := table(event(), event(row, type="view")))
         command = sys.executable, "-m", "kestrel", "import", name, "--dry-run", "--rejects", "rejects"
         assert subprocess.run(command, input=text, text=True, cwd=tmp_path, capture_output=True).returncode == 1
         return [json.loads(json.loads(line)["content"])["id"] for line in (tmp_path / "rejects").open()]
 
-    runs = [rejected(name, row) for name, row in zip(["e.csv", "e.csv", "-", "-", "e.csv"], "abcde", strict=True)]
-    assert ["".join(each) for each in runs] == ["a", "b", "bc", "bcd", "bcde"]
+    runs = [
+        rejected(name, row) for name, row in zip(["e.csv", "e.csv", "e.csv", "-", "-", "e.csv"], "aabccd", strict=True)
+    ]
+    assert ["".join(each) for each in runs] == ["a", "a", "ab", "abc", "abcc", "abccd"]
 
 
 @pytest.mark.parametrize("write", [table, ndjson])

@@ -56,7 +56,7 @@ def run(args: argparse.Namespace) -> int:
         )
     gc.set_threshold(50_000)  # A batch makes tens of thousands of objects without cycles; visiting them costs a tenth.
     settings = {**_read_settings(args.kafka_config), "bootstrap.servers": args.brokers, "group.id": args.group}
-    with contextlib.closing(Rejects(Path(args.rejects or f"{args.topic}.rejects.ndjson"), append=True)) as rejects:
+    with contextlib.closing(Rejects(Path(args.rejects or f"{args.topic}.rejects.ndjson"))) as rejects:
         asyncio.run(_consume(args, settings, rejects))
     return 0
 

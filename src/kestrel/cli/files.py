@@ -20,7 +20,7 @@ from kestrel.errors import Invalid, KestrelError
 from kestrel.loading.duplicates import REMEMBERED_IDS, Duplicates
 from kestrel.loading.loader import BODY_BYTES, Loader, usable_parts
 from kestrel.loading.mapping import FIELDS, Mapping
-from kestrel.loading.rejects import Rejects, are_all_from
+from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Events, column_key, shown
 from kestrel.loading.source import FORMATS, Layout, Source
 from kestrel.loading.timeformat import TimeFormat
@@ -83,9 +83,7 @@ def run(args: argparse.Namespace, wait: bool) -> int:
     path = Path(args.rejects or f"{stem}.rejects.ndjson")
     if path.exists() and any(name != "-" and path.samefile(name) for name in args.files):
         raise Invalid(f"{path} is an input file; name another with --rejects")
-    # Earlier rejects make way only if this run reads their rows again. A pipe's have no other copy.
-    reread = {source.name for source in sources if source.size is not None and args.from_line == 1}
-    rejects = Rejects(path, append=not are_all_from(path, reread))
+    rejects = Rejects(path, {source.name for source in sources if source.size is not None})
     duplicates = Duplicates()
     try:
         if args.dry_run:

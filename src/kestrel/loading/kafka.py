@@ -108,6 +108,8 @@ class Topic:
         self._gaps: list[Gap] = []
         self._origins: dict[Partition, int] | None = None
         """If the group is new, where its partitions began. What Kafka deleted before then was never its to read."""
+        self._starts_at_origin = settings["auto.offset.reset"].lower() in ("earliest", "smallest", "beginning")
+        self._recorded: set[Partition] = set()
 
     async def poll(self, paused: bool) -> dict[Partition, Stretch]:
         """A paused member still polls, or the group would expel it."""
@@ -196,12 +198,23 @@ class Topic:
         return stretch
 
     def _commit(self, offsets: dict[Partition, int]) -> bool:
-        own = [TopicPartition(*key, offsets[key]) for key in map(_key, self._consumer.assignment()) if key in offsets]
+        assigned = [*map(_key, self._consumer.assignment())]
         try:
-            return not own or not any(each.error for each in self._consumer.commit(offsets=own, asynchronous=False))
+            offsets = self._unrecorded_origins(set(assigned) - offsets.keys()) | offsets
+            own = [TopicPartition(*key, offsets[key]) for key in assigned if key in offsets]
+            if own and any(each.error for each in self._consumer.commit(offsets=own, asynchronous=False)):
+                return False
         except KafkaException as error:
             self.trouble = error.args[0].str()
             return False
+        self._recorded.update(assigned)
+        return True
+
+    def _unrecorded_origins(self, partitions: set[Partition]) -> dict[Partition, int]:
+        """After any commit the group is no longer new, and a later member has only commits to say where it began."""
+        origins = self._origins if self._origins and self._starts_at_origin else {}
+        committed = self._committed(key for key in partitions - self._recorded if origins.get(key))
+        return {key: origins[key] for key, offset in committed.items() if offset < 0}
 
     def _lag(self, partitions: list[Partition]) -> int:
         committed = self._committed(partitions)

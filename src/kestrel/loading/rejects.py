@@ -1,8 +1,9 @@
 """Keeps the rows that were not loaded."""
 
-import io
 import os
+from collections import Counter
 from collections.abc import Collection, Iterable
+from hashlib import sha256
 from pathlib import Path
 from typing import BinaryIO
 
@@ -15,44 +16,44 @@ from kestrel.storage.descriptors import open_descriptor
 EXAMPLES = 5
 
 
-class _Origin(msgspec.Struct):
-    file: str
-
-
-def are_all_from(path: Path, names: Collection[str]) -> bool:
-    """Whether the rejects in `path`, if any, all came from these files."""
-    try:
-        with path.open("rb") if path.is_file() else io.BytesIO() as lines:
-            return all(msgspec.json.decode(line, type=_Origin).file in names for line in lines)
-    except msgspec.DecodeError:
-        return False
-
-
 class Rejects:
-    """Writes NDJSON with `file`, `line`, `reason` and `content`. The file appears with the first rejected row."""
+    """Writes NDJSON with `file`, `line`, `reason` and `content`. The file appears with the first rejected row.
 
-    def __init__(self, path: Path, append: bool = False) -> None:
+    It is only ever added to, since a name may stand for other rows each time, as a rotated log's does.
+    """
+
+    def __init__(self, path: Path, rereadable: Collection[str] = ()) -> None:
+        """A reject of a `rereadable` file is not written again if an earlier run has left the same."""
         self.path = path
         self.count = 0
         self.examples: list[tuple[str, Reject]] = []
         """The earliest few."""
-        self._append = append
+        self._rereadable = rereadable
+        self._earlier: Counter[bytes] = Counter()
         self._file: BinaryIO | None = None
 
     def add(self, name: str, rejects: Iterable[Reject]) -> None:
         printable_name = name.encode(errors="replace").decode()
         for reject in rejects:
             if self._file is None:
-                self._file = open_descriptor(self.path) or (
-                    self.path.open("ab") if self._append else self.path.open("wb")
-                )
+                self._file = open_descriptor(self.path) or self._open()
             record = {"file": printable_name, "line": reject.line, "reason": reject.reason, "content": reject.content}
-            self._file.write(msgspec.json.encode(record) + b"\n")
+            line = msgspec.json.encode(record) + b"\n"
+            if name in self._rereadable and self._earlier[digest := sha256(line).digest()]:
+                self._earlier[digest] -= 1
+            else:
+                self._file.write(line)
             self.count += 1
             if len(self.examples) < EXAMPLES:
                 self.examples.append((name, reject))
         if self._file is not None:
             self._file.flush()
+
+    def _open(self) -> BinaryIO:
+        if self._rereadable and self.path.is_file():
+            with self.path.open("rb") as lines:
+                self._earlier.update(sha256(line).digest() for line in lines)
+        return self.path.open("ab")
 
     def sync(self) -> None:
         if self._file is not None and self.path.is_file():  # A pipe or a terminal can't be synced.

@@ -175,6 +175,10 @@ class Relay:
                 self._pile(*await asyncio.to_thread(self._convert, held))
                 held = []
                 await self._announce()
+        if error and any(stretch.messages for _, stretch in held):
+            remedy = f"it was {self.gate.reason}, so first run it without the flags that need such a key"
+            first = remedy if self.gate.reason else "first run this again"
+            return Invalid(f"{error}. Earlier messages are not committed either: {first}")
         return error
 
     def _convert(
@@ -256,8 +260,8 @@ class Relay:
 
     async def _keep_committing(self) -> None:
         while True:
+            await self._commit()  # At once, to learn whether the group is new before another member commits.
             await asyncio.sleep(COMMIT_EVERY_S)
-            await self._commit()
 
     async def _commit(self) -> None:
         """A commit erases the evidence that messages were deleted unread, so it waits until that is recorded."""
