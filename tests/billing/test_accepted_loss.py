@@ -5,6 +5,9 @@ import json
 
 import pyarrow.parquet as pq
 
+from kestrel.billing.spend.leader import snapshot_of
+from kestrel.settings import Settings
+from kestrel.timeline.timeline import Timeline
 from tests.backup import story
 from tests.backup.story import DAY
 from tests.cluster import wait_until
@@ -56,3 +59,8 @@ def test_exports_are_marked_after_an_accepted_loss(start_cluster, tmp_path):
         text = cluster.get("/v1/counts", query | span | {"format": "csv"}).body.decode()
         assert set() < marked(csv.DictReader(text.splitlines())) <= minutes
     assert "incomplete" not in export(lost - 3 * DAY)
+
+
+def test_a_day_with_incomplete_minutes_has_unknown_spend():
+    timeline = Timeline(Settings(1), incomplete=[(100, 110)])
+    assert (100, 110) in snapshot_of(timeline, 200, [], None, 0).unreadable

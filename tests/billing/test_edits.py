@@ -2,6 +2,7 @@
 
 import json
 import random
+from collections import defaultdict
 from decimal import Decimal
 from pathlib import Path
 
@@ -104,6 +105,19 @@ def test_a_second_load_of_dated_prices_confirms_none(desk):
     assert desk.cpc(9, 10, 20, 30) == ["0.40", *["0.10"] * 3]
 
 
+@pytest.mark.parametrize("how", ["in a file", "beside the other price"])
+def test_a_dated_price_ends_a_discount_although_its_minute_has_another_change(desk, how):
+    desk.edit({"currency": "USD", "cpm": "2", "cpc": "0.40"})
+    desk.edit({"from": 20, "cpm": "3"})
+    if how == "in a file":
+        desk.edit({"from": 5, "cpc": "0.20"}, {"from": 20, "cpc": "0.40"})
+        desk.edit({"from": 5, "cpc": "0.40"})
+    else:
+        desk.edit({"from": 20, "cpm": "3", "cpc": "0.40"})
+    desk.edit({"from": 10, "cpc": "0.20"})
+    assert desk.cpc(9, 10, 20) == ["0.40", "0.20", "0.40"]
+
+
 def test_a_scheduled_price_outlasts_one_that_was_dated_back_to_meet_it(desk):
     desk.edit({"currency": "USD", "cpc": "0.40"})
     for minute, cpc in (20, "0.50"), (10, "0.50"), (10, "0.45"):
@@ -144,6 +158,7 @@ class Model:
 
     def __init__(self):
         self.prices, self.changes, self.tz = dict.fromkeys(MINUTES), set(), "UTC"
+        self.named = defaultdict(list)
 
     def edit(self, edits, is_dated):
         is_new, was = not any(self.prices.values()), dict(self.prices)
@@ -156,8 +171,14 @@ class Model:
             if is_dated and until_now == (FREE if replaces else until_now) | named | {"currency": currency}:
                 if replaces and not changing:
                     self.changes.add((start, "currency"))
-                elif not replaces and not changing & {*named, "currency"}:
-                    self.changes |= {(start, key) for key in named}
+                elif not replaces and "currency" not in changing:
+                    is_repeat = changing & {*named} and {*named} in (self.named[start] or [{*named}])
+                    if not is_repeat and {*named} - changing:
+                        self.changes |= {(start, key) for key in named}
+                        self.named[start].append({*named})
+            elif until_now != (FREE if replaces else until_now) | named | {"currency": currency}:
+                self.named[start].append({*named})
+                self.changes |= {(start, key) for key in named if until_now.get(key) != named[key] and was[start]}
             for key in [None] if is_whole else named:
                 for minute in range(start, MINUTES.stop):
                     if minute > start and any(at == minute and (is_whole or k in (key, "currency")) for at, k in ends):

@@ -16,7 +16,7 @@ from tests.serving.reading import ok, this_minute
 ORDERS = 40
 
 
-def test_orders_go_once_all_their_minutes_have_expired(start_cluster, tmp_path):
+def test_orders_go_once_all_their_minutes_have_expired(start_cluster, tmp_path, monkeypatch):
     cluster = start_cluster(*QUICK, "--retention", "1d")
     for number in range(ORDERS - 1):
         assert cluster.post("/v1/epochs", {"rules": {"block_users": [f"u{number}"]}}).status == 202
@@ -35,6 +35,8 @@ def test_orders_go_once_all_their_minutes_have_expired(start_cluster, tmp_path):
     assert "have expired" in cluster.post("/v1/epochs", {"undo": last - 1}).json()["detail"]
     assert order(cluster, undo=last) == last + 1
     assert ok(cluster.get(f"/v1/epochs/{last + 1}"))["rules"] == {"block_users": [f"u{ORDERS - 2}"]}
+    for name, value in clock.env.items():
+        monkeypatch.setenv(name, value)
     story.run(cluster, "backup", tmp_path / "backup")
 
 

@@ -4,6 +4,7 @@ A price holds from its edit until the next change of that same price, or of the 
 until the next change of any price. A dated edit that changes nothing confirms its prices, which counts as a change.
 """
 
+import hashlib
 from bisect import bisect_left, insort
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -11,7 +12,7 @@ from decimal import Decimal
 from functools import lru_cache
 from typing import Annotated
 
-from msgspec import Meta, Struct, field
+from msgspec import Meta, Struct, field, json
 from msgspec.structs import replace
 
 from kestrel import limits
@@ -70,31 +71,36 @@ class Editor:
         for minute in sorted(starts | edits.keys()):
             if not (self._whole or self._held) and minute > last:
                 break
-            before, confirms = rates, list[Field]()
+            before, confirms, names = rates, list[Field](), b""
             if minute in starts:
                 before = self._stored(minute)
                 rates = self._pass(minute, before, rates, is_edited=minute in edits) if before and rates else before
             if minute in edits:
                 unedited, rates, self._since = rates, self._apply(edits[minute], rates, minute), minute
-                if rates and not _differences(unedited or Rates(rates.currency), rates):
-                    confirms = self._confirmed(edits[minute], minute)
+                names = _names_of(edits[minute])
+                if rates and not (changes := _differences(unedited or Rates(rates.currency), rates)):
+                    confirms = self._confirmed(edits[minute], minute, names)
+                elif rates and rates == before:  # It ends an earlier edit of this request, at the stored prices.
+                    confirms = [*changes - self._changed_at(minute)]
             elif rates != before:
                 carried.append(format_minute(minute))
             if rates and (confirms or rates != before):
-                yield Change(minute, rates, confirms)
+                yield Change(minute, rates, confirms, names)
         if carried:
             more = f" and {len(carried) - _NAMED:,} more dates" if len(carried) > _NAMED else ""
             dates = ", ".join(carried[:_NAMED]) + more
             self.notes.insert(0, f"the change also holds after {dates}, where these prices did not change")
 
-    def _confirmed(self, edit: RatesEdit, minute: int) -> list[Field]:
+    def _confirmed(self, edit: RatesEdit, minute: int, names: bytes) -> list[Field]:
         """Of an edit that changes nothing. One that only repeats the change of its minute is being loaded again."""
         if edit.start is None:
             return []
-        changed = self._changed_at(minute) if minute in self._written else set()
+        changed = self._changed_at(minute)
         if edit.replaces:
             return [] if changed else [_CURRENCY]
-        return [] if changed & {*(named := _prices(edit)), _CURRENCY} else [*named]
+        named, earlier = _prices(edit), {each.names for _, each in self._written.get(minute, ())} - {b""}
+        is_repeat = (names in earlier or not earlier) and changed & named.keys()
+        return [] if is_repeat or _CURRENCY in changed else [each for each in named if each not in changed]
 
     def _pass(self, minute: int, stored: Rates, until_now: Rates, is_edited: bool) -> Rates:
         """What applies from a stored change on."""
@@ -137,7 +143,7 @@ class Editor:
 
     def _changed_at(self, start: int) -> set[Field]:
         """What changes there, or did when it was set: a price that was dated back to meet it doesn't void it."""
-        if self._tariff is None:
+        if self._tariff is None or start not in self._written:
             return set()
         changed: set[Field] = set()
         for before, after in [*self._written[start], (self._tariff.at(start - 1), self._tariff.at(start))]:
@@ -189,6 +195,10 @@ def _require_every_price(edit: RatesEdit, before: Rates, currency: str) -> None:
 def _prices(rates: Rates | RatesEdit) -> dict[Field, str]:
     owners = [(None, rates), *rates.campaigns.items()]
     return {(owner, name): text for owner, own in owners for name in PRICES if (text := getattr(own, name)) is not None}
+
+
+def _names_of(edit: RatesEdit) -> bytes:
+    return hashlib.blake2b(b"".join(sorted(map(json.encode, _prices(edit)))), digest_size=8).digest()
 
 
 def _with(rates: Rates, prices: Mapping[Field, str]) -> Rates:

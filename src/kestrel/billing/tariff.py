@@ -39,6 +39,8 @@ class Revision(Struct, frozen=True, array_like=True):
     """If set, the key of the entry that holds the campaigns of `rates`."""
     confirms: list[Field] = []
     """The prices that were set for this date although they held already. The currency stands for all."""
+    names: bytes = b""
+    """A hash of which prices its edit named, if it has one. It tells a second load from another edit."""
 
     @property
     def key(self) -> str:
@@ -184,6 +186,7 @@ class Change(NamedTuple):
     start: int
     rates: Rates
     confirms: Sequence[Field] = ()
+    names: bytes = b""
 
 
 def revise(
@@ -197,7 +200,7 @@ def revise(
     """The entries that set these rates, each from its minute. There are none for those that the books have already."""
     revisions, entries = ([*tariff.revisions], {}) if tariff else ([], {RATES_KEY: encode(floor)})
     tables, set_at = {"", *(each.table for each in revisions)}, max(now, (tariff and tariff.latest.set_at) or 0)
-    for start, whole, confirms in changes:
+    for start, whole, confirms, names in changes:
         rates, table, campaigns = split_table(whole)
         if tariff and not confirms:
             before = tariff.at(start)
@@ -205,7 +208,7 @@ def revise(
             if stored == (True, start, rates, table):
                 continue
         number, digits = revisions[-1].number + 1 if revisions else 1, _digits(revisions, rates.currency)
-        revisions.append(revision := Revision(number, start, set_at, rates, digits, by, table, [*confirms]))
+        revisions.append(revision := Revision(number, start, set_at, rates, digits, by, table, [*confirms], names))
         entries |= {revision.key: encode(revision)} | ({} if table in tables else {table: campaigns})
         tables.add(table)
     if not entries:

@@ -80,7 +80,13 @@ def _print_counts(answer: Counts) -> None:
     else:
         windows = answer["windows"]
         say(f"No events for {answer['advertiser']} from {windows[0]['start']} to {windows[-1]['end']}.")
+    _note_incomplete(answer)
     say(f"{'STALE: only as' if answer['stale'] else 'As'} of {answer['as_of']}; exact until {answer['exact_until']}.")
+
+
+def _note_incomplete(answer: Counts) -> None:
+    if lost := [window for window in answer["windows"] if window.get("incomplete")]:
+        say(f"INCOMPLETE: records were lost, so counts from {lost[0]['start']} to {lost[-1]['end']} may be too low.")
 
 
 def _follow(client: Client, args: argparse.Namespace, start: int) -> None:
@@ -95,6 +101,7 @@ def _follow(client: Client, args: argparse.Namespace, start: int) -> None:
         if message["stale"] != was_stale:
             was_stale = message["stale"]
             note(f"STALE: nothing newer than {message['as_of']} can be had" if was_stale else "Live again.")
+        _note_incomplete(message)
         for window in message["windows"]:
             tallies = [tally for _, tally in _tallies(window)]
             if tallies or window.get("cause", "close") != "close":

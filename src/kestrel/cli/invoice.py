@@ -113,7 +113,8 @@ async def _issue_all(client: AsyncClient, args: argparse.Namespace) -> int:
         except Invalid as error:  # The period has been checked, so this concerns one advertiser.
             raise Conflict(str(error)) from error
         every = *invoice.get("other_currencies", ()), invoice
-        return [{"advertiser": advertiser} | {key: each[key] for key in ("id", "currency", "total")} for each in every]
+        keys = "id", "currency", "total", "incomplete"
+        return [{"advertiser": advertiser} | {key: each[key] for key in keys if key in each} for each in every]
 
     month_range(args.month, zone_named("UTC")) if args.month else options.range_of(args)
     known = (await client.call("GET", "/v1/advertisers", silence=LIST_S))["advertisers"]
@@ -135,6 +136,8 @@ def _print_run(issued: list[Json], failed: list[Json], without_rates: list[str],
         return
     money = "".join(f", {amount} {currency}" for currency, amount in totals.items())
     say(f"{plural(len(issued), 'invoice')}{money}.{' This was a dry run, and issued nothing.' * args.dry_run}")
+    if low := [invoice["advertiser"] for invoice in issued if "incomplete" in invoice]:
+        say(f"INCOMPLETE: records were lost, so {plural(len(low), 'invoice')} may be too low, such as for {low[0]}.")
     if without_rates:
         examples = ", ".join(without_rates[:5])
         note(f"Not billed, for lack of rates: {plural(len(without_rates), 'advertiser')}, such as {examples}.")

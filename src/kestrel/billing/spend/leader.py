@@ -193,7 +193,7 @@ def snapshot_of(
     return Snapshot(
         follows=follows,
         minute=now,
-        unreadable=[(0, timeline.floor), *uncounted],
+        unreadable=[(0, timeline.floor), *uncounted, *timeline.incomplete],
         books=[View(name, 0, dict(timeline.books[name].entries), []) for name in changed],
         volumes=[volume for volume in volumes if volume not in absent],
         unpriced=unpriced,

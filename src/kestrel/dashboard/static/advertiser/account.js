@@ -79,10 +79,14 @@ export class Account {
     return true;
   }
 
+  currencyAt(time) {
+    return this.rates ? (this.#inForceAt(time) ?? this.#history[0]).rates.currency : this.currency;
+  }
+
   /** Estimates are in the currency of that time from now on. */
   takeCurrencyAt(time) {
     if (!this.rates) return;
-    this.currency = (this.#inForceAt(time) ?? this.#history[0]).rates.currency;
+    this.currency = this.currencyAt(time);
     this.money = moneyIn(this.currency);
     this.shortMoney = moneyIn(this.currency, { notation: "compact", maximumSignificantDigits: 3 });
   }

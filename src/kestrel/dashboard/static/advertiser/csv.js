@@ -18,15 +18,17 @@ export function saveCounts(what, lines, account, { windows, snapshot }, stale) {
   const { advertiser, currency, times } = account;
   const time = (ms) => new Date(ms).toISOString().replace(".000", "");
   const rounded = (number) => (number == null ? null : Number(number.toFixed(6)));
-  const rows = lines.map(([row, { start, end, kind, version, epoch }]) => [
+  const marked = windows.some(({ incomplete }) => incomplete);
+  const rows = lines.map(([row, { start, end, kind, version, epoch, incomplete = false }]) => [
     ...[advertiser, row.campaign, time(start), time(end), kind, version, epoch],
     ...COUNTS.map((field) => row[field]),
     ...[rounded(clickRate(row)), rounded(row.spend), currency, snapshot.as_of, stale],
     ...[localTime(times, start), localTime(times, end), times.zone, account.omittedCurrencies(start, end).join(" ")],
+    ...(marked ? [incomplete] : []),
   ]);
   const header = [
     ...["advertiser", "campaign", "start", "end", "kind", "version", "epoch", ...FIGURES, "as_of", "stale"],
-    ...["local_start", "local_end", "time_zone", "omitted_currencies"],
+    ...["local_start", "local_end", "time_zone", "omitted_currencies", ...(marked ? ["incomplete"] : [])],
   ];
   saveCsv([advertiser, ...what, daysOf(times, windows[0].start, windows.at(-1).end)], [header, ...rows]);
 }

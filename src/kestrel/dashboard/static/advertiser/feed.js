@@ -2,7 +2,7 @@
 
 import { Problem } from "../shared/api.js";
 import { backOff, pauseAfter, sleep } from "../shared/pace.js";
-import { LABELS_ONLY, Parts } from "./parts.js";
+import { LABELS_ONLY, Parts, inOnePiece } from "./parts.js";
 import { STEP_MS, roundDown, startOfDay } from "./ranges.js";
 
 const POLL_MS = 1500;
@@ -81,10 +81,13 @@ async function* rollUps(account, range, scope, signal) {
   for (;;) {
     const began = performance.now();
     const bounds = (range.days ? exactly : around)(range, Date.parse(answer.as_of), Date.parse(answer.floor), times);
-    answer = await read({ ...bounds, step: range.step, tz: times.zone });
-    const answeredAt = performance.now();
-    await parts.divide(answer.windows, signal);
-    await parts.setApart(answer.windows, signal);
+    let answeredAt;
+    await inOnePiece(async () => {
+      answer = await read({ ...bounds, step: range.step, tz: times.zone });
+      answeredAt = performance.now();
+      await parts.divide(answer, signal);
+      await parts.setApart(answer.windows, signal);
+    });
     if (answer.age_ms != null) answer.age_ms += performance.now() - answeredAt;
     const took = performance.now() - began;
     // One slow answer is a failover, not the range's cost, and must not put off the next read or the banner.
@@ -99,9 +102,11 @@ async function* rollUps(account, range, scope, signal) {
 /** One ranking of the campaigns between `from` and `to`, as an answer with a single window. */
 export async function readRanking({ api, advertiser, cursor }, { from, to, top, offset, search }, parts, signal) {
   const query = { advertiser, from, to, step: "total", top, offset, search: search || null, after: cursor.after };
-  const answer = await api.get("/v1/counts", query, { signal });
-  await parts.divide(answer.windows, signal);
-  return answer;
+  return inOnePiece(async () => {
+    const answer = await api.get("/v1/counts", query, { signal });
+    await parts.divide(answer, signal);
+    return answer;
+  });
 }
 
 /** The bounds of a range of calendar days, less what has expired or is far ahead. */

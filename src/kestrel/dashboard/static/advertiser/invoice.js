@@ -121,6 +121,7 @@ export function saveInvoice(invoice, times) {
       ...adjustments.map((line) => row("adjustment", { ...line, ...reasons(line) })),
       row("subtotal of adjustments", { amount: subtotal(invoice, adjustments) }),
       row(isCredit(invoice) ? "total (credit)" : "total", { amount: invoice.total }),
+      ...(invoice.incomplete ?? []).map((range) => row("incomplete: records were lost", { ...range, amount: "" })),
       ...(invoice.other_currencies ?? []).map(({ total, ...other }) =>
         row("adjustments on another invoice", { amount: total }, { invoice: other.id, currency: other.currency }),
       ),

@@ -66,15 +66,17 @@ function connect() {
 }
 
 function onAnswer(answer, { whole, dueMs }) {
-  if (!ledger) account.takeCurrencyAt(lastMomentOf(answer));
+  if (!ledger) account.takeCurrencyAt(lastMomentOf(answer, true));
+  else if (account.currency !== account.currencyAt(lastMomentOf(answer, whole))) return startAfresh();
   ledger ??= new Ledger(range, account.pricesAt);
   const changed = ledger.apply(answer, whole) || undrawn?.changed;
   undrawn = { changed, asOf: answer.as_of, ageMs: answer.age_ms, stale: answer.stale, dueMs, at: now() };
   drawSoon();
 }
 
-function lastMomentOf({ as_of, windows }) {
-  return Math.min(Date.parse(as_of), windows.length ? Date.parse(windows.at(-1).end) - 1 : Infinity);
+/** A message of a stream that is not `whole` has only the windows that changed. */
+function lastMomentOf({ as_of, windows }, whole) {
+  return Math.min(Date.parse(as_of), whole && windows.length ? Date.parse(windows.at(-1).end) - 1 : Infinity);
 }
 
 /** The time on screen moves on together with the figures, never before them. */

@@ -5,12 +5,31 @@ import { hasEvents } from "./ledger.js";
 /** Versions and causes are those of the whole window, so asking for one campaign gives them without the bulk. */
 export const LABELS_ONLY = { campaign: "-" };
 
+/** A part was read after a replay that its window was read before. */
+class Overtaken extends Error {
+  passing = true;
+}
+
+const TRIES = 3;
+
+/** Repeats `read()` until its answer and all its parts are from the same side of every replay. */
+export async function inOnePiece(read) {
+  for (let tries = 1; ; tries++) {
+    try {
+      return await read();
+    } catch (error) {
+      if (!(error instanceof Overtaken) || tries === TRIES) throw error;
+    }
+  }
+}
+
 /** A part lists every campaign. With `top` it would be ranked by itself, and list others than its window does. */
 export class Parts {
   #account;
   #campaign;
   #kept = new Map();
   #priced = new Map();
+  #replayedThrough;
 
   constructor(account, campaign = null) {
     this.#account = account;
@@ -18,7 +37,8 @@ export class Parts {
   }
 
   /** Gives each window in which a price changes `earlier`: a window for each price before its last. */
-  async divide(windows, signal) {
+  async divide({ windows, replayed_through }, signal) {
+    this.#replayedThrough = replayed_through;
     const kept = new Map();
     for (const window of windows.filter(hasEvents)) {
       const from = Date.parse(window.start);
@@ -63,6 +83,8 @@ export class Parts {
   async #read(from, to, scope, signal) {
     const { api, advertiser, cursor } = this.#account;
     const query = { advertiser, from, to, step: "total", after: cursor.after, ...scope };
-    return (await api.get("/v1/counts", query, { signal })).windows[0];
+    const answer = await api.get("/v1/counts", query, { signal });
+    if (answer.replayed_through !== this.#replayedThrough) throw new Overtaken("the counts are being replayed");
+    return answer.windows[0];
   }
 }

@@ -22,6 +22,7 @@ export class Reasons {
   }
 
   explain(window) {
+    if (window.incomplete) return "Records were lost, so these counts may be too low.";
     if (window.kind !== "exact") {
       if (window.closed) return "Closed. A recount from the log is about to make it exact.";
       return "Still open, so new events can arrive.";

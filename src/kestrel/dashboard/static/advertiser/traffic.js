@@ -180,7 +180,8 @@ export class Traffic {
     const since = `${span} (${times.zone})`;
     const cutover = `Exact before ${times.dayAndMinute(snapshot.exact_until)}, and provisional from then on.`;
     const exact = kind === "exact" ? "All exact." : cutover;
-    return `${since}${clipped ? "; earlier counts have expired" : ""}. ${exact}`;
+    const lost = windows.some(({ incomplete }) => incomplete) ? " Records were lost, so counts may be too low." : "";
+    return `${since}${clipped ? "; earlier counts have expired" : ""}. ${exact}${lost}`;
   }
 
   #drawWindows() {
@@ -214,6 +215,7 @@ export class Traffic {
     const highest = (field) => Math.max(...windows.map((window) => window[field]));
     const { end, kind } = windows.at(-1);
     const span = { start: windows[0].start, end, kind, version: highest("version"), epoch: highest("epoch") };
+    span.incomplete = windows.some(({ incomplete }) => incomplete);
     const lines = this.#table.select(ledger.campaigns).map((row) => [row, span]);
     this.#save(["campaigns"], lines, ledger);
   }
