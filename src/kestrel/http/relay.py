@@ -151,8 +151,11 @@ class Relay:
         while True:
             await asyncio.sleep(_SWEEP_S)
             now, self._served = time.monotonic(), 0
-            for session in [each for each in self._sessions if 0 < each.deadline < now]:
-                self._close(session)
+            for session in [each for each in self._sessions if each.deadline]:
+                if session.outward:  # The kernel has room well before it says so, and the server must see progress.
+                    self._try(session, session.outer.fileno(), select.EPOLLOUT, now)
+                if 0 < session.deadline < now and session in self._sessions:
+                    self._close(session)
 
     async def _work_at_once(self) -> None:
         """Until it is busy. To watch a poller, the kernel walks through all its sockets, so that is done rarely."""
