@@ -23,8 +23,8 @@ Only partly, then: ingest tokens, and admin tokens made straight from the secret
 ## Test
 
 `tests/backup/test_lapsed_tokens.py`, and `test_a_token_revoked_after_the_backup_stays_revoked_if_etcd_has_survived` in
-`tests/backup/test_updates.py`. `tests/known_bugs/test_127_restore_revives_tokens.py` shows the rest. A test in
-`tests/backup/test_disasters.py` now passes `--keep-tokens`, since they expect an old admin token to work.
+`tests/backup/test_updates.py`. `tests/known_bugs/test_127_restore_revives_tokens.py` shows the rest. Two tests in
+`tests/backup/test_disasters.py` now pass `--keep-tokens`, since they expect an old admin token to work.
 
 ## Options and wrong guesses
 

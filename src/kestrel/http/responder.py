@@ -33,6 +33,8 @@ _LINGER_S = 5.0
 """Closing a socket that has unread input resets it, and the client may lose the answer. So input is drained first."""
 
 _PROBE_AFTER_S = 2.0
+_PATIENT_STEPS = 3
+"""TCP shows a slow reader's progress in uneven steps. It may take this many times as long as for its slowest so far."""
 _CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
 
 
@@ -120,6 +122,7 @@ class Responder:
         self._drained: asyncio.Event | None = None
         self._active_at = server.now
         self._unsent = 0
+        self._step_s = 0.0
         self._owes_continue = False
         self._outstayed = self._head_only = False
 
@@ -368,6 +371,8 @@ class Responder:
             self._feed.fail(error)
 
     def set_congested(self, congested: bool) -> None:
+        if self.congested and not congested:
+            self._note_progress(self._server.now)
         self.congested, self._active_at, self._unsent = congested, self._server.now, self.socket.unsent_bytes
         if self._feed is not None:
             self._feed.congested = congested
@@ -419,9 +424,12 @@ class Responder:
         unsent, before = self.socket.untaken_bytes(), self._unsent
         self._unsent = unsent
         if unsent < before:
-            self._active_at = now
-        elif unsent and now - self._active_at > limits.STALLED_READER_S:
+            self._note_progress(now)
+        elif unsent and now - self._active_at > max(limits.STALLED_READER_S, _PATIENT_STEPS * self._step_s):
             self.abort("stalled_reader")
+
+    def _note_progress(self, now: float) -> None:
+        self._step_s, self._active_at = min(max(self._step_s, now - self._active_at), limits.STALLED_READER_S), now
 
     def abort(self, cause: str) -> None:
         if self.phase is not Phase.GONE:

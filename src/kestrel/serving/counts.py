@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import zlib
 from collections.abc import AsyncIterator
 from functools import lru_cache
@@ -14,7 +15,7 @@ from kestrel.errors import Invalid
 from kestrel.http.messages import JSON, Download, Request, Response
 from kestrel.http.tokens import check_name
 from kestrel.names import partition_of
-from kestrel.serving import calendar, render, source
+from kestrel.serving import calendar, held, render, source
 from kestrel.serving.host import Asker
 from kestrel.serving.render import Watermark
 from kestrel.serving.rendered import Tag, takes_gzip
@@ -51,6 +52,12 @@ class Counts(Struct, frozen=True):
 
 
 class ReadRest(Struct, frozen=True):
+    ticket: int
+
+
+class KeepRest(Struct, frozen=True):
+    """Its reader is slow, but still there."""
+
     ticket: int
 
 
@@ -139,13 +146,20 @@ async def get(node: Asker, request: Request, after: int | None, is_poll: bool) -
     if rest is None:
         return Response(encoded(first, True), 200, kind, headers)
 
+    async def keep() -> None:
+        while True:
+            await asyncio.sleep(held.FORGET_AFTER_S / 6)
+            node.network.send(rest.node, KeepRest(rest.ticket))
+
     async def pieces() -> AsyncIterator[bytes]:
+        keeping = node.spawn(keep())
         try:
             yield encoded(first, False)
             for left in reversed(range(rest.pieces)):
                 piece = await node.network.call(rest.node, ReadRest(rest.ticket), bytes, _PIECE_TIMEOUT_S, bulk=True)
                 yield encoded(render.end_rows(piece, mark.time, stale) if read.csv else piece, not left)
         finally:
+            keeping.cancel()
             node.network.send(rest.node, DropRest(rest.ticket))
 
     return Download(pieces(), kind, headers)

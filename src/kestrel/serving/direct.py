@@ -18,7 +18,7 @@ from kestrel.archive.query import TooMany, too_many
 from kestrel.counting.cells import Cells
 from kestrel.errors import Invalid
 from kestrel.serving import source
-from kestrel.serving.counts import Counts, DropRest, ReadCounts, ReadRest, Rest
+from kestrel.serving.counts import Counts, DropRest, KeepRest, ReadCounts, ReadRest, Rest
 from kestrel.serving.exact import SMALL_ROWS, decode_windows, read_sums, source_of
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.held import HeldAnswers
@@ -47,6 +47,7 @@ def install(node: Host) -> None:
     node.network.handle(ReadCounts, reads.read, stoppable=True)
     node.network.handle(ChooseTop, reads.choose_top, stoppable=True)
     node.network.handle(ReadRest, reads.read_rest)
+    node.network.listen(KeepRest, reads.keep_rest)
     node.network.listen(DropRest, reads.drop_rest)
 
 
@@ -86,6 +87,9 @@ class DirectReads:
 
     async def read_rest(self, request: ReadRest) -> bytes:
         return self._held.take(request.ticket)
+
+    def keep_rest(self, _: str, request: KeepRest) -> None:
+        self._held.keep(request.ticket)
 
     def drop_rest(self, _: str, request: DropRest) -> None:
         self._held.drop(request.ticket)

@@ -43,12 +43,17 @@ class HeldAnswers:
 
     def take(self, ticket: int) -> bytes:
         if (answer := self._answers.get(ticket)) is None:
-            raise Unavailable("the rest of the answer is gone: it was read too slowly, or its node restarted")
-        answer.timer.cancel()
-        answer.timer, piece = self._timer(ticket), answer.pieces.popleft()
+            raise Unavailable("the rest of the answer is gone: it was fetched too slowly, or its node restarted")
+        self.keep(ticket)
+        piece = answer.pieces.popleft()
         if not answer.pieces:
             self.drop(ticket)
         return piece
+
+    def keep(self, ticket: int) -> None:
+        if answer := self._answers.get(ticket):
+            answer.timer.cancel()
+            answer.timer = self._timer(ticket)
 
     def drop(self, ticket: int) -> None:
         if answer := self._answers.pop(ticket, None):
