@@ -1,17 +1,41 @@
-# Under SQLite, a node that is paused in a write blocks every takeover
+# Bug 29: under SQLite, a node that was paused in a write blocked every takeover
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that read the docs, the journal and the code.
-- **How it shows:** Under `kestrel up` without etcd, a node that is paused in the middle of a metadata write blocks
-  every takeover until it resumes.
-- **Suspected cause:** SQLite has one write lock, which nobody can take from its holder (`meta/sqlite.py`).
-- **Test:** `tests/known_bugs/test_029_paused_sqlite_writer.py`, expected to fail. The leader takes that lock and stops
-  itself, since a real pause hit the moment only 3 times in 2,000.
+## Who found it
 
-## Options, weighed on paper only
+A model that read the docs, the journal and the code.
 
-| Option | Verdict |
-|---|---|
-| Break the lock | SQLite's lock is the kernel's, and ends only with its holder. Killing or resuming a node that an operator has paused is worse than waiting. |
-| The supervisor writes for all nodes | `kestrel node --sqlite` runs without one, and it would become the process that must not pause. |
-| Each node writes through a child in a session of its own | It would survive a signal to the node or its group, but not one to all its descendants, or a frozen cgroup. It costs a process for each node. The most promising, and not built. |
+## How it showed
+
+Under `kestrel up` without etcd, 3 pauses in 2,000 caught a node with SQLite's write lock. No other could then write until it
+resumed.
+
+## Cause
+
+The lock is the kernel's, and ends only with its holder.
+
+## Fix
+
+A write that has waited half a second looks up the lock's holder in `/proc/locks`. If that process is stopped, the store moves
+to a new file, `meta.sqlite.2` and so on: the old one is marked as ended, and then copied, which needs no lock. Every read and
+write looks for the mark afterwards. A read is then repeated, and a write fails as one whose outcome is unknown
+(`meta/generations.py`).
+
+## Test
+
+`tests/meta/test_paused_lock_holder.py`: a takeover, a counter whose writers are paused with the lock, and a move that is left
+unfinished.
+
+`tests/known_bugs/test_029_hung_sqlite_writer.py` shows what remains.
+
+## Options and wrong guesses
+
+Killing or resuming a node that an operator has paused is worse than waiting. A child that writes for each node costs a process,
+and is paused with it by a signal to all descendants. Renaming the copy over the old file would pair it with the old write-ahead
+log.
+
+A holder that doesn't show as stopped, as in a frozen cgroup or on a hung disk, still holds the others up. So does one that is
+paused in the moment in which SQLite also locks out readers.
+
+## Cost
+
+One or two `stat` calls for each operation. Each move leaves the former file in the folder.

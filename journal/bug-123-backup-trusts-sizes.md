@@ -16,7 +16,8 @@ traffic. Checking a share of the files in each run would be cheaper, but then ex
   killed restore stop backups until its object counts as abandoned, after seven days.
 
 **What remains.** A restore whose keys can't write is not protected, nor is one that began before this release first wrote
-to the folder. It then fails and names the file.
+to the folder. It then fails and names the file. An update can't learn of a reader that leaves no trace, so only keeping former
+files in every run would help. That would keep expired events in every backup, and was not built.
 
 **Tests.** `test_damage_is_named_and_mended` no longer gives `--verify`. `tests/backup/test_updates.py` has the two kinds of reader.
 Keys that can't write are in `tests/known_bugs/test_123_unannounced_restore.py`, expected to fail.

@@ -1,4 +1,4 @@
-# Bug 188: a reader of 12 KiB/s was dropped under TLS
+# Bug 188: a reader of 12 KiB/s was dropped
 
 ## Who found it
 
@@ -6,29 +6,33 @@ A model that tested the fixes of serving and of the gateway.
 
 ## How it showed
 
-Six of six steady downloads were cut as stalled. At 16 KiB/s they held.
+Under TLS, six of six steady downloads were cut as stalled. At 16 KiB/s they held. After a first fix, two of three still were.
 
 ## Cause
 
-The rest of bug 105. Progress showed only when the server could write again, which needs three quarters of the relay's socket pair
-to be empty.
+There were four. Progress showed only when the server could write again. A replica forgot the rest of an answer after 30 s, and
+such a reader needs 43 s for a piece. The reader's window opened in steps of 64 to 148 kB, 8 to 11 s apart. And the relay was
+woken only by some of those steps.
 
 ## Fix
 
-What the kernel still holds counts as unsent, so each read by the relay is progress.
+What the kernel still holds counts as unsent. A gateway reminds the replica of each answer that it is still sending. A reader
+may take three times as long for a step as for its slowest so far, up to 45 s. The relay tries a blocked socket each second. The
+tester's script then held in four runs of four at 12 KiB/s under TLS; without the last change, in one of three.
 
-Only partly: the tester's script then still lost one download of three, in one run. My guess is the reader's own window.
-`tests/known_bugs/test_188_very_slow_reader_dropped.py` shows that much without TLS. A longer limit is what is left to try.
+Only partly: a reader whose first step takes over 15 s is still dropped.
 
 ## Test
 
-`test_what_a_relay_takes_counts_although_the_kernel_has_no_room_for_more_yet` in `tests/gateway/test_pipelines.py`.
+`test_what_a_relay_takes_counts_although_the_kernel_has_no_room_for_more_yet` in `tests/gateway/test_pipelines.py`,
+`tests/gateway/test_slow_steps.py` and `tests/serving/test_held.py`. Only the script covers the relay's part.
+`tests/known_bugs/test_188_very_slow_reader_dropped.py` shows the rest.
 
 ## Options and wrong guesses
 
-A smaller buffer for the pair would slow every download. Some least speed remains in any case: TCP opens a reader's window in
-steps, and until then it has taken nothing that a server can see.
+Until its window opens, a slow reader sends exactly what a stopped one does. So no server can both keep every reader that reads
+and drop one that takes nothing for 15 s. A longer limit would only move the least speed.
 
 ## Cost
 
-One system call in each review of a connection that has unsent bytes.
+A slow reader that stops is dropped after up to 45 s. One message in 5 s for each large answer.

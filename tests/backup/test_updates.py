@@ -104,7 +104,7 @@ def test_an_update_deletes_no_object_that_a_restore_reads(shared_cluster, s3):
 def test_a_token_revoked_after_the_backup_stays_revoked_if_etcd_has_survived(start_cluster, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:
         old = start_cluster(*FLAGS, "--etcd", etcd.location)
-        kept, leaked = (old.post("/v1/tokens", {"kind": "analyst"}).json() for _ in range(2))
+        kept, leaked, sound = (old.post("/v1/tokens", {"kind": "analyst"}).json() for _ in range(3))
         run(old, "backup", tmp_path / "backup")
         ok(old.request("DELETE", f"/v1/tokens/{leaked['id']}"))
         old.stop()
@@ -113,3 +113,10 @@ def test_a_token_revoked_after_the_backup_stays_revoked_if_etcd_has_survived(sta
         with Cluster(tmp_path / "new", *FLAGS, "--etcd", etcd.location, "--restoring") as new:
             run(new, "restore", tmp_path / "backup")
             assert [new.get("/v1/token", token=each["token"]).status for each in (kept, leaked)] == [200, 401]
+            ok(new.request("DELETE", f"/v1/tokens/{kept['id']}"))
+        (tmp_path / "newer").mkdir()
+        shutil.copy(old.dir / "secret", tmp_path / "newer")
+        with Cluster(tmp_path / "newer", *FLAGS, "--etcd", etcd.location, "--restoring") as newer:
+            run(newer, "restore", tmp_path / "backup")
+            for token, status in (kept, 401), (leaked, 401), (sound, 200):
+                wait_until(lambda t=token["token"], status=status: newer.get("/v1/token", token=t).status == status)

@@ -17,7 +17,7 @@ from kestrel.backup.host import Host
 from kestrel.backup.wire import Begin, Finish, flags_of, parse_file, parse_number
 from kestrel.cluster import identity, revocations
 from kestrel.cluster.issued import issued
-from kestrel.cluster.records import CLUSTER, REVOKED, SHARED
+from kestrel.cluster.records import CLUSTER, RESTORED_TO, REVOKED, SHARED
 from kestrel.cluster.restore import Restore
 from kestrel.cluster.view import ClusterView
 from kestrel.epochs import orders
@@ -63,11 +63,11 @@ async def _begin(node: Host, request: Request) -> Response:
             "the backup was counted under other settings than this cluster's; "
             f"start a new cluster with {flags_of(begin.settings)}, or with the same under [counting] in machine.toml"
         )
-    later = await _still_on_record(node, begin)
-    barred = await _barred(node.view, [*begin.revoked, *(later or ())])
+    later, is_all = await _still_on_record(node, begin)
+    barred = await _barred(node.view, [*begin.revoked, *later])
     if request.token and request.token.is_among(barred):
         raise Unauthorized(f"the backup says that token {request.token.id} was revoked; use another admin token")
-    lapsed = set() if later is not None or begin.keep_tokens else _former_clusters(node.view, begin)
+    lapsed = set() if is_all or begin.keep_tokens else _former_clusters(node.view, begin)
     current, revision = await node.restore_lock.read()
     is_done = current is not None and current.stage == "done"
     if request.token and not is_done and lapsed.intersection(request.token.clusters):
@@ -116,22 +116,33 @@ async def _revoke(view: ClusterView, barred: set[str], lapsed: set[str]) -> None
         await view.revoke(*offspring - view.revoked)
 
 
-async def _still_on_record(node: Host, begin: Begin) -> list[str] | None:
-    """The revocations of the backed-up cluster, later ones too, if its namespace has survived in this etcd."""
-    if begin.namespace == node.config.namespace:
-        return None
-    store = replace(node.config, namespace=begin.namespace).open_meta(node.certificates)
-    try:
-        if (former := await identity.read_cluster(store)) and former.id == begin.cluster:
-            return [each for item in await store.list(REVOKED) for each in revocations.ids_in(item)]
-    except (Damaged, Unavailable) as error:
-        # An outage passes, and the command tries again. A role that is confined to this namespace doesn't.
-        if isinstance(error, Unavailable) and "permission denied" not in str(error):
-            raise
-        log.warning("can't read the revocations in the namespace %s: %s", begin.namespace, error)
-    finally:
-        await store.close()
-    return None
+async def _still_on_record(node: Host, begin: Begin) -> tuple[list[str], bool]:
+    """The revocations in this etcd of the backed-up cluster and of those restored from it, and whether that is all."""
+    revoked, is_all, seen, clusters = list[str](), True, {node.view.cluster.id}, {begin.cluster: begin.namespace}
+    while clusters:
+        cluster, namespace = clusters.popitem()
+        if cluster in seen:
+            continue
+        seen.add(cluster)
+        store = replace(node.config, namespace=namespace).open_meta(node.certificates)
+        try:
+            if not (found := await identity.read_cluster(store)) or found.id != cluster:
+                is_all = False
+                continue
+            revoked += [each for item in await store.list(REVOKED) for each in revocations.ids_in(item)]
+            for item in await store.list(RESTORED_TO):
+                clusters[item.key.removeprefix(RESTORED_TO)] = codec.unwrap(item.value, item.key).decode()
+            if cluster == begin.cluster:  # So that another restore of its backups finds this cluster's too.
+                await store.commit({}, {RESTORED_TO + node.view.cluster.id: codec.wrap(node.config.namespace.encode())})
+        except (Damaged, Unavailable) as error:
+            # An outage passes, and the command tries again. A role that is confined to this namespace doesn't.
+            if isinstance(error, Unavailable) and "permission denied" not in str(error):
+                raise
+            log.warning("can't use the revocations in the namespace %s: %s", namespace, error)
+            is_all = False
+        finally:
+            await store.close()
+    return revoked, is_all
 
 
 async def _barred(view: ClusterView, revoked: Sequence[str]) -> set[str]:

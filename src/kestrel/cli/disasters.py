@@ -12,6 +12,7 @@ from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.recovery import Recovery, read_disk, require_current
 from kestrel.cluster.restore import create_closed
 from kestrel.errors import Invalid, Unavailable
+from kestrel.meta import generations
 from kestrel.meta.sqlite import is_damage
 from kestrel.meta.store import MetaStore
 from kestrel.node.supervisor import say
@@ -57,6 +58,7 @@ async def await_restore(meta: MetaStore, folders: Sequence[Path], config: NodeCo
 
 def set_aside_if_damaged(path: Path) -> None:
     """An SQLite store that can't be read is as good as lost."""
+    path = generations.newest(path)
     try:
         with contextlib.closing(sqlite3.connect(path)) as db:
             if db.execute("PRAGMA integrity_check").fetchone() == ("ok",):
@@ -68,6 +70,7 @@ def set_aside_if_damaged(path: Path) -> None:
     for suffix in "-wal", "-shm", "":
         with contextlib.suppress(FileNotFoundError):
             os.replace(f"{path}{suffix}", f"{path}.damaged{suffix}")
+    path.touch(0o600)  # Empty, so that no earlier file takes its place.
 
 
 async def recover_metadata(

@@ -25,6 +25,9 @@ RECOVERIES = SHARED + "recoveries"
 WITNESSES = "witness/"
 """Each partition's `Witness`. It changes often, so nobody watches it."""
 
+RESTORED_TO = "restored-to/"
+"""By id, the namespace of each cluster in the same etcd that has been restored from this one's backups."""
+
 TOKENS = "tokens/"
 """What was issued, for the list. No check depends on it, so nobody watches it."""
 

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from kestrel.errors import Unavailable
+from kestrel.meta import generations
 from kestrel.meta.bell import Bell
 from kestrel.meta.store import ABSENT, Changes, Item, MetaStore, end_of
 
@@ -18,6 +19,8 @@ T = TypeVar("T")
 _FORMAT = 1
 _LOCK_WAIT_S = 3.0
 _LOCK_RETRY_S = 0.005
+_PAUSED_S = 0.5
+"""After so long, a write looks whether the lock's holder is paused."""
 # A deleted key stays as an empty value, so that watchers learn of it and the revision never falls.
 _SCHEMA = f"""
 BEGIN IMMEDIATE;
@@ -46,7 +49,7 @@ class SqliteStore(MetaStore):
     """All SQL runs on one thread. Writers ring a `Bell`, so that an idle watcher needs no query."""
 
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self._first = self._path = path
         self._thread = ThreadPoolExecutor(1, "meta")
         self._db: sqlite3.Connection | None = None
         self._file: int | None = None
@@ -79,6 +82,8 @@ class SqliteStore(MetaStore):
             if not db.execute(statement, list(chain(*values.items(), *conditions))).rowcount:
                 return 0
             revision = int(db.execute("SELECT revision FROM written").fetchone()[0])
+            if generations.has_ended(self._path):
+                raise Unavailable("the metadata moved to a new file during a write, which may or may not be in it")
             if synchronous == "FULL":
                 self._bell.ring(revision)
             return revision
@@ -107,10 +112,12 @@ class SqliteStore(MetaStore):
 
     async def _run(self, work: Callable[[sqlite3.Connection], T]) -> T:
         self.operations += 1
-        deadline = time.monotonic() + _LOCK_WAIT_S
+        deadline, look_at = time.monotonic() + _LOCK_WAIT_S, time.monotonic() + _PAUSED_S
         while True:
+            if is_overdue := time.monotonic() > look_at:
+                look_at = time.monotonic() + _PAUSED_S
             try:
-                result = await asyncio.get_running_loop().run_in_executor(self._thread, lambda: work(self._connect()))
+                result = await asyncio.get_running_loop().run_in_executor(self._thread, self._do, work, is_overdue)
             except (sqlite3.Error, OSError) as error:
                 # Waiting here rather than in SQLite leaves the thread free for reads, which need no lock.
                 if getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY and time.monotonic() < deadline:
@@ -123,10 +130,21 @@ class SqliteStore(MetaStore):
             self.problem = ""
             return result
 
+    def _do(self, work: Callable[[sqlite3.Connection], T], is_overdue: bool) -> T:
+        """What an ended file says is of no account. A write that may have reached its copy raises by itself."""
+        if is_overdue and generations.is_locked_by_paused(self._path):
+            generations.end(self._path)
+        while True:
+            result = work(self._connect())
+            is_written = isinstance(result, int) and result > 0
+            if is_written or not generations.has_ended(self._path):
+                return result
+
     def _connect(self) -> sqlite3.Connection:
-        if self._db is not None and _identity(self._path) != self._file:
+        if self._db is not None and (_identity(self._path) != self._file or generations.has_ended(self._path)):
             self._disconnect()  # Writes to a file that was deleted or replaced would be lost unnoticed.
         if self._db is None:
+            self._path = generations.current(self._first)
             self._db = sqlite3.connect(self._path, timeout=0, isolation_level=None)
             try:
                 _prepare(self._db)
