@@ -34,6 +34,7 @@ A row that was both edited and moved, or edited in a file of one row, can't be t
 
 ## Cost
 
-The file is read twice, and its advertisers' raw log once more. Memory grows with the rows. A pipe is sent only once it has ended.
+The file is read twice, and its advertisers' raw log once more. On a busy machine, 600,000 rows of 501 advertisers that
+0.3.0 had imported in 4.7 s took 14.5 s to import again, in one run, and counted once. Memory grows with the rows. A pipe is sent only once it has ended.
 Files of different servers that have equal rows need a salt each, unless they are imported in one run. An ingest token can learn
 whether an event with a made id exists, if it can guess the event, or its row's number and time.

@@ -20,7 +20,8 @@ next messages to the one that is behind, and a poll asks again. A stream that ha
 
 ## Test
 
-`tests/client/test_reader_overlaps.py`. All three failed before.
+`tests/client/test_reader_overlaps.py`. All three failed before. On a cluster, 10 s of polls beside a stream gave 359 answers in
+order, 38 of them messages; the slowest poll took 0.75 s.
 
 ## Options and wrong guesses
 
