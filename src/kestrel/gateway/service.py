@@ -32,6 +32,7 @@ from kestrel.http.tokens import Tokens
 from kestrel.ingest.answers import Context
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts
+from kestrel.overload import Level
 from kestrel.partition.saving import ANSWER_S, AskCanSave
 
 _READY = json_response({"ready": True})
@@ -47,6 +48,7 @@ class Front:
         self._node = node
         api = node.api or Api()
         self.server = Server(api, node.certificates.server_context() if node.certificates else None)
+        self.server.is_overloaded = lambda: node.overload.standing or node.overload.level > Level.NONE
         self._ingest: Ingest | None = None
         self._readers: Readers | None = None
         self._acknowledged = Acknowledged(node.view, node.control.troubles)

@@ -28,7 +28,7 @@ Take = Callable[[bool], None]
 """Its argument says whether to refuse."""
 
 
-class _Arrival(Struct):
+class Arrival(Struct):
     at: float
     take: Take
     client: Hashable
@@ -50,30 +50,36 @@ class Share:
         return min(max((now - self.rested_at) / 2, _SHORTEST_SLICE_S), _LONGEST_SLICE_S)
 
 
-class _Line:
+class Line:
     """Arrivals of one kind, by time. Those of light clients go first."""
 
-    def __init__(self, is_heavy: Callable[[Hashable], bool]) -> None:
-        self.light: list[_Arrival] = []
-        self.heavy: list[_Arrival] = []
-        self._is_heavy = is_heavy
+    def __init__(self) -> None:
+        self.light: list[Arrival] = []
+        self.heavy: list[Arrival] = []
+        self._counts: dict[Hashable, int] = {}
+        self._halve_at = -math.inf
 
     def __len__(self) -> int:
         return len(self.light) + len(self.heavy)
 
-    def add(self, arrival: _Arrival) -> None:
-        bisect.insort(self.heavy if self._is_heavy(arrival.client) else self.light, arrival, key=_AT)
+    def add(self, arrival: Arrival, now: float) -> None:
+        if now > self._halve_at:
+            is_recent = now < self._halve_at + 2 * _HALVING_S
+            self._counts = {each: count // 2 for each, count in self._counts.items() if count > 1 and is_recent}
+            self._halve_at = now + _HALVING_S
+        self._counts[arrival.client] = count = self._counts.get(arrival.client, 0) + 1
+        bisect.insort(self.heavy if count > _LIGHT_COUNT else self.light, arrival, key=_AT)
 
-    def pop_newest(self, only_light: bool = False) -> _Arrival | None:
-        while self.light and self._is_heavy(self.light[-1].client):
-            self.add(self.light.pop())
+    def pop_newest(self, only_light: bool = False) -> Arrival | None:
+        while self.light and self._counts.get(self.light[-1].client, 0) > _LIGHT_COUNT:
+            bisect.insort(self.heavy, self.light.pop(), key=_AT)
         queue = self.light if self.light or only_light else self.heavy
         return queue.pop() if queue else None
 
     def oldest_at(self) -> float:
         return min(self.light[0].at if self.light else math.inf, self.heavy[0].at if self.heavy else math.inf)
 
-    def pop_older(self, moment: float) -> _Arrival | None:
+    def pop_older(self, moment: float) -> Arrival | None:
         for queue in self.light, self.heavy:
             if queue and queue[0].at < moment:
                 return queue.pop(0)
@@ -83,10 +89,9 @@ class _Line:
 class Arrivals:
     def __init__(self, clock: Callable[[], float], call_later: Callable[[float, Callable[[], None]], object]) -> None:
         self._clock, self._call_later = clock, call_later
-        self._refusable, self._patient = _Line(self._is_heavy), _Line(self._is_heavy)
+        self._refusable, self._patient = Line(), Line()
         """They take turns, so that a crowd of either can't shut the other out."""
-        self._counts: dict[Hashable, int] = {}
-        self._halve_at = self._refused_at = -math.inf
+        self._refused_at = -math.inf
         self._share, self._planned, self._count = Share(), False, 0
         self.is_backed_up: Callable[[], bool] = lambda: False
         """Whether requests wait again once they are parsed. Parsing more of a heavy client's would then be wasted."""
@@ -100,12 +105,8 @@ class Arrivals:
 
     def add(self, take: Take, is_patient: bool, waited_s: float, client: Hashable = None) -> None:
         """A patient one is never refused."""
-        if (now := self._clock()) > self._halve_at:
-            is_recent = now < self._halve_at + 2 * _HALVING_S
-            self._counts = {each: count // 2 for each, count in self._counts.items() if count > 1 and is_recent}
-            self._halve_at = now + _HALVING_S
-        self._counts[client] = self._counts.get(client, 0) + 1
-        (self._patient if is_patient else self._refusable).add(_Arrival(now - waited_s, take, client))
+        now = self._clock()
+        (self._patient if is_patient else self._refusable).add(Arrival(now - waited_s, take, client), now)
         self._count += 1
         self._plan(0)
 
@@ -127,15 +128,12 @@ class Arrivals:
         if self:
             self._plan(0 if has_more else _LONGEST_SLICE_S)
 
-    def _is_heavy(self, client: Hashable) -> bool:
-        return self._counts.get(client, 0) > _LIGHT_COUNT
-
-    def _take_overdue(self, line: _Line, slice_s: float, refusing: bool) -> None:
+    def _take_overdue(self, line: Line, slice_s: float, refusing: bool) -> None:
         until = self._clock() + slice_s
         while (now := self._clock()) < until and self._take(line.pop_older(now - REFUSE_AFTER_S), refusing):
             pass
 
-    def _take(self, arrival: _Arrival | None, refusing: bool = False) -> bool:
+    def _take(self, arrival: Arrival | None, refusing: bool = False) -> bool:
         if arrival is not None:
             self._count -= 1
             arrival.take(refusing)

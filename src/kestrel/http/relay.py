@@ -29,6 +29,8 @@ _READ_BYTES = 256 * limits.KIB
 _SWEEP_S = 1.0
 _LOOK_EVERY_S = 0.1
 """Even when idle, since a wait is reckoned from the last look."""
+_FINISHING_S = 0.02
+"""While new clients wait, those that have begun get this much more of each turn, or none would finish in time."""
 _SEAM_BYTES = 1024
 """Enough for a write's first line, which may span two reads."""
 _CROWD, _BUSY_PER_S, _GATHER_S = 100, 1000, 0.003
@@ -185,7 +187,7 @@ class Relay:
         """Returns whether work may be left."""
         began = time.monotonic()
         senders_left = self._serve_some(Rank.SENDER)
-        until = 2 * time.monotonic() - began
+        until = 2 * time.monotonic() - began + (_FINISHING_S if self._arrivals else 0)
         while (others_left := self._serve_some(Rank.OTHER)) and time.monotonic() < until:
             pass
         return senders_left or others_left

@@ -15,6 +15,7 @@ from kestrel.errors import Overloaded
 from kestrel.http.api import Api, Polls
 from kestrel.http.arrivals import Share, arrivals_on_running_loop, client_of
 from kestrel.http.connection import Connection, Mover
+from kestrel.http.handshakes import Handshakes
 from kestrel.http.listener import Listener, usable_descriptors
 from kestrel.http.messages import Response, problem
 from kestrel.http.preconditions import Stalls
@@ -56,6 +57,8 @@ class Server:
         """Whether events wait after they are read."""
         self.arrivals = arrivals_on_running_loop()
         self.arrivals.is_backed_up = lambda: time.monotonic() < self._reading_behind_until or self.is_backed_up()
+        self.is_overloaded: Callable[[], bool] = lambda: False
+        self._handshakes = Handshakes(self._begin_handshake, lambda: self.is_overloaded())
         take = self._take_plain if tls is None else self._take_encrypted
         self.listener = Listener(take, self._refusal, self.arrivals)
         self.stalls = Stalls()
@@ -104,6 +107,7 @@ class Server:
         finally:
             loop.remove_reader(self.others.fileno())
             self.listener.close()
+            self._handshakes.close()
             for connection in list(self.connections):
                 connection.out.abort("shutdown")
             self.others.close()
@@ -192,9 +196,13 @@ class Server:
         self._reading.rested_at = time.monotonic()
 
     def _take_encrypted(self, client: socket.socket) -> None:
-        if client.fileno() >= usable_descriptors():
+        if client.fileno() >= usable_descriptors() or len(self._handshakes) >= limits.CONNECTIONS:
             client.close()
-        elif not self.relay_elsewhere(client):
+        else:
+            self._handshakes.add(client)
+
+    def _begin_handshake(self, client: socket.socket) -> None:
+        if not self.relay_elsewhere(client):
             self.adopt(client)
 
     def _take_plain(self, client: socket.socket) -> None:
