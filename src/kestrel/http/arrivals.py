@@ -107,6 +107,7 @@ class Arrivals:
         """A patient one is never refused."""
         now = self._clock()
         (self._patient if is_patient else self._refusable).add(Arrival(now - waited_s, take, client), now)
+        self._refused_at = self._refused_at if self._count else now
         self._count += 1
         self._plan(0)
 
@@ -116,9 +117,11 @@ class Arrivals:
             return
         clock, is_held = self._clock, bool(self._refusable.heavy) and self.is_backed_up()
         slice_s, only_light, has_more = self._share.slice_s(began := clock()), is_held and not is_planned, True
-        while has_more and clock() < began + slice_s:
+        while has_more:
             has_more = self._take(self._refusable.pop_newest(only_light)) | self._take(self._patient.pop_newest())
             only_light = is_held
+            if clock() >= began + slice_s:
+                break
         if is_planned:
             urgent_s = min(max(slice_s, began - self._refused_at), _REFUSING_S)
             self._take_overdue(self._patient, urgent_s if len(self._patient) > _MOSTLY_GONE else slice_s, False)

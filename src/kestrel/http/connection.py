@@ -71,8 +71,10 @@ class Connection(Socket):
     head: Head
     is_pipelined = False
 
-    def __init__(self, server: Server, raw: socket.socket) -> None:
+    def __init__(self, server: Server, raw: socket.socket, has_queued: bool = False) -> None:
         super().__init__(raw)
+        self._has_queued = has_queued
+        """Its first request has had its turn among the arrivals."""
         self._server, self._number, self.out = server, next(_numbers), Responder(server, self)
         self._unread = bytearray()
         self._ended = self._refusing = False
@@ -232,10 +234,10 @@ class Connection(Socket):
         self._server.enforce_expiry()
         is_new, is_read = self._started_at is None and len(data) <= limits.HEADER_BYTES, data.startswith(b"GET ")
         is_known = is_new and is_read and self.idle and time.monotonic() < self._server.informed_until
-        self.waiting = True
+        self.waiting, has_queued, self._has_queued = True, self._has_queued, False
         if is_known and self._take_poll(data):
             self.waiting = False
-        elif is_new:
+        elif is_new and not has_queued:
             take = partial(self._try, self._take_arrival, data)
             self._server.arrivals.add(take, is_read, self.waited_s(), client_of(data))
         else:

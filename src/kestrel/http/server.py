@@ -81,7 +81,7 @@ class Server:
         self._refusals: dict[str, bytes] = {}
         """By cause, since the last sweep."""
 
-    def adopt(self, client: socket.socket, first: bytes = b"") -> None:
+    def adopt(self, client: socket.socket, first: bytes = b"", has_queued: bool = False) -> None:
         """`first` is what another process has read from it."""
         if self.relay is not None and client.family != socket.AF_UNIX:
             self.relay.add(client)
@@ -90,7 +90,7 @@ class Server:
         elif len(self.connections) >= limits.CONNECTIONS:
             self.listener.refuse(client, "too_many")
         else:
-            self.connections.add(connection := Connection(self, client))
+            self.connections.add(connection := Connection(self, client, has_queued))
             connection.on_input(first) if first else connection.settle()
 
     async def run(self) -> None:
@@ -231,7 +231,7 @@ class Server:
         if refusing or (len(self.arrivals) > _CROWD and has_hung_up(client) and waited_s(client) > REFUSE_AFTER_S):
             self.listener.refuse(client, "crowd", is_quiet=True)
         else:
-            self.adopt(client, first)
+            self.adopt(client, first, has_queued=True)
 
     def _take_decrypted(self, inner: socket.socket) -> bool:
         self.adopt(inner.dup())
