@@ -1,6 +1,6 @@
 # Sending a rotated log counted shipped pixels again
 
-- **Status:** fixed.
+- **Status:** fixed for names. Padded ids are open: `tests/known_bugs/test_077_padded_id_counts_again.py`.
 - **Found by** a model that tested the clients.
 - **How it showed:** a name with a no-break space was shipped as written, and `kestrel send` of the same log counted its
   events again under the cleaned name.

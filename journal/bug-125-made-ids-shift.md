@@ -18,9 +18,15 @@ Ids stay as they are. Before it sends, an import asks `POST /v1/lookalikes` abou
 a row like one of them under an id that the run lacks. `--lookalikes skip` then pairs such rows with those events, one with one,
 and sends the rest. The cluster's log is the only state, so this also holds for what earlier releases or other machines imported.
 
+The endpoint first took ingest tokens too. That broke the contract, by which they only send and read receipts, and
+`test_no_endpoint_tells_one_advertiser_of_another` failed. With such a token the import now says that it compares nothing.
+
+A row that was both edited and moved can't be told from a new one, and imports that run at once don't see each other. That is open:
+`tests/known_bugs/test_125_row_edited_and_moved.py`.
+
 ## Test
 
-`tests/loading/test_lookalikes.py`: rows deleted, sorted, edited and inserted, from files and pipes, with an ingest token.
+`tests/loading/test_lookalikes.py`: rows deleted, sorted, edited and inserted, from files and pipes.
 
 ## Options and wrong guesses
 
@@ -36,5 +42,4 @@ A row that was both edited and moved, or edited in a file of one row, can't be t
 
 The file is read twice, and its advertisers' raw log once more. On a busy machine, 600,000 rows of 501 advertisers that
 0.3.0 had imported in 4.7 s took 14.5 s to import again, in one run, and counted once. Memory grows with the rows. A pipe is sent only once it has ended.
-Files of different servers that have equal rows need a salt each, unless they are imported in one run. An ingest token can learn
-whether an event with a made id exists, if it can guess the event, or its row's number and time.
+Files of different servers that have equal rows need a salt each, unless they are imported in one run.

@@ -18,6 +18,8 @@ Ids stay. The comparison of [bug 125](bug-125-made-ids-shift.md) stops an import
 or in the same run. `--id-salt` then gives the second file ids of its own. Where `--drop-unmapped` would leave nothing of such
 columns, the event keeps their hash.
 
+It remains with an ingest token, which may not compare: see [bug 125](bug-125-made-ids-shift.md).
+
 ## Test
 
 `test_parquet_files_that_differ_only_in_floats_or_bytes_both_count` in `tests/loading/test_lookalikes.py`.

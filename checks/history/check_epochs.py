@@ -25,6 +25,10 @@ class _Epoch:
     seen_cancelled: float = math.inf
 
 
+GIVEN_UP_MS = 500
+"""A write whose client has left changes nothing once it has waited this long."""
+
+
 def _reports(call: Call) -> list[dict[str, Any]]:
     if call.status != 200 or not call.path.startswith("/v1/epochs"):
         return []
@@ -104,24 +108,21 @@ class Epochs:
         self._findings.seen["cancelled epochs"] = sum(epoch.seen_cancelled < math.inf for epoch in ours)
 
     def _check_pauses(self) -> None:
-        """A pause that got no answer may take effect at any later time, but only once. No other outlasts a resume."""
+        """No pause outlasts a resume that was sent after it had its answer, or had been given up."""
         by_path: defaultdict[str, list[Call]] = defaultdict(list)
         for call in self._record.calls:
             by_path[call.path].append(call)
-        late: defaultdict[int, list[float]] = defaultdict(list)  # The latest time at which each can have come.
-        for call in sorted(self._record.calls, key=lambda call: call.done):
+        for call in self._record.calls:
             for number in (each["epoch"] for each in _reports(call) if each["state"] == "paused"):
                 pauses = [each for each in by_path[f"/v1/epochs/{number}/pause"] if each.sent < call.done]
                 resumes = by_path[f"/v1/epochs/{number}/resume"]
                 resumed = max(
                     (each.sent for each in resumes if each.status == 200 and each.done < call.sent), default=0
                 )
-                answered = [each.done for each in pauses if each.status == 200]
-                if not any(moment > resumed for moment in answered + late[number]):
-                    late[number].append(call.done)
-                    self._findings.seen["pauses that came late"] += resumed > 0
-                    if len(late[number]) > sum(each.status == NO_ANSWER for each in pauses):
-                        self._findings.fail("epochs", f"nobody paused epoch {number}, at {clock(call.done)}")
+                ends = [each.done for each in pauses if each.status == 200]
+                ends += [max(each.done, each.sent + GIVEN_UP_MS) for each in pauses if each.status == NO_ANSWER]
+                if not any(moment > resumed for moment in ends):
+                    self._findings.fail("epochs", f"nobody paused epoch {number}, at {clock(call.done)}")
 
     def check(self, answers: list[Answer]) -> None:
         self._check_switches(answers)

@@ -10,6 +10,7 @@ STOPPED_MS = 15_000
 """A pause in an advertiser's acknowledgements that is no mere takeover, also on a busy machine."""
 LOSSY_STEPS = ("trust-disks", "accept-loss")
 _LAST_RESORT = re.compile(r'Put a copy back[^"]*')
+_UNLESS_STARTED = re.compile(r'Start [^".]* again\. If that can.t be done[^"]*')
 
 
 def check(record: Record, findings: Findings) -> None:
@@ -36,6 +37,7 @@ def _check_claim(ordeal: Ordeal, claim: Claim, findings: Findings) -> None:
         if due and ordeal.cause is not None and (claim.safe or ordeal.cause not in claim.text):
             findings.fail("status", f"{what} is healthy, or lacks {ordeal.cause!r}: {claim.text[:600]}")
         advice = _LAST_RESORT.sub("", claim.text) if ordeal.looks_damaged else claim.text
+        advice = _UNLESS_STARTED.sub("", advice) if ordeal.ends_nodes else advice
         if ordeal.mendable and any(step in advice for step in LOSSY_STEPS):
             findings.fail("advice", f"{what} advises a step that loses data: {claim.text[:900]}")
 

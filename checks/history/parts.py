@@ -241,9 +241,12 @@ class Parts(Disasters):
         path, frozen = f"/v1/epochs/{replays[0]['epoch']}", Gateways([node.url], self._cluster.token)
         async with frozen.session:
             await frozen.request("GET", "/healthz")
-            with _paused([node.pid]):
-                await frozen.call(calls, "POST", f"{path}/pause", seconds=0.2)
-                await self._gateways.call(calls, "POST", f"{path}/resume", seconds=1)
+            for patience in 0.6, 0.2:  # After the longer, the pause must change nothing.
+                with _paused([node.pid]):
+                    await frozen.call(calls, "POST", f"{path}/pause", seconds=patience)
+                    await self._gateways.call(calls, "POST", f"{path}/resume", seconds=1)
+                await frozen.request("GET", "/healthz")
+                await self._gateways.call(calls, "GET", path, seconds=1)
 
     async def urgent_rules(self) -> None:
         """Orders for the open windows only, some with long lists, overtake any replay while a leader fails."""

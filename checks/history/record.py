@@ -284,6 +284,8 @@ class Ordeal(Struct):
     """No disk is harmed, so no step that loses data may be advised."""
     looks_damaged: bool = False
     """Sound files read as damaged, so status may name such a step after advising to put a copy back."""
+    ends_nodes: bool = False
+    """So status may name such a step after advising to start them again."""
     cause: str | None = None
     """After `notice_ms`, status must not be healthy, and its problems must hold this text."""
     notice_ms: float = 10_000

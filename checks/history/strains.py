@@ -95,7 +95,7 @@ class Strains(Parts):
     async def _lack(self, kind: int, nodes: list[Node]) -> None:
         """For 12 s, every process of these nodes has nothing to spare, or little, in turn."""
         draw, usual = random.Random(self._draw.random()), resource.getrlimit(kind)
-        async with self._ordeal(mendable=kind == resource.RLIMIT_NOFILE, outage=True):
+        async with self._ordeal(mendable=True, outage=True, ends_nodes=kind != resource.RLIMIT_NOFILE):
             try:
                 for _ in range(6):
                     spare = draw.choice([-1000, 0, 1, 3])

@@ -372,7 +372,7 @@ DOCTORED: list[tuple[str, Callable[[Record], object]]] = [
     ("inclusion", lambda r: put(window(r, NO_TOP), other=(1, 0, 0, 0), version=10)),
     ("epochs", lambda r: pause_and_resume(r, 200, 194)),
     ("epochs", lambda r: pause_and_resume(r, 503, 194)),
-    ("epochs", lambda r: pause_and_resume(r, NO_ANSWER, 194, 196)),
+    ("epochs", lambda r: pause_and_resume(r, NO_ANSWER, 194)),
     ("durability", lose_record),
     ("not written", lambda r: log_event(r, 4)),
     ("not written", lambda r: log_event(r, 3)),
@@ -519,19 +519,10 @@ def test_only_files_that_look_damaged_excuse_a_last_resort(record: Record) -> No
     assert set(check(record).violations) == {"advice"}
 
 
-def test_a_pause_without_an_answer_may_take_effect_once_at_any_time(record: Record) -> None:
+def test_a_pause_without_an_answer_may_overlap_a_resume(record: Record) -> None:
     pause_and_resume(record, NO_ANSWER, 194)
-    findings = check(record)
-    assert not findings.violations
-    assert findings.seen["pauses that came late"] == 1
-
-
-def test_a_read_that_overlaps_a_resume_may_see_the_same_late_pause(record: Record) -> None:
-    pause_and_resume(record, NO_ANSWER, 194)
-    record.calls.append(replace(record.calls[-1], sent=at(192), done=at(193.5)))
+    record.calls[-3].done = at(193.5)
     assert not check(record).violations
-    record.calls[-1].done = at(192.5)
-    assert set(check(record).violations) == {"epochs"}
 
 
 def test_the_first_rule_in_the_documented_order_is_named() -> None:

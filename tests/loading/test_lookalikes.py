@@ -18,7 +18,7 @@ HEADER = "type,campaign,time,user\n"
 
 
 class Importer:
-    """Imports for an advertiser of its own, with an ingest token."""
+    """Imports for an advertiser of its own."""
 
     def __init__(self, cluster, folder, capsys):
         self.cluster, self.folder, self.capsys, self.advertiser = cluster, folder, capsys, uuid4().hex
@@ -49,7 +49,7 @@ class Importer:
 @pytest.fixture
 def importer(shared_cluster, tmp_path, capsys, monkeypatch):
     monkeypatch.setenv("KESTREL_URL", shared_cluster.gateways[0])
-    monkeypatch.setenv("KESTREL_TOKEN", shared_cluster.token("ingest"))
+    monkeypatch.setenv("KESTREL_TOKEN", shared_cluster.admin_token)
     monkeypatch.setattr(lookalikes, "ROWS_IN_QUESTION", 4)
     return Importer(shared_cluster, tmp_path, capsys)
 
@@ -146,3 +146,10 @@ def test_the_cluster_shows_nothing_for_marks_that_no_event_has(importer):
     body = {"advertiser": importer.advertiser, "from": 0, "to": this_minute(), "marks": "A" * 11 + "="}
     reply = importer.cluster.post("/v1/lookalikes", body, token=os.environ["KESTREL_TOKEN"])
     assert {json.loads(line)["marks"] for line in reply.body.splitlines()} == {""}
+
+
+def test_an_ingest_token_imports_without_reading_the_log(importer, monkeypatch):
+    monkeypatch.setenv("KESTREL_TOKEN", importer.cluster.token("ingest"))
+    assert not importer.run(importer.rows) and "ids alone decide" in importer.capsys.readouterr().err
+    assert not importer.run(importer.rows) and importer.run(importer.rows, "--lookalikes", "skip")
+    assert importer.counted == len(importer.rows)

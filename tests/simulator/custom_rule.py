@@ -6,6 +6,7 @@ from collections import deque
 from unittest.mock import patch
 
 from kestrel.counting.custom import rule
+from kestrel.counting.epoch import PLUGIN
 from kestrel.counting.sandbox import Fault, Trial
 from tests.simulator.loop import OWNER
 from tests.simulator.oracle import Broken
@@ -30,8 +31,11 @@ class Sandbox:
     def __init__(self, seed):
         self.random = random.Random(seed)
 
+    def bind(self, epoch):
+        return None
+
     def attempt(self, name, parameters, table, seconds):
-        agents = table["user_agent"].to_pylist()
+        agents = [] if name.startswith(PLUGIN) else table["user_agent"].to_pylist()
         if "poison" in agents or ("slow bot" in agents and self.random.random() < 0.5):
             return Trial(self.random.choice(list(Fault)))
         return Trial(None)

@@ -11,7 +11,6 @@ from kestrel.audit import lookalikes
 from kestrel.audit.comparison import Evidence, Findings, compare
 from kestrel.audit.sampling import Coverage
 from kestrel.counting.decode import partition_of
-from kestrel.http.api import Access
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.http.tokens import check_name
 from kestrel.serving import source
@@ -57,7 +56,7 @@ def install(node: Host) -> None:
     node.network.handle(AuditSlice, partial(_audit_slice, node), stoppable=True)
     if node.api is not None:
         node.api.route("POST", "/v1/audit", partial(_post, node), only_reads=True)
-        node.api.route("POST", "/v1/lookalikes", partial(lookalikes.post, node), Access.INGEST, only_reads=True)
+        node.api.route("POST", "/v1/lookalikes", partial(lookalikes.post, node), only_reads=True)
 
 
 async def _post(node: Host, request: Request) -> Response:

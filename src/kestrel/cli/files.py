@@ -14,7 +14,7 @@ from pathlib import Path
 from kestrel.cli import options
 from kestrel.cli.output import note, plural, print_json, say
 from kestrel.cli.progress import Progress
-from kestrel.client import AsyncClient
+from kestrel.client import AsyncClient, Denied
 from kestrel.client.tasks import task_group
 from kestrel.errors import Invalid, KestrelError
 from kestrel.loading.duplicates import REMEMBERED_IDS, Duplicates
@@ -114,6 +114,15 @@ def _compares(args: argparse.Namespace) -> bool:
     return bool(args.make_ids and args.lookalikes != "send")
 
 
+async def _compare(args: argparse.Namespace, loader: Loader, sources: Sequence[Source]) -> None:
+    try:
+        await loader.look_for_lookalikes(sources, args.from_line, args.id_salt is not None, args.lookalikes == "skip")
+    except Denied:
+        if args.lookalikes == "skip":
+            raise
+        note("Only an admin's token can compare these rows with earlier imports, so ids alone decide what counts.")
+
+
 def _explain_duplicates(duplicates: Duplicates) -> None:
     if duplicates.count:
         note(
@@ -203,8 +212,7 @@ async def _load(
             async with task_group() as tasks:
                 showing = tasks.create_task(_show_progress(loader, sources))
                 if _compares(args):
-                    is_salted, skips = args.id_salt is not None, args.lookalikes == "skip"
-                    await loader.look_for_lookalikes(sources, args.from_line, is_salted, skips)
+                    await _compare(args, loader, sources)
                 await loader.load(sources, args.from_line, wait)
                 showing.cancel()
         except (KestrelError, OSError, asyncio.CancelledError):
