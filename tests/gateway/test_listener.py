@@ -1,5 +1,6 @@
 """Crowds of new connections, and a lack of descriptors."""
 
+import gc
 import os
 import resource
 import socket
@@ -88,6 +89,7 @@ def test_clients_leave_the_node_a_reserve_of_descriptors(web, monkeypatch):
 
 
 def test_a_client_is_refused_even_when_no_descriptor_is_left(web):
+    gc.collect()  # A later collection would free the descriptors of earlier tests.
     limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     with socket.socket() as client, ExitStack() as taken:
         resource.setrlimit(resource.RLIMIT_NOFILE, (max(map(int, os.listdir("/proc/self/fd"))) + 20, limit[1]))

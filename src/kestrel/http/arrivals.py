@@ -89,24 +89,27 @@ class Line:
 class Arrivals:
     def __init__(self, clock: Callable[[], float], call_later: Callable[[float, Callable[[], None]], object]) -> None:
         self._clock, self._call_later = clock, call_later
-        self._refusable, self._patient = Line(), Line()
-        """They take turns, so that a crowd of either can't shut the other out."""
+        self._small, self._bulk, self._patient = Line(), Line(), Line()
+        """They take turns, so that no crowd can shut the others out."""
         self._refused_at = -math.inf
         self._share, self._planned, self._count = Share(), False, 0
         self.is_backed_up: Callable[[], bool] = lambda: False
-        """Whether requests wait again once they are parsed. Parsing more of a heavy client's would then be wasted."""
+        """Whether requests wait again once they are parsed. Reading a heavy client's bulk would then be wasted."""
 
     def __len__(self) -> int:
         return self._count
 
     def wait_s(self) -> float:
         """Of the oldest that can be refused."""
-        return max(0.0, self._clock() - self._refusable.oldest_at())
+        return max(0.0, self._clock() - min(self._small.oldest_at(), self._bulk.oldest_at()))
 
-    def add(self, take: Take, is_patient: bool, waited_s: float, client: Hashable = None) -> None:
+    def add(
+        self, take: Take, is_patient: bool, waited_s: float, client: Hashable = None, is_bulk: bool = False
+    ) -> None:
         """A patient one is never refused."""
         now = self._clock()
-        (self._patient if is_patient else self._refusable).add(Arrival(now - waited_s, take, client), now)
+        line = self._patient if is_patient else self._bulk if is_bulk else self._small
+        line.add(Arrival(now - waited_s, take, client), now)
         self._refused_at = self._refused_at if self._count else now
         self._count += 1
         self._plan(0)
@@ -115,26 +118,27 @@ class Arrivals:
         """Takes a slice of time for the newest. Once in each iteration, it takes others for the overdue."""
         if not self:
             return
-        clock, is_held = self._clock, bool(self._refusable.heavy) and self.is_backed_up()
+        clock, is_held = self._clock, bool(self._bulk.heavy) and self.is_backed_up()
         slice_s, only_light, has_more = self._share.slice_s(began := clock()), is_held and not is_planned, True
         while has_more:
-            has_more = self._take(self._refusable.pop_newest(only_light)) | self._take(self._patient.pop_newest())
+            has_more = self._take(self._small.pop_newest()) | self._take(self._patient.pop_newest())
+            has_more |= self._take(self._bulk.pop_newest(only_light))
             only_light = is_held
             if clock() >= began + slice_s:
                 break
         if is_planned:
             urgent_s = min(max(slice_s, began - self._refused_at), _REFUSING_S)
-            self._take_overdue(self._patient, urgent_s if len(self._patient) > _MOSTLY_GONE else slice_s, False)
-            self._take_overdue(self._refusable, urgent_s, True)
+            self._take_overdue([self._patient], urgent_s if len(self._patient) > _MOSTLY_GONE else slice_s, False)
+            self._take_overdue([self._small, self._bulk], urgent_s, True)
             self._refused_at = clock()
         self._share.rested_at = clock()
         if self:
             self._plan(0 if has_more else _LONGEST_SLICE_S)
 
-    def _take_overdue(self, line: Line, slice_s: float, refusing: bool) -> None:
+    def _take_overdue(self, lines: list[Line], slice_s: float, refusing: bool) -> None:
         until = self._clock() + slice_s
-        while (now := self._clock()) < until and self._take(line.pop_older(now - REFUSE_AFTER_S), refusing):
-            pass
+        while lines and (now := self._clock()) < until:
+            lines = [line for line in lines if self._take(line.pop_older(now - REFUSE_AFTER_S), refusing)]
 
     def _take(self, arrival: Arrival | None, refusing: bool = False) -> bool:
         if arrival is not None:

@@ -27,6 +27,7 @@ from kestrel.http.head import (
     expects_continue,
     has_body,
     head_too_large,
+    is_bulk,
     is_encoded,
     template_of,
     without_upgrade,
@@ -239,7 +240,7 @@ class Connection(Socket):
             self.waiting = False
         elif is_new and not has_queued:
             take = partial(self._try, self._take_arrival, data)
-            self._server.arrivals.add(take, is_read, self.waited_s(), client_of(data))
+            self._server.arrivals.add(take, is_read, self.waited_s(), client_of(data), is_bulk(data))
         else:
             self._parse(data)
 

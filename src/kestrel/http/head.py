@@ -67,6 +67,12 @@ def template_of(head: Head, data: bytes) -> Template | None:
     return _shared(lines[: length.start(1)], lines[length.end(1) :])
 
 
+def is_bulk(first: bytes) -> bool:
+    """By a request's first bytes, before they are parsed."""
+    length = _LENGTH.search(first, 0, 2 * limits.KIB)
+    return length is not None and int(length[1][:12]) > SMALL_BYTES
+
+
 @lru_cache(maxsize=256)
 def _shared(before: bytes, after: bytes) -> Template:
     """Senders with the same head share one copy, which then stays in the processor's cache."""

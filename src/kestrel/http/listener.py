@@ -120,6 +120,7 @@ class Listener:
                 self._rest(listening, TARGET_S)
                 break
             client = socket.socket(family, socket.SOCK_STREAM, 0, descriptor)  # `accept` takes twice as long.
+            self._keep_spare()
             self.refuse(client, "descriptors") if self._spare is None else self._take(client)
         self._keep_spare()
         self._gate.review(self._arrivals.wait_s(), is_full, time.monotonic())

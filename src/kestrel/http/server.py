@@ -16,6 +16,7 @@ from kestrel.http.api import Api, Polls
 from kestrel.http.arrivals import Share, arrivals_on_running_loop, client_of
 from kestrel.http.connection import Connection, Mover
 from kestrel.http.handshakes import Handshakes
+from kestrel.http.head import is_bulk
 from kestrel.http.listener import Listener, usable_descriptors
 from kestrel.http.messages import Response, problem
 from kestrel.http.preconditions import Stalls
@@ -219,7 +220,7 @@ class Server:
             self.listener.refuse(client, "too_many")
         else:
             take = partial(self._take_queued, client, first)
-            self.arrivals.add(take, first.startswith(b"GET "), waited_s(client), client_of(first))
+            self.arrivals.add(take, first.startswith(b"GET "), waited_s(client), client_of(first), is_bulk(first))
 
     def _must_queue(self, first: bytes) -> bool:
         """A client waits unopened, so that the kernel's queue stays short. That one serves the oldest first."""
