@@ -1,11 +1,14 @@
 """A restore that can't know which tokens were revoked after the backup."""
 
+import contextlib
 import os
 import shutil
 import subprocess
 
+from kestrel.cluster.config import open_meta
+from kestrel.cluster.records import CLUSTER
 from tests.backup.story import FLAGS, run
-from tests.cluster import KESTREL, Cluster, wait_until
+from tests.cluster import KESTREL, Cluster, Etcd, wait_until
 from tests.serving.reading import ok
 
 
@@ -37,3 +40,29 @@ def test_it_ends_the_old_clusters_tokens_but_lets_ad_servers_go_on(start_cluster
                 ),
                 "the old tokens to end",
             )
+
+
+@contextlib.contextmanager
+def restored(old, folder, *flags, keep=()):
+    """A new cluster, from the backup beside that folder."""
+    folder.mkdir()
+    shutil.copy(old.dir / "secret", folder)
+    with Cluster(folder, *FLAGS, *flags, "--restoring") as new:
+        run(new, "restore", folder.parent / "backup", *keep)
+        yield new
+
+
+async def test_it_ends_the_tokens_of_an_earlier_restore_whose_namespace_is_gone(start_cluster, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        old = start_cluster(*FLAGS, "--etcd", etcd.location)
+        run(old, "backup", tmp_path / "backup")
+        old.stop()
+        with restored(old, tmp_path / "second", "--etcd", etcd.location) as second:
+            leaked, command = issue(second, "admin"), second.nodes[0]["command"]
+            ok(second.request("DELETE", f"/v1/tokens/{leaked.split('.')[2]}"))
+        async with contextlib.AsyncExitStack() as cleanup:
+            store = open_meta(etcd.location, command[command.index("--namespace") + 1])
+            cleanup.push_async_callback(store.close)
+            assert await store.commit({}, {CLUSTER: b""})
+        with restored(old, tmp_path / "third", "--etcd", etcd.location) as third:
+            wait_until(lambda: third.get("/v1/token", token=leaked).status == 401, "the token to end")

@@ -61,6 +61,8 @@ CHANGES = {
     "edited": lambda rows: [row.replace("u4", "other") for row in rows],
     "first edited": lambda rows: [row.replace("u0", "other") for row in rows],
     "last edited": lambda rows: [row.replace("u9", "other") for row in rows],
+    "last two edited": lambda rows: [row.replace("u8", "other").replace("u9", "another") for row in rows],
+    "a column added": lambda rows: HEADER.replace("\n", ",note\n") + "".join(rows).replace("\n", ",x\n"),
     "time edited": lambda rows: [row.replace("004,u4", "444,u4") for row in rows],
 }
 
@@ -153,3 +155,24 @@ def test_an_ingest_token_imports_without_reading_the_log(importer, monkeypatch):
     assert not importer.run(importer.rows) and "ids alone decide" in importer.capsys.readouterr().err
     assert not importer.run(importer.rows) and importer.run(importer.rows, "--lookalikes", "skip")
     assert importer.counted == len(importer.rows)
+
+
+def test_skipping_leaves_out_only_some_rows_of_one_line(importer):
+    rows = [{"type": "click", "campaign": "c", "time": importer.start + n} for n in range(30)]
+    assert not importer.run(json.dumps(rows[:10]))
+    assert not importer.run(json.dumps(rows[:2] + rows[3:]), "--lookalikes", "skip")
+    assert importer.counted == 30
+
+
+def test_a_file_grows_and_is_mended_beside_another_servers(importer):
+    one, other = ([f"click,spring,{importer.start + 2 * n + odd},\n" for n in range(10)] for odd in (0, 1))
+    assert not importer.run(one)
+    assert "rejected" in importer.run([*other[:3], "click,spring,never,\n", *other[4:9]])
+    assert not importer.run(other[:9]) and not importer.run(other)
+    assert importer.counted == 20
+
+
+def test_files_of_two_campaigns_with_the_same_times_both_count(importer):
+    for rows in importer.rows, [row.replace("spring", "summer") for row in importer.rows]:
+        assert not importer.run(rows[:7]) and not importer.run(rows)
+    assert importer.counted == 20

@@ -1,7 +1,4 @@
-"""`POST /v1/lookalikes`: which of an import's marks belong to events that the cluster counts.
-
-An ingest token may ask, so the answer holds nothing of an event whose marks the sender does not already know.
-"""
+"""`POST /v1/lookalikes`: which of an import's marks belong to events that the cluster counts."""
 
 from __future__ import annotations
 

@@ -30,6 +30,8 @@ class Mark(IntEnum):
     """The id without the row's number."""
     NUMBER_AND_TIME = 4
     NUMBER_AND_REST = 5
+    NUMBER_AND_FIELDS = 6
+    """With the time, and without the columns that no field reads."""
 
 
 def with_made_ids(events: pa.Table) -> pa.Table:
@@ -44,7 +46,10 @@ def marks_of(events: pa.Table) -> Marks:
     row, number, salt = pc.extract_regex(column["id"], _MADE_ID).flatten()
     rest = pc.binary_join_element_wise(*(column[name] for name in _REST), "\x1f", null_handling="replace")
     time = column["time"]
+    covered: tuple[list[pa.Array], ...]
     covered = [column["id"]], [rest, time], [salt, rest, time], [salt, row], [salt, number, time], [salt, number, rest]
+    fields = [column[name] for name in _REST if name != "extra"]
+    covered += ([salt, number, time, pc.binary_join_element_wise(*fields, "\x1f", null_handling="replace")],)
     marks = [
         hash_keys(
             *map(Text.from_arrow, [pa.repeat(str(kind), len(events)), column["advertiser"], column["type"], *own])

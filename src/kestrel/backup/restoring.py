@@ -63,11 +63,11 @@ async def _begin(node: Host, request: Request) -> Response:
             "the backup was counted under other settings than this cluster's; "
             f"start a new cluster with {flags_of(begin.settings)}, or with the same under [counting] in machine.toml"
         )
-    later, is_all = await _still_on_record(node, begin)
+    later, is_all, successors = await _still_on_record(node, begin)
     barred = await _barred(node.view, [*begin.revoked, *later])
     if request.token and request.token.is_among(barred):
         raise Unauthorized(f"the backup says that token {request.token.id} was revoked; use another admin token")
-    lapsed = set() if is_all or begin.keep_tokens else _former_clusters(node.view, begin)
+    lapsed = set() if is_all or begin.keep_tokens else _former_clusters(node.view, begin, successors)
     current, revision = await node.restore_lock.read()
     is_done = current is not None and current.stage == "done"
     if request.token and not is_done and lapsed.intersection(request.token.clusters):
@@ -98,10 +98,10 @@ async def _begin(node: Host, request: Request) -> Response:
     return _begun(node.view, begin, False)
 
 
-def _former_clusters(view: ClusterView, begin: Begin) -> set[str]:
+def _former_clusters(view: ClusterView, begin: Begin, successors: set[str]) -> set[str]:
     if begin.cluster == view.cluster.id:
         return set()
-    return {each for each in (begin.cluster, *begin.ancestors) if _CLUSTER.fullmatch(each)} - {view.cluster.id}
+    return {each for each in (*successors, *begin.ancestors) if _CLUSTER.fullmatch(each)} - {view.cluster.id}
 
 
 def _begun(view: ClusterView, begin: Begin, is_done: bool) -> Response:
@@ -116,8 +116,11 @@ async def _revoke(view: ClusterView, barred: set[str], lapsed: set[str]) -> None
         await view.revoke(*offspring - view.revoked)
 
 
-async def _still_on_record(node: Host, begin: Begin) -> tuple[list[str], bool]:
-    """The revocations in this etcd of the backed-up cluster and of those restored from it, and whether that is all."""
+async def _still_on_record(node: Host, begin: Begin) -> tuple[list[str], bool, set[str]]:
+    """The revocations in this etcd of the backed-up cluster and of those restored from it.
+
+    Also whether those are all, and the ids of these clusters.
+    """
     revoked, is_all, seen, clusters = list[str](), True, {node.view.cluster.id}, {begin.cluster: begin.namespace}
     while clusters:
         cluster, namespace = clusters.popitem()
@@ -142,7 +145,7 @@ async def _still_on_record(node: Host, begin: Begin) -> tuple[list[str], bool]:
             is_all = False
         finally:
             await store.close()
-    return revoked, is_all
+    return revoked, is_all, seen
 
 
 async def _barred(view: ClusterView, revoked: Sequence[str]) -> set[str]:

@@ -7,8 +7,7 @@ from concurrent.futures import Future
 from contextlib import closing, suppress
 from typing import Any
 
-import numpy as np
-
+from kestrel.audit.marks import Marks
 from kestrel.client import AsyncClient, Denied
 from kestrel.client.asynchronous import LOG_SILENCE_S
 from kestrel.client.delivery import Parcel
@@ -18,9 +17,9 @@ from kestrel.client.transport import Request
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading.duplicates import Duplicates
-from kestrel.loading.lookalikes import Survey, refusal
+from kestrel.loading.lookalikes import Survey, leaving_out, refusal
 from kestrel.loading.rejects import Rejects
-from kestrel.loading.rows import Integers, Reject, shown
+from kestrel.loading.rows import Reject, shown
 from kestrel.loading.source import Part, Source
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.times import now_ms, parse_time
@@ -80,7 +79,7 @@ class Loader:
         self._saved = 0
         self._unfinished: list[tuple[int, int]] = []
         self._next = (0, 1)
-        self._skipped: dict[Source, Integers] = {}
+        self._skipped: dict[Source, Marks] = {}
         self.rejects = rejects
         self.sending = True
 
@@ -109,12 +108,10 @@ class Loader:
             while part := await _read_next(parts):
                 await self._learn_dedup_window()
                 await asyncio.to_thread(survey.add, index, await asyncio.to_thread(part.convert))
-        found = await survey.compare(self._client.transport, self._patience, self._duplicates.window_ms)
-        for lines in found:
-            lines[0] = lines[0][lines[0] >= from_line]
+        found = await survey.compare(self._client.transport, self._patience, self._duplicates.window_ms, from_line)
         if not skip and (error := refusal(found, [source.name for source in sources])):
             raise error
-        self._skipped = dict(zip(sources, map(np.union1d, *found), strict=True))
+        self._skipped = {source: ids for source, ids in zip(sources, found.ids, strict=True) if len(ids)}
 
     async def load(self, sources: Sequence[Source], from_line: int, wait: bool) -> None:
         self._next = (0, from_line)
@@ -186,7 +183,7 @@ class Loader:
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
         events = (await asyncio.to_thread(part.convert)).since(start[1])
         if source in self._skipped:
-            events = events.leaving_out(self._skipped[source])
+            events = await asyncio.to_thread(leaving_out, events, self._skipped[source])
         await self._refuse_renaming(source)
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):

@@ -30,6 +30,8 @@ class Lookalikes(NamedTuple):
     """Another event has the id, so these would not count."""
     moved: list[Integers]
     """They seem to count already, under other ids."""
+    ids: list[Marks]
+    """Not lines, which rows may share, but the marks of the ids of both kinds."""
 
 
 class _Answer(msgspec.Struct):
@@ -58,7 +60,7 @@ class Survey:
         self._marks.append(marks_of(table))
         self._places.append(np.stack([np.full(len(lines), source), lines, advertisers, decoded.columns.minute], axis=1))
 
-    async def compare(self, transport: Transport, patience: float, window_ms: int) -> Lookalikes:
+    async def compare(self, transport: Transport, patience: float, window_ms: int, from_line: int) -> Lookalikes:
         marks, places = np.concatenate(self._marks), np.concatenate(self._places)
         self._marks, self._places = [marks], [places]
         source, line, advertiser, minute = places.T
@@ -87,16 +89,26 @@ class Survey:
         known, unpaired = is_saved | taken, np.ones(len(others), np.bool_)
         for kind in Mark.ROW, self._content:
             _pair(marks[:, kind], ~known, known, others[:, kind], unpaired)
-        inside = _among_known(known, source, line)
-        for kind in Mark.NUMBER_AND_TIME, Mark.NUMBER_AND_REST:
-            _pair(marks[:, kind], inside & ~known, known, others[:, kind], unpaired)
-        moved = known & ~is_saved & ~taken
+        of_source = [source == each for each in range(self._sources)]
+        inside, begun = _among_known(known, source, line), np.isin(source, source[known])
+        for kind, free in (Mark.NUMBER_AND_TIME, begun), (Mark.NUMBER_AND_REST, inside):
+            # If such a mark also fits rows that are saved as they are, it is another file's.
+            ambiguous = source[is_saved & np.isin(marks[:, kind], others[:, kind])]
+            _pair(marks[:, kind], free & ~known & ~np.isin(source, ambiguous), known, others[:, kind], unpaired)
+        fields, alike = marks[:, Mark.NUMBER_AND_FIELDS], others[:, Mark.NUMBER_AND_FIELDS]
+        for rows in of_source:  # A file that was converted, or has gained a column.
+            if np.isin(fields[rows], alike).all():
+                _pair(fields, rows & ~known, known, alike, unpaired)
+        sent = (source > 0) | (line >= from_line)
+        taken, moved = taken & sent, known & ~is_saved & ~taken & sent
         return Lookalikes(
-            *([line[rows & (source == each)] for each in range(self._sources)] for rows in (taken, moved))
+            [line[taken & rows] for rows in of_source],
+            [line[moved & rows] for rows in of_source],
+            [marks[(taken | moved) & rows, Mark.ID] for rows in of_source],
         )
 
     def _questions(self, marks: Marks, advertiser: Integers, minute: Integers, reach: int) -> Iterator[Request]:
-        kinds = [Mark.ID, self._content, Mark.ROW, Mark.NUMBER_AND_TIME, Mark.NUMBER_AND_REST]
+        kinds = [Mark.ID, self._content, Mark.ROW, Mark.NUMBER_AND_TIME, Mark.NUMBER_AND_REST, Mark.NUMBER_AND_FIELDS]
         order = np.lexsort((minute, advertiser))
         groups = np.split(order, np.flatnonzero(np.diff(advertiser[order])) + 1)
         for name, group in zip(self._advertisers, groups, strict=False):
@@ -152,6 +164,12 @@ def _among_known(known: Mask, source: Integers, line: Integers) -> Mask:
     return inside
 
 
+def leaving_out(events: Events, ids: Marks) -> Events:
+    keep, decoded = np.ones(len(events.lines), np.bool_), events.decoded()
+    keep[decoded.indexes] = ~np.isin(marks_of(decoded.columns.to_arrow())[:, Mark.ID], ids)
+    return Events(events.lines[keep], events.json.filter(keep), events.rejects)
+
+
 def refusal(found: Lookalikes, names: Sequence[str]) -> Invalid | None:
     for name, taken, moved in zip(names, found.taken, found.moved, strict=True):
         if len(taken):
@@ -168,7 +186,7 @@ def refusal(found: Lookalikes, names: Sequence[str]) -> Invalid | None:
             continue
         or_send = "" if len(taken) else ", or --lookalikes send if they are new"
         return Invalid(
-            f"{name}, {cause}. Nothing was sent. Rows in doubt: {len(np.union1d(taken, moved)):,}. "
+            f"{name}, {cause}. Nothing was sent. Rows in doubt: {len(taken) + len(moved):,}. "
             f"If this file was imported before, pass --lookalikes skip to leave them out{or_send}. "
             "If it never was, import it alone with --id-salt NAME, and keep that name for it"
         )

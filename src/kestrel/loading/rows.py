@@ -79,10 +79,6 @@ class Events:
             else Events(self.lines[keep], self.json.filter(keep), rejects)
         )
 
-    def leaving_out(self, lines: Integers) -> "Events":
-        keep = ~np.isin(self.lines, lines)
-        return self if keep.all() else Events(self.lines[keep], self.json.filter(keep), self.rejects)
-
     def batches(self, size: int) -> Iterator["Events"]:
         """Runs of at most `size` bytes, or of one event."""
         offsets, _ = layout_of(self.json)
