@@ -1,9 +1,41 @@
-# Under TLS, a flood of new connections stops saving
+# Bug 112: under TLS, a flood of new connections stopped saving and caused takeovers
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that tested the part "overload".
-- **How it shows:** Under TLS, a flood of new connections, which needs no token, gets no 429, can stop saving for
-  seconds, and can cause takeovers.
-- **Suspected cause:** every connection costs a handshake before it can be ranked or refused (`http/relay.py`).
-- **Test:** `tests/known_bugs/test_112_tls_connection_flood.py`, expected to fail. Three nodes share one core, and a
-  light sender must be served within 3 s. It depends on the machine, so it is not strict.
+**Status:** the takeovers are fixed. New connections from the flood's own address still wait, and get no 429.
+
+## Who found it
+
+A model that tested the part "overload".
+
+## How it showed
+
+One flood of the history check's seed 11301 caused 7 takeovers, and the check passed. Made stricter, it found 4 takeovers and a
+pause of 2.6 s in one flood.
+
+## Cause
+
+The node passed every connection to a relay, and started more relays as they filled. Their handshakes left the node too little of its
+core to send heartbeats. A relay also began handshakes faster than it finished them.
+
+## Fix
+
+- New connections wait in the node (`http/handshakes.py`). While it is behind and waits for a core over 40% of the time, the rate at
+  which it passes them on halves, down to 60 a second. Light addresses go first, and a client that has left costs no handshake.
+- A relay gives connections that have begun 20 ms more of each turn while new ones wait.
+- The history check fails a takeover in a flood. It reads the new `kestrel_takeovers`, since terms also rise with handovers.
+
+Seed 11301 then had no takeover in seven floods. It still fails, for [late refusals](bug-113-late-refusals.md).
+
+## Test
+
+`tests/gateway/test_handshakes.py` and `tests/history_check/test_floods.py`. `tests/known_bugs/test_112_tls_connection_flood.py` shows the
+rest: a light sender at the flood's address needs about 2.4 s for a new connection, and sometimes over 3.
+
+## Options and wrong guesses
+
+- A 429 needs the handshake that is the overload, and before that only the address tells clients apart. So the flood can't be told.
+- Letting each relay rest in proportion to its own wait for a core still had a flood with two changes of leader, and 15 of 33 requests
+  unanswered. Starting relays and passing them connections cost too much by themselves.
+
+## Cost
+
+A node that is starved and behind takes as few as 60 new TLS connections a second, also from honest senders that move to it.

@@ -1,4 +1,4 @@
-"""After a spike, senders that time out and retry get no answers."""
+"""After a spike, senders that time out and retry can wait for over 10 s."""
 
 import asyncio
 
@@ -6,7 +6,7 @@ from tests.known_bugs.expecting import known_bug, require
 from tests.known_bugs.floods import Flood, on_one_core, post_events
 
 
-@known_bug("retries after time-outs keep the gateways from answering", strict=False)
+@known_bug("a slow core needs longer to serve the crowd", strict=False)
 async def test_saving_recovers_after_a_spike(start_cluster):
     cluster = start_cluster()
     gateways, one_event = on_one_core(cluster), post_events(cluster, 1)

@@ -1,4 +1,4 @@
-"""Under TLS, a flood of new connections stops saving."""
+"""Under TLS, a flood of new connections delays others from its address."""
 
 from tests.gateway.harness import request
 from tests.known_bugs.clusters import secure
@@ -6,7 +6,7 @@ from tests.known_bugs.expecting import known_bug, require
 from tests.known_bugs.floods import Flood, on_one_core, post_events, unserved
 
 
-@known_bug("handshakes crowd out senders", strict=False)
+@known_bug("before a handshake, only their addresses tell clients apart", strict=False)
 async def test_a_light_sender_is_served_in_a_flood_of_handshakes(start_cluster, tmp_path):
     cluster = start_cluster()
     secure(cluster, tmp_path)

@@ -1,4 +1,4 @@
-"""A sender's backlog delays live senders on a busy machine."""
+"""The start of a sender's backlog delays live senders on a busy machine."""
 
 import subprocess
 import sys
@@ -9,7 +9,7 @@ from tests.known_bugs.floods import Flood, on_one_core, post_events, unserved
 SPINS = "import time\nend = time.monotonic() + 14\nwhile time.monotonic() < end: pass"
 
 
-@known_bug("a backlog's requests crowd out live ones", strict=False)
+@known_bug("a backlog is held back only once events wait", strict=False)
 async def test_a_light_sender_is_served_beside_a_backlog(start_cluster):
     cluster = start_cluster()
     backlog = Flood([post_events(cluster, 1000)], clients=2400, phases=[(10, 2400)], timeout=10, retry_after=0.05)
