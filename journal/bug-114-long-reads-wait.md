@@ -33,3 +33,8 @@ turn, so the first three reads of very many advertisers can still make a long qu
 
 An advertiser that sends many slow reads at once gets 429 for those that it used to wait for. A read that reached the queue
 late, and found no room for 2.5 s, gets its 429 after more than a second.
+
+## On a busier machine
+
+The test then failed once with 2 of 900 reads unanswered: each of 15 advertisers kept three reads that were never refused. All but
+an advertiser's first are now refused once they have waited 5 s.

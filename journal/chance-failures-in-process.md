@@ -53,3 +53,10 @@ Most left a real timer of the product running beside a scripted peer. Longer lim
 
 - A stall of 0.9 s between starting to dial and the `connect` call itself would still fail a first call. One run in which
   no message arrived probably met that.
+
+## Two more, on a machine with more work than cores
+
+- `test_no_urgent_copies_pile_up_for_a_stalled_node_unless_it_is_needed` gave the sound node 50 ms too, by its code. When that is late, using
+  the stalled one is right. Only the stalled node has that limit now.
+- `test_an_undo_holds_through_a_takeover_at[Switch-cut]` failed once a new duty had shifted the simulator's draws. It saw the switch
+  on the old leader, and then read the new leader's timeline, which had it 50 ms later. It now waits on the timelines that it reads.

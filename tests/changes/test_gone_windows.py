@@ -10,10 +10,11 @@ from kestrel.changes import lines
 from kestrel.counting.epoch import Rules
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.timeline import revisions
-from kestrel.timeline.records import AcceptLoss, Backfill, Expire, Missing
+from kestrel.timeline.records import AcceptLoss, Backfill, Book, Expire, Missing
 from kestrel.times import format_minute
 from tests.backup import story
 from tests.changes.test_against_counts import Follower, replay
+from tests.changes.test_on_a_cluster import Warehouse
 from tests.cluster import wait_until
 from tests.known_bugs.clusters import QUICK, clicks, give_up_all_files, polls
 from tests.serving.reading import ok, save
@@ -62,6 +63,15 @@ def world(tmp_path):
     return world
 
 
+def give_up_blocks(world):
+    timeline = world.timeline
+    for block in world.files("block"):
+        world.publish(Missing((block.name,)))
+        world.publish(AcceptLoss((block.name,), ()))
+        minutes = ((block.start, block.end),)
+        world.publish(Backfill((), (), (block.name,), minutes, timeline.archived, timeline.switched))
+
+
 def expire(world):
     world.wait(30)
     world.settle()
@@ -102,12 +112,7 @@ def test_what_expires_in_the_middle_of_a_pass_is_named(world, monkeypatch):
 def test_erased_windows_come_in_pages_and_only_to_those_who_may_have_them(world, monkeypatch, step):
     monkeypatch.setattr(lines, "PAGE_ROWS", 8)
     (follower := Follower(world, step=step)).check()
-    timeline = world.timeline
-    for block in world.files("block"):
-        world.publish(Missing((block.name,)))
-        world.publish(AcceptLoss((block.name,), ()))
-        minutes = ((block.start, block.end),)
-        world.publish(Backfill((), (), (block.name,), minutes, timeline.archived, timeline.switched))
+    give_up_blocks(world)
     follower.check()
     assert not any(window["campaigns"] for window in follower.table.values())
     assert not follower.catch_up() and not Follower(world, step=step).catch_up()
@@ -132,3 +137,29 @@ def test_the_advertisers_that_sent_last_are_kept(monkeypatch):
     assert known == {"c": 2, "a": 3, "d": 3}
     revisions.note_advertisers(known, "", 4, 2)
     assert known == {"a": 3, "d": 3}
+
+
+def test_the_documented_load_takes_files_with_and_without_the_mark(start_cluster, tmp_path):
+    cluster, minute, table = start_cluster(*QUICK), story.days_ago(5), Warehouse(tmp_path)
+    save(cluster, clicks(10, minute))
+    table.update(cluster)
+    give_up_all_files(cluster, minute)
+    table.update(cluster)
+    save(cluster, clicks(3, story.days_ago(1)))
+    table.update(cluster)
+    rows = table.db.execute("SELECT clicks, incomplete FROM counts ORDER BY start").fetchall()
+    assert rows == [(0, True), (3, None)]
+
+
+def after_an_upgrade_and_a_loss(world):
+    """The windows in which a follower still has counts."""
+    (follower := Follower(world)).check()
+    world.timeline.advertisers.clear()
+    give_up_blocks(world)
+    follower.catch_up()
+    return {name for (name, _), window in follower.table.items() if window["campaigns"]}
+
+
+def test_an_advertiser_with_rates_is_known_without_new_events(world):
+    world.publish(Book("a", 0, "rates", b"x"))
+    assert "a" not in after_an_upgrade_and_a_loss(world)

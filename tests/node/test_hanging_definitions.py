@@ -75,10 +75,52 @@ def test_all_events_count_beside_those_on_which_a_definition_fails(start_cluster
     counts = wait_until(exact, "the minute to be exact", 120)
     assert (counts["clicks"], counts["invalid_clicks"]) == (len(FAILURES) + 1, 2)
     assert "'definition 2'" in cluster.post("/v1/invoices", period).json()["detail"]
-    assert len(ok(cluster.get(f"/v1/epochs/{number}/exemptions"))["exemptions"]) == len(FAILURES) + 1
-    rules = [json.loads(line).get("rule") for line in cluster.get("/v1/log", period).body.splitlines()]
+    assert len(ok(cluster.get(f"/v1/epochs/{number}/exemptions"))["exemptions"]) >= len(FAILURES) + 1  # With resends.
+    records = map(json.loads, cluster.get("/v1/log", period).body.splitlines())
+    rules = [each.get("rule") for each in records if each["verdict"] != "duplicate"]
     assert rules == ["definition", *[None] * len(FAILURES), "block_publishers", None]
     assert cluster.cli("audit", "a1", "--from", str(minute), "--to", str(minute + MINUTE)).returncode == 0
     ok(cluster.post(f"/v1/epochs/{number}/accept"))
     invoice = ok(cluster.post("/v1/invoices", period))
     assert invoice["total"] == "6.00" and cluster.cli("invoice", "verify", invoice["id"]).returncode == 0
+
+
+SOUND = """
+import functools, time
+import pyarrow.compute as pc
+from kestrel.counting.as_logged import AsLogged
+from kestrel.counting.custom import rule
+from kestrel.counting.versions import version
+
+@functools.cache
+def load():
+    time.sleep(1.5)
+
+@rule("forged", fields={"user": str})
+def forged(events):
+    return pc.equal(events["user"], "forged")
+
+@version(2)
+class Sound(AsLogged):
+    def blocked(self, events):
+        load()
+        return super().blocked(events)
+
+    def clicker(self, clicks):
+        assert "forged" not in clicks.text("user").to_arrow().to_pylist()
+        return super().clicker(clicks)
+"""
+
+
+def test_a_definition_may_load_data_at_first_and_rely_on_a_custom_rule(start_cluster, tmp_path, monkeypatch):
+    (tmp_path / "sound.py").write_text(SOUND)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    monkeypatch.setenv("KESTREL_PLUGINS", "sound")
+    cluster = start_cluster("--partitions", "1")
+    number = order(cluster, definition=2, rules={"custom": {"forged": {}}, "max_clicks_per_user": 100})
+    minute = this_minute()
+    with Client(cluster.gateways, cluster.admin_token, timeout=180) as client:
+        client.send([event(f"e{n}", type="click", time=minute, user=("u", "forged")[n % 2]) for n in range(20)])
+        counts = client.counts("a1", minute, minute + MINUTE)["windows"][0]["campaigns"]["c1"]
+    assert (counts["clicks"], counts["invalid_clicks"]) == (10, 10)
+    assert ok(cluster.get(f"/v1/epochs/{number}/exemptions")) == {"exemptions": []}

@@ -31,7 +31,7 @@ class Sandbox:
     def __init__(self, seed):
         self.random = random.Random(seed)
 
-    def bind(self, epoch):
+    def bind(self, epoch, table, caps):
         return None
 
     def attempt(self, name, parameters, table, seconds):

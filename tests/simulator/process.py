@@ -265,6 +265,9 @@ class Background:
     def turn(self, lane, client, prompt=False):
         return contextlib.nullcontext()
 
+    def reads_have_stalled(self):
+        return False
+
     def turn_in_group(self, lane, group, client):
         return contextlib.nullcontext()
 

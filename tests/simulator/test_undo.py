@@ -70,7 +70,13 @@ class Undoer(Analyst):
         """As the endpoint requires, before it takes an undo."""
         await soon(lambda: all(self.has_ended(each) for each in self.orders[1:] if each.replay_from), PATIENCE_S)
         newest = max(each.epoch.number for each in self.orders if each.activated)
-        await soon(lambda: all(t and t.in_force.number == newest for t in self._timelines()), PATIENCE_S)
+        replays = [each.epoch.number for each in self.orders[1:] if each.replay_from and not each.cancelled]
+
+        def has_applied_all(timeline):
+            """A new leader may have yet to apply what the last one did."""
+            return timeline.in_force.number == newest and all(timeline.has_finished(each, True) for each in replays)
+
+        await soon(lambda: all(each and has_applied_all(each) for each in self._timelines()), PATIENCE_S)
 
     def _timelines(self):
         return [(partition := leading(self.world, number)) and partition.timeline for number in self.world.routes]

@@ -119,6 +119,8 @@ async def test_no_urgent_copies_pile_up_for_a_stalled_node_unless_it_is_needed(r
     refs = [rig.write(size=files.SENT_ALONG_BYTES + 1) for _ in range(6)]
     for ref in refs[:5]:
         assert (await leader.spread([ref], "abc"))[0].holders == ("a", "b")
+        monkeypatch.setattr(files, "STRAGGLER_S", 60)  # Only c is late, however busy the machine is.
+    monkeypatch.setattr(files, "STRAGGLER_S", 0.05)
     await rig.stop("b")
     needed = asyncio.ensure_future(leader.spread(refs[5:], "abc"))
     released.set()

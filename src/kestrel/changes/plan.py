@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from kestrel.changes.cursor import CursorLost, Mark, Place, Scope, Slice
 from kestrel.changes.lines import Reading
 from kestrel.serving.windows import outline
-from kestrel.settings import DAY_MINUTES, MINUTE_MS
+from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
 from kestrel.timeline.absences import Range, inside, joined, outside
 from kestrel.timeline.files import visible
 from kestrel.timeline.revisions import first_revised
@@ -87,6 +87,6 @@ def reading_of(timeline: Timeline, scope: Scope, place: Place, part: Slice) -> R
     emptied = timeline.select("emptied", part.start, part.end) if part.whole else []
     files = [*dict.fromkeys(block for block, _ in shown), *emptied]
     erased = _erased(timeline, place, part.start, part.end) if part.whole else []
-    advertisers = dict(timeline.advertisers) if erased else {}
+    advertisers = timeline.advertisers | dict.fromkeys(filter(None, timeline.books), END_OF_TIME) if erased else {}
     labels = outline(timeline, part.start, part.end)
     return Reading(labels, files, part, scope.step, place.done.position, erased, advertisers)

@@ -10,7 +10,7 @@ import os
 import resource
 import signal
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import lru_cache
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -41,6 +41,7 @@ CONTROL_S = 4 * limits.RULE_CALL_S
 STALLED_S = 30.0
 """A child that has neither computed nor slept for this long, as on a hung mount, is replaced."""
 DEFINITIONS = 16
+FIRST_EVENTS, FIRST_CALL_S = 1024, 8.0
 
 _definitions: dict[int, Definition] = {}
 
@@ -75,15 +76,23 @@ class Sandbox:
     def __init__(self) -> None:
         self._child: tuple[psutil.Process, Connection] | None = None
 
-    def bind(self, epoch: Epoch) -> tuple[int, list[str]]:
-        """The parameters for trying its plugin's definition. A new child inherits that, with its lists compiled."""
+    def bind(self, epoch: Epoch, table: pa.Table, caps: bool) -> tuple[int, list[str], bool]:
+        """The parameters for trying its plugin's definition on the table, and its `clicker` too if it `caps`.
+
+        New children inherit it with its lists compiled, and with whatever it loads at its first call.
+        """
         definition = definition_of(epoch).compile()
-        if (key := id(definition)) not in _definitions:
+        parameters = (key := id(definition)), [*epoch.rules.custom], caps
+        if key not in _definitions:
             _definitions[key] = definition
             if len(_definitions) > DEFINITIONS:
                 del _definitions[next(iter(_definitions))]
             self._end_child()
-        return key, [*epoch.rules.custom]
+            call = _Call(epoch.plugin, msgspec.json.encode(parameters), _serialize(first := table[:FIRST_EVENTS]))
+            if not self._run(call, FIRST_CALL_S).fault:
+                self._end_child()
+                _try_definition(call.parameters, first)
+        return parameters
 
     def attempt(self, name: str, parameters: Any, table: pa.Table | None, seconds: float) -> Trial:
         """A fault stands only if it repeats in a new child, which the rule's call on a bare event has left sound.
@@ -177,14 +186,14 @@ def _bind(name: str, parameters: bytes) -> BoundRule:
     return rule
 
 
-def _try_definition(definition: Definition, custom: Iterable[str], table: pa.Table) -> None:
-    """As counting calls it, but for its custom rules, which are tried by themselves."""
-    silenced = [Exemption(rule, 0, 1, 0, END_OF_TIME) for rule in custom]
-    events = Columns.from_arrow(table.append_column("position", pa.repeat(0, len(table)))).exempting(silenced)
-    blocked = np.zeros(len(events), np.bool_)
+def _try_definition(parameters: bytes, table: pa.Table) -> None:
+    """As counting calls it. A row's `position` is 0 if custom rules must not be called on it."""
+    key, custom, caps = msgspec.json.decode(parameters)
+    events = Columns.from_arrow(table).exempting([Exemption(rule, 0, 0, 0, END_OF_TIME) for rule in custom])
+    definition, blocked = _definitions[key], np.zeros(len(events), np.bool_)
     blocked[:] = definition.blocked(events)
     definition.shown(events).to_arrow()
-    if definition.click_cap is not None and (passed := events.click & ~blocked).any():
+    if caps and definition.click_cap is not None and (passed := events.click & ~blocked).any():
         definition.clicker(events.take(passed))
 
 
@@ -194,9 +203,8 @@ def _call(name: str, parameters: bytes, table: bytes | None) -> Trial:
     try:
         events = None if table is None else pa.ipc.open_stream(table).read_all()
         if name.startswith(PLUGIN):
-            key, custom = msgspec.json.decode(parameters)
             if events is not None:
-                _try_definition(_definitions[key], custom, events)
+                _try_definition(parameters, events)
         elif (rule := _bind(name, parameters)) and events is not None:
             _, raised = rule.try_table(events)
     except Exception as error:

@@ -60,24 +60,34 @@ def screen(epoch: Epoch, events: Columns, start: int, end: int, patience: int) -
     """
     findings: list[Finding] = []
 
-    def search(name: str, parameters: Any, table: pa.Table, asked: Mask) -> list[int] | None:
+    def search(name: str, parameters: Any, table: pa.Table, asked: Mask) -> Mask:
+        """Returns the events at fault."""
         found = (own := _Search(name, parameters, table)).run(patience)
         records = None if found is None else asked.nonzero()[0][found].tolist()
         if records != [] or own.failed_calls:
             findings.append(Finding(name, records, own.failed_calls))
         if own.raised:
             findings.append(Raising(name, asked.nonzero()[0][sorted(own.raised)].tolist(), 0))
-        return records
+        return asked.copy() if records is None else np.isin(np.arange(len(asked)), records)
+
+    def search_definition(piece: Epoch, asked: Mask, judged: Mask, caps: bool) -> Mask:
+        """Its custom rules are called only on the `judged` events."""
+        table = events.take(asked).to_arrow().append_column("position", pa.array(judged[asked].astype(np.int64)))
+        return search(piece.plugin, _sandbox.bind(piece, table, caps), table, asked)
 
     for piece, governed in by_epoch(events, epoch.pieces(), (events.minute >= start) & (events.minute < end)):
         sound = governed & ~events.exempted(piece.plugin) if piece.plugin else governed
         if piece.plugin and sound.any():
-            records = search(piece.plugin, _sandbox.bind(piece), events.take(sound).to_arrow(), sound)
-            sound[slice(None) if records is None else records] = False
-        for version, some in (version_of(piece), sound), (version_of(without_plugin(piece)), governed & ~sound):
-            for name, parameters in piece.rules.custom.items():
-                if (asked := some & ~events.exempted(name)).any():
-                    search(name, parameters, read_fields(name, version.shown(events.take(asked))), asked)
+            sound &= ~search_definition(piece, sound, np.zeros_like(sound), caps=not piece.rules.custom)
+        judged = governed.copy()
+        for name, parameters in piece.rules.custom.items():
+            judged &= (due := governed & ~events.exempted(name))
+            for version, some in (version_of(piece), sound), (version_of(without_plugin(piece)), ~sound):
+                if (asked := some & due).any():
+                    judged &= ~search(name, parameters, read_fields(name, version.shown(events.take(asked))), asked)
+        # Its `clicker` gets only the clicks that the custom rules pass, so it is tried after them.
+        if piece.plugin and piece.rules.custom and (clicks := sound & events.click).any():
+            search_definition(piece, clicks, judged, caps=True)
     return findings
 
 

@@ -108,7 +108,7 @@ class Listener:
                 self._rest(listening, TARGET_S / 10)
                 break
             try:
-                descriptor, _ = listening._accept()  # type: ignore[attr-defined]
+                client = _next_client(listening, family)
             except BlockingIOError:
                 is_full = False
                 break
@@ -119,7 +119,6 @@ class Listener:
                     continue
                 self._rest(listening, TARGET_S)
                 break
-            client = socket.socket(family, socket.SOCK_STREAM, 0, descriptor)  # `accept` takes twice as long.
             self._keep_spare()
             self.refuse(client, "descriptors") if self._spare is None else self._take(client)
         self._keep_spare()
@@ -143,6 +142,16 @@ class Listener:
         else:
             return False
         return True
+
+
+def _next_client(listening: socket.socket, family: socket.AddressFamily) -> socket.socket:
+    """As `accept`, which takes twice as long."""
+    descriptor, _ = listening._accept()  # type: ignore[attr-defined]
+    try:
+        return socket.socket(family, socket.SOCK_STREAM, 0, descriptor)
+    except OSError:
+        os.close(descriptor)
+        raise
 
 
 def _linger(client: socket.socket, least: int, received: int = 0) -> None:

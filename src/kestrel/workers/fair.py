@@ -12,7 +12,7 @@ from kestrel.errors import Overloaded
 from kestrel.overload import REFUSE_AFTER_S
 
 FEW_JOBS = 3
-"""A client's first waiting jobs are not refused for the time that others take."""
+"""A client's first waiting jobs are refused only once they have waited too long, and its very first never."""
 _REFUSAL = "too many long reads are waiting, and this one's advertiser has the most; try again shortly"
 
 
@@ -76,7 +76,7 @@ class FairQueue:
                 self._free += 1
             self._grant()
             if began is not None:
-                for each in [each for each in self._shares.values() if len(each.waiting) > FEW_JOBS]:
+                for each in [each for each in self._shares.values() if len(each.waiting) > 1]:
                     self._shed(each)
 
     def _shed(self, share: _Share) -> None:
@@ -84,8 +84,9 @@ class FairQueue:
         now = self._clock()
         turn_s = max(self._turn_s, now - next(iter(self._running.values()), now))
         lengths = [len(each.waiting) for each in self._shares.values()] if len(share.waiting) > FEW_JOBS else []
-        while (own := len(share.waiting)) > FEW_JOBS and (came := share.prompt.get(share.waiting[-1])) is not None:
+        while (own := len(share.waiting)) > 1 and (came := share.prompt.get(share.waiting[-1])) is not None:
             rounds = max(own / self._slots_each, sum(min(length, own) for length in lengths) / self._slots)
+            rounds *= own > FEW_JOBS
             if now - came + rounds * turn_s <= limits.READ_WAIT_S * (1 if now < came + REFUSE_AFTER_S else 2):
                 return
             share.waiting.pop().set_exception(Overloaded(_REFUSAL))
