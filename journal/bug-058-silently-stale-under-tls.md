@@ -21,7 +21,7 @@ answer without an age, such as CSV, spend or a 304, is taken to be 2 s old.
 
 ## Test
 
-`tests/gateway/test_slow_relay.py`. It makes each of the relay's writes take 50 ms.
+`tests/gateway/test_slow_relay.py`. It makes each of the relay's writes take 50 ms. The tester's script held in three runs of three.
 
 ## Options and wrong guesses
 

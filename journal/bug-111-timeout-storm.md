@@ -22,7 +22,7 @@ the oldest first, and each was near its time-out when the node first saw it. The
 - A crowd that still can't be refused within a second narrows the gate (`http/gate.py`): the kernel's queue shrinks to 256, and the node
   accepts only what it serves. The kernel ignores the other attempts to connect, which costs the node nothing.
 
-The tester's script then held: 810 events a second from 32 s after the spike, with no time-out or refusal.
+The tester's script then held in three runs of three: 802 to 810 events a second from 32 s after the spike, with no time-out or refusal.
 
 ## Test
 

@@ -4,7 +4,7 @@ from tests.known_bugs.expecting import known_bug, require
 from tests.known_bugs.floods import Flood, on_one_core, post_events
 
 
-@known_bug("refusals wait behind the flood", strict=False)
+@known_bug("a third of a core can barely refuse so many", strict=False)
 async def test_a_flood_is_refused_within_a_second(start_cluster):
     cluster = start_cluster()
     gateways, events = on_one_core(cluster), post_events(cluster, 100)
