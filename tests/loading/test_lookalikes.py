@@ -176,3 +176,12 @@ def test_files_of_two_campaigns_with_the_same_times_both_count(importer):
     for rows in importer.rows, [row.replace("spring", "summer") for row in importer.rows]:
         assert not importer.run(rows[:7]) and not importer.run(rows)
     assert importer.counted == 20
+
+
+@pytest.mark.parametrize("change", ["deleted", "first deleted", "sorted"])
+def test_naming_the_original_too_does_not_hide_that_its_copy_was_imported(importer, change):
+    assert not importer.run(importer.rows)
+    copy = importer.file(CHANGES[change](importer.rows))
+    assert "may count twice" in importer.run(importer.rows, copy)
+    assert not importer.run(importer.rows, copy, "--lookalikes", "skip")
+    assert importer.counted == len(importer.rows)

@@ -86,3 +86,16 @@ async def test_prompt_jobs_that_would_wait_long_are_refused_once_the_first_has_s
 async def test_many_short_prompt_jobs_all_run():
     worker = Worker()
     assert await worker.finish([worker.ask("a", 0.01, prompt=True) for _ in range(60)]) == [None] * 60
+
+
+@pytest.mark.parametrize("has_ended", [True, False])
+async def test_short_jobs_are_not_judged_by_the_length_of_another_clients(has_ended):
+    worker = Worker()
+    export = worker.ask("exporter", 2 if has_ended else 0)
+    await asyncio.sleep(0.01)
+    if has_ended:
+        await worker.finish([export])
+        worker.open.clear()
+    else:
+        worker.now += 1.5
+    assert await worker.finish([worker.ask("reader", 0.04, prompt=True) for _ in range(8)]) == [None] * 8

@@ -124,3 +124,33 @@ def test_a_definition_may_load_data_at_first_and_rely_on_a_custom_rule(start_clu
         counts = client.counts("a1", minute, minute + MINUTE)["windows"][0]["campaigns"]["c1"]
     assert (counts["clicks"], counts["invalid_clicks"]) == (10, 10)
     assert ok(cluster.get(f"/v1/epochs/{number}/exemptions")) == {"exemptions": []}
+
+
+RETURNING = """
+import pyarrow as pa
+from kestrel.counting.as_logged import AsLogged
+from kestrel.counting.versions import version
+
+@version(2)
+class Returning(AsLogged):
+    def blocked(self, events):
+        return pa.array(super().blocked(events))
+
+    def clicker(self, clicks):
+        return clicks.text("user").to_arrow(){}
+"""
+
+
+@pytest.mark.parametrize(("then", "is_usable"), [("", True), (".to_pylist()", False), ("[1:]", False)])
+def test_no_result_of_a_definition_crashes_a_node(start_cluster, tmp_path, monkeypatch, then, is_usable):
+    (tmp_path / "returning.py").write_text(RETURNING.format(then))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    monkeypatch.setenv("KESTREL_PLUGINS", "returning")
+    cluster = start_cluster("--partitions", "1")
+    number = order(cluster, definition=2, rules={"max_clicks_per_user": 3})
+    minute = this_minute()
+    with Client(cluster.gateways, cluster.admin_token, timeout=60) as client:
+        client.send([event(f"e{n}", type="click", time=minute, user="u") for n in range(5)])
+        counts = client.counts("a1", minute, minute + MINUTE)["windows"][0]["campaigns"]["c1"]
+    assert (counts["clicks"], counts["invalid_clicks"]) == (3, 2)
+    assert bool(ok(cluster.get(f"/v1/epochs/{number}/exemptions"))["exemptions"]) != is_usable

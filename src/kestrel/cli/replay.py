@@ -34,7 +34,7 @@ from kestrel.cli.output import note, plural, print_json, print_table, say
 from kestrel.cli.progress import Progress
 from kestrel.cli.rulesfile import read_rules
 from kestrel.client import Client
-from kestrel.errors import Conflict, Invalid, KestrelError
+from kestrel.errors import Conflict, Expired, Invalid, KestrelError
 from kestrel.times import format_minute
 
 _LISTED = 1000
@@ -119,7 +119,12 @@ def run(args: argparse.Namespace) -> int:
             number = args.epoch or _current(_epochs(client), acting)
             if acting:
                 _act(client, number, args.action, args)
-        epoch = _get(client, number, whole=args.action == "show")
+        try:
+            epoch = _get(client, number, whole=args.action == "show")
+        except Expired:
+            if args.action != "accept":
+                raise
+            epoch = {"epoch": number, "state": "expired", "waiting": None}
         if args.action == "show":
             epoch = _show(client, epoch, args.json)
         elif args.action not in ("pause", "cancel", "accept") and not args.no_wait:
@@ -197,7 +202,7 @@ def _rollback(epochs: list[Epoch], number: int | None) -> dict[str, Any]:
             raise Conflict("the rules have never changed, so there is nothing to roll back")
         number = used[-2]
     if number not in used:
-        raise Invalid(f"epoch {number} was never active; `kestrel replay list` shows those that were")
+        raise Invalid(f"epoch {number} was never active, or has expired; see `kestrel replay list`")
     if number == used[-1]:
         raise Conflict(f"the rules of epoch {number} are the current ones; name the epoch to go back to")
     return {"undo": used[used.index(number) + 1], "based_on": used[-1], "note": f"rollback to epoch {number}"}

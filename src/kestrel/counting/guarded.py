@@ -20,6 +20,17 @@ def built_in_of(version: type[Definition]) -> type[Definition]:
     return AsLogged if issubclass(version, AsLogged) else Definition
 
 
+def _clickers(definition: Definition, clicks: Columns) -> Text:
+    """Raises, and so fails the trial, on a result that counting could not use."""
+    given: object = definition.clicker(clicks)
+    if isinstance(given, pa.ChunkedArray):
+        given = given.combine_chunks()
+    text = Text.from_arrow(given) if isinstance(given, pa.Array) else given
+    if not isinstance(text, Text) or text.records != len(clicks):
+        raise TypeError(f"clicker must return a Text or an Arrow array of {len(clicks)} values")
+    return text
+
+
 class Guarded(Definition):
     def __init__(self, version: type[Definition], name: str, rules: Rules) -> None:
         """Exemptions call it `name`."""
@@ -42,9 +53,10 @@ class Guarded(Definition):
         return self._own.shown(events)
 
     def blocked(self, events: Columns) -> Mask:
-        if not (shares := self._shares(events)):
-            return self._own.blocked(events)
+        """In an array of counting's own, whatever kind the plugin returns."""
         blocked = np.zeros(len(events), BOOL)
+        if not (shares := self._shares(events)):
+            blocked[:] = self._own.blocked(events)
         for definition, some in shares:
             blocked[some] = definition.blocked(events.take(some))
         return blocked
@@ -59,8 +71,8 @@ class Guarded(Definition):
 
     def clicker(self, clicks: Columns) -> Text:
         if not (shares := self._shares(clicks)):
-            return self._own.clicker(clicks)
-        texts = [definition.clicker(clicks.take(some)).to_arrow().cast(pa.string()) for definition, some in shares]
+            return _clickers(self._own, clicks)
+        texts = [_clickers(definition, clicks.take(some)).to_arrow().cast(pa.string()) for definition, some in shares]
         rows = np.concatenate([some.nonzero()[0] for _, some in shares])
         return Text.from_arrow(pa.concat_arrays(texts).take(rows.argsort()))
 

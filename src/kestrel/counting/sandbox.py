@@ -17,7 +17,6 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
-import numpy as np
 import psutil
 import pyarrow as pa
 
@@ -190,8 +189,8 @@ def _try_definition(parameters: bytes, table: pa.Table) -> None:
     """As counting calls it. A row's `position` is 0 if custom rules must not be called on it."""
     key, custom, caps = msgspec.json.decode(parameters)
     events = Columns.from_arrow(table).exempting([Exemption(rule, 0, 0, 0, END_OF_TIME) for rule in custom])
-    definition, blocked = _definitions[key], np.zeros(len(events), np.bool_)
-    blocked[:] = definition.blocked(events)
+    definition = _definitions[key]
+    blocked = definition.blocked(events)
     definition.shown(events).to_arrow()
     if caps and definition.click_cap is not None and (passed := events.click & ~blocked).any():
         definition.clicker(events.take(passed))

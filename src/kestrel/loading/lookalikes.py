@@ -85,10 +85,14 @@ class Survey:
         saved = np.concatenate(answers)
         is_saved = np.isin(marks[:, Mark.ID] ^ marks[:, self._content], saved[:, Mark.ID] ^ saved[:, self._content])
         taken = ~is_saved & (np.isin(marks[:, Mark.ID], saved[:, Mark.ID]) | _clashes(marks, minute, reach))
-        others = _merged(saved[~np.isin(saved[:, Mark.ID], marks[:, Mark.ID])])
+        saved = _merged(saved)
+        is_claimed = np.isin(saved[:, Mark.ID], marks[:, Mark.ID])
+        others = saved[~is_claimed]
         known, unpaired = is_saved | taken, np.ones(len(others), np.bool_)
         for kind in Mark.ROW, self._content:
             _pair(marks[:, kind], ~known, known, others[:, kind], unpaired)
+        for kind in Mark.ROW, self._content:
+            _pair_across_files(marks, kind, source, known, saved[is_claimed])
         of_source = [source == each for each in range(self._sources)]
         inside, begun = _among_known(known, source, line), np.isin(source, source[known])
         for kind, free in (Mark.NUMBER_AND_TIME, begun), (Mark.NUMBER_AND_REST, inside):
@@ -144,6 +148,15 @@ def _pair(own: Marks, free: Mask, known: Mask, others: Marks, unpaired: Mask) ->
     rows = np.flatnonzero(free & np.isin(own, others[events]))
     _, left, right = np.intersect1d(_numbered(own[rows]), _numbered(others[events]), return_indices=True)
     known[rows[left]], unpaired[events[right]] = True, False
+
+
+def _pair_across_files(marks: Marks, kind: Mark, source: Integers, known: Mask, claimed: Marks) -> None:
+    """Pairs rows with the events whose ids only other files of the run have, as if each file were imported alone."""
+    claimed = claimed[np.isin(claimed[:, kind], marks[~known, kind])]
+    for each in np.unique(source[~known & np.isin(marks[:, kind], claimed[:, kind])]):
+        rows = slice(*np.searchsorted(source, [each, each + 1]))
+        unpaired = ~np.isin(claimed[:, Mark.ID], marks[rows, Mark.ID])
+        _pair(marks[rows, kind], ~known[rows], known[rows], claimed[:, kind], unpaired)
 
 
 def _numbered(marks: Marks) -> Marks:

@@ -21,6 +21,8 @@ class _Share:
     used: float
     """Its virtual time: where it joined, plus the seconds for which it has held turns."""
     running: int = 0
+    turn_s: float = 0.0
+    """How long its recent turns took. Another client's say nothing about its jobs."""
     waiting: deque[asyncio.Future[None]] = field(default_factory=deque)
     prompt: dict[asyncio.Future[None], float] = field(default_factory=dict)
     """When each of the waiting jobs came that had better be refused than wait long."""
@@ -33,9 +35,9 @@ class FairQueue:
         self._free, self._slots_each, self._clock = slots, slots_each, clock
         self._shares: dict[str, _Share] = {}
         self._now = 0.0
-        self._running: dict[asyncio.Future[None], float] = {}
-        """When each turn began."""
-        self._slots, self._turn_s = slots, 0.0
+        self._running: dict[asyncio.Future[None], tuple[_Share, float]] = {}
+        """Whose each turn is, and when it began."""
+        self._slots = slots
         self.waiting = 0
 
     @asynccontextmanager
@@ -58,15 +60,16 @@ class FairQueue:
             review = asyncio.get_running_loop().call_later(REFUSE_AFTER_S / 2, self._shed, share)
         try:
             await asyncio.shield(granted)
-            began = self._running[granted] = self._clock()
+            self._running[granted] = share, (began := self._clock())
             yield
         finally:
             share.prompt.pop(granted, None)
             if review:
                 review.cancel()
             if began is not None:
-                took_s = self._clock() - self._running.pop(granted)
-                self._turn_s += (took_s - self._turn_s) / 4 if self._turn_s else took_s
+                del self._running[granted]
+                took_s = self._clock() - began
+                share.turn_s += (took_s - share.turn_s) / 4 if share.turn_s else took_s
             if not granted.done():
                 share.waiting.remove(granted)
                 self.waiting -= 1
@@ -82,7 +85,7 @@ class FairQueue:
     def _shed(self, share: _Share) -> None:
         """Refuses the client's newest jobs if they would wait too long. Past a timely 429, they may wait twice that."""
         now = self._clock()
-        turn_s = max(self._turn_s, now - next(iter(self._running.values()), now))
+        turn_s = max([share.turn_s, *(now - began for whose, began in self._running.values() if whose is share)])
         lengths = [len(each.waiting) for each in self._shares.values()] if len(share.waiting) > FEW_JOBS else []
         while (own := len(share.waiting)) > 1 and (came := share.prompt.get(share.waiting[-1])) is not None:
             rounds = max(own / self._slots_each, sum(min(length, own) for length in lengths) / self._slots)
