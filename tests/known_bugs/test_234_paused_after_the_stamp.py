@@ -1,6 +1,11 @@
 """An answer that a pause catches between its stamp and its write says that it is fresh."""
 
-from tests.known_bugs.clusters import QUICK, clicks, polls, with_startup_code
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+
+from tests.cluster import wait_until
+from tests.known_bugs.clusters import QUICK, clicks, paused, polls, with_startup_code
 from tests.known_bugs.expecting import known_bug, require
 from tests.serving.reading import ok, save, this_minute
 
@@ -26,6 +31,9 @@ def test_an_answer_that_was_held_up_says_so(start_cluster, tmp_path):
     cluster.restart(*range(len(cluster.nodes)), env=with_startup_code(tmp_path, PAUSING.format(flag=str(flag))))
     save(cluster, clicks(1, minute))
     flag.touch()
-    answer = ok(polls(cluster, minute))
-    assert not flag.exists()
+    with ThreadPoolExecutor() as pool:
+        reply = pool.submit(polls, cluster, minute, node=0)
+        wait_until(lambda: not flag.exists(), "the answer to be stamped")
+        with paused([psutil.Process(cluster.pid(0))]):  # Or the node would end its serving process as hung.
+            answer = ok(reply.result())
     require(answer["stale"], "it is over 3 s old, and says that it is fresh")
