@@ -34,7 +34,8 @@ round fit one answer.
 
 The stricter history check then failed at once (seed 11205): a replay had switched between the choice of a slice of amendments and
 its reading, and the new blocks had no marks. Such a slice is now sent whole
-(`test_a_replay_in_the_middle_of_a_pass_hides_no_earlier_amendment`).
+(`test_a_replay_in_the_middle_of_a_pass_hides_no_earlier_amendment`). A saved record from before that fix was later taken for
+a second bug. It shows the same: in its one faulty answer, the windows after the two missing ones have the new epoch.
 
 ## Cost
 

@@ -10,7 +10,7 @@ from kestrel.changes import lines
 from kestrel.counting.epoch import Rules
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.timeline import revisions
-from kestrel.timeline.records import AcceptLoss, Backfill, Book, Expire, Missing
+from kestrel.timeline.records import AcceptLoss, Backfill, Book, Expire, Missing, Named
 from kestrel.times import format_minute
 from tests.backup import story
 from tests.changes.test_against_counts import Follower, replay
@@ -151,15 +151,28 @@ def test_the_documented_load_takes_files_with_and_without_the_mark(start_cluster
     assert rows == [(0, True), (3, None)]
 
 
-def after_an_upgrade_and_a_loss(world):
-    """The windows in which a follower still has counts."""
+def test_an_advertiser_with_rates_is_known_without_new_events(world):
+    world.publish(Book("a", 0, "rates", b"x"))
     (follower := Follower(world)).check()
     world.timeline.advertisers.clear()
     give_up_blocks(world)
     follower.catch_up()
-    return {name for (name, _), window in follower.table.items() if window["campaigns"]}
+    assert {name for (name, _), window in follower.table.items() if window["campaigns"]} == {"b"}
 
 
-def test_an_advertiser_with_rates_is_known_without_new_events(world):
-    world.publish(Book("a", 0, "rates", b"x"))
-    assert "a" not in after_an_upgrade_and_a_loss(world)
+def test_a_step_of_an_earlier_release_leaves_its_advertisers_to_be_named(world, monkeypatch):
+    assert not world.timeline.unnamed
+    monkeypatch.setattr("kestrel.slowpath.step.ADVERTISERS", 0)
+    world.send(event("e", OLD, advertiser="c"))
+    world.settle()
+    world.publish(Named(("c",), is_last=False))
+    assert world.timeline.unnamed and "c" in world.timeline.advertisers
+    world.publish(Named((), is_last=True))
+    assert not world.timeline.unnamed
+
+
+def test_an_advertiser_whose_counts_were_all_given_up_is_still_exported(followed):
+    cluster, minute, _ = followed
+    give_up_all_files(cluster, minute)
+    result = cluster.cli("export", "--all", "--from", str(minute), "--to", str(minute + MINUTE_MS), "--json")
+    assert [(row["advertiser"], row["incomplete"]) for row in json.loads(result.stdout)] == [("a1", True)]

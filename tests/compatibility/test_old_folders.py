@@ -5,9 +5,12 @@ import tarfile
 
 import pytest
 
+from kestrel.timeline.records import Named, encode_record
 from tests.backup import story
+from tests.changes.test_gone_windows import follow
 from tests.cluster import Cluster, wait_until
 from tests.compatibility.write_folder import FOLDERS, answers
+from tests.known_bugs.clusters import give_up_all_files
 from tests.serving.reading import ok, save
 
 ARCHIVES = sorted(FOLDERS.glob("*.tar.xz"))
@@ -48,3 +51,22 @@ def test_a_backup_restores_with_the_same_answers(expected, tmp_path, start_clust
     cluster = start_cluster(*story.FLAGS, "--retention", "36500d")
     story.run(cluster, "restore", tmp_path / "backup")
     check(cluster, expected, "backup")
+
+
+def test_the_feed_sends_a_loss_for_advertisers_that_only_old_blocks_name(expected, tmp_path, start_cluster):
+    cluster = start_cluster(*story.FLAGS, "--retention", "36500d")
+    story.run(cluster, "restore", tmp_path / "backup")
+    story.reach(cluster, 3, "staged")
+    assert cluster.post("/v1/epochs/3/cancel").status == 200
+    held = {(row["advertiser"], row["start"]) for row in follow(cluster, tmp_path / "state")[0]}
+    assert {name for name, _ in held} == set(story.ADVERTISERS)
+    record = encode_record(Named(tuple(story.ADVERTISERS), is_last=False))
+    wait_until(lambda: any(record in path.read_bytes() for path in cluster.dir.glob("n0/log/*.wal")), "their names")
+    give_up_all_files(cluster, expected["start"])
+
+    def has_all():
+        rows = follow(cluster, tmp_path / "state")[0]
+        held.difference_update((row["advertiser"], row["start"]) for row in rows if row["campaign"] is None)
+        return not held
+
+    wait_until(has_all, "every emptied window")

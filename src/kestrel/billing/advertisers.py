@@ -1,7 +1,8 @@
-"""`GET /v1/advertisers`: those that have rates, or counts within retention."""
+"""`GET /v1/advertisers`: those that have rates, or counts within retention, or may have lost all of those."""
 
 from __future__ import annotations
 
+from collections.abc import Container
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -22,10 +23,15 @@ from kestrel.serving.host import Host
 from kestrel.serving.windows import visible_blocks
 from kestrel.settings import END_OF_TIME
 from kestrel.storage.store import FileStore
+from kestrel.timeline.absences import inside
 from kestrel.timeline.files import FileRef
+from kestrel.timeline.records import Named
+from kestrel.timeline.timeline import Timeline
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
+
+_NAMES_PER_RECORD = 1000
 
 
 class ListAdvertisers(Struct, frozen=True):
@@ -65,15 +71,45 @@ async def _get_uncleaned(node: Host, request: Request) -> Response:
 
 async def _list(node: Host, request: ListAdvertisers) -> Advertisers:
     partition = await source.confirmed(node, request.partition)
-
-    async def counted() -> set[str]:
-        names, timeline = with_live_counts(partition, END_OF_TIME), partition.timeline
-        blocks = visible_blocks(timeline, timeline.floor, timeline.exact_until)
-        return names.union(await read_files(node, partition, "audit", blocks, named_in, blocks) if blocks else ())
-
-    names = set() if request.only_rated else await with_new_snapshots(counted)
+    names = set() if request.only_rated else await _counted(node, partition) | _maybe_lost(partition.timeline)
     rated = {name: True for name, books in partition.timeline.books.items() if RATES_KEY in books.entries}
     return Advertisers(dict.fromkeys(names, False) | rated)
+
+
+async def _counted(node: Host, partition: Partition, without: Container[str] = ()) -> set[str]:
+    async def attempt() -> set[str]:
+        names, timeline = with_live_counts(partition, END_OF_TIME), partition.timeline
+        visible = visible_blocks(timeline, timeline.floor, timeline.exact_until)
+        blocks = [block for block in visible if block.name not in without]
+        return names.union(await read_files(node, partition, "audit", blocks, named_in, blocks) if blocks else ())
+
+    return await with_new_snapshots(attempt)
+
+
+def _maybe_lost(timeline: Timeline) -> set[str]:
+    """No block names an advertiser whose counts were all given up, and its windows must still show their mark."""
+    lost = inside(timeline.incomplete, timeline.floor, END_OF_TIME)
+    return {name for name, until in timeline.advertisers.items() if lost and lost[0][0] < until}
+
+
+class Census:
+    """A leader's duty: has the log name the advertisers that an earlier release counted, while their blocks exist."""
+
+    def __init__(self) -> None:
+        self._left_out: set[str] | None = None
+
+    async def work(self, node: Host, partition: Partition) -> bool:
+        timeline = partition.timeline
+        if not timeline.unnamed:
+            return False
+        absent = {name for name, each in timeline.absent.items() if each.file.kind == "block"}
+        if absent and absent == self._left_out:
+            return False
+        names = sorted(await _counted(node, partition, absent) - timeline.advertisers.keys())
+        for start in range(0, len(names), _NAMES_PER_RECORD):
+            await partition.propose(Named(tuple(names[start : start + _NAMES_PER_RECORD]), is_last=False))
+        self._left_out = absent
+        return not absent and await partition.propose(Named((), is_last=True))
 
 
 async def with_rates(node: Host, number: int, advertiser: str) -> Partition:

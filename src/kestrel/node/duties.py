@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TYPE_CHECKING
 
+from kestrel.billing.advertisers import Census
 from kestrel.configure.leader import follow_settings
 from kestrel.epochs import expiring, old_lists
 from kestrel.epochs.following import ENFORCING, ReplayFollower, follow_rules
@@ -44,6 +45,7 @@ async def lead(node: Node, partition: Partition) -> None:
             tasks.create_task(_repeat(node, partition, "making up for lost files", backfill, 1.0))
             tasks.create_task(_repeat(node, partition, "changing settings", follow_settings, 0.5))
             tasks.create_task(_repeat(node, partition, "retention", expire, 1.0))
+            tasks.create_task(_repeat(node, partition, "listing advertisers", Census().work, 2.0))
             if partition.number == 0:
                 tasks.create_task(
                     _repeat(node, partition, expiring.DUTY, expiring.OrderExpirer().work, expiring.EVERY_S)

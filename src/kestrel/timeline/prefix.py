@@ -104,6 +104,8 @@ class Prefix(Struct):
     """The minutes of files that were given up with the only list of their windows."""
     advertisers: dict[str, int] = {}
     """Whose windows those may be."""
+    unnamed: bool = False
+    """A release that noted no advertisers has counted records, and `advertisers` may lack theirs."""
     revisions: Revisions = []
     refolded: int = 0
     """The position of the last record that made every fold of the open windows outdated, by bringing back a file."""

@@ -44,6 +44,13 @@ class Cutover(_Record, frozen=True):
     """Narrower ranges for some of `amended`, which leave out minutes that don't change."""
 
 
+class Named(_Record, frozen=True):
+    """Advertisers that were found in the counts themselves."""
+
+    advertisers: tuple[str, ...]
+    is_last: bool
+
+
 class Sealed(_Record, frozen=True):
     """The slow path wrote the ids from the end of the last run to the end of the archive into another run."""
 
@@ -300,6 +307,7 @@ _BackupRecord = Exported | Receive | Restore
 Record = (
     _BackupRecord
     | Cutover
+    | Named
     | Sealed
     | _EpochRecord
     | _RuleRecord

@@ -38,6 +38,7 @@ class Timeline(Prefix):
             raise Damaged(f"checkpoint format {timeline.format} is unknown to this release; upgrade the node")
         if timeline.format == 1:
             timeline.last_replay = timeline.last_epoch
+        timeline.unnamed |= timeline.format < 4
         timeline.format, timeline.files = FORMAT, FileTable(timeline.files)
         return timeline
 
@@ -82,6 +83,10 @@ class Timeline(Prefix):
         match record:
             case records.Cutover():
                 return self._cut_over(record)
+            case records.Named():
+                self._note_advertisers(record.advertisers)
+                self.unnamed &= not record.is_last
+                return True
             case records.Sealed():
                 return self._seal(record.run)
             case records.Lists():
@@ -199,13 +204,17 @@ class Timeline(Prefix):
         self._add(record.files)
         self._note_late([*record.amended.items()])
         self._revise(start for start, _ in record.amended.values())
-        note_advertisers(self.advertisers, record.advertisers, self.settings.first_unreached(self.time), self.floor)
+        self._note_advertisers(record.advertisers)
+        self.unnamed |= not record.advertisers and any(file.kind == "archive" for file in record.files)
         self.deferred = None
         for name, waiting in record.deferred.items():
             self.deferred = Absence.of(self.files[name], self.settings).holding(*waiting)
         for name in self.absent.keys() & record.held.keys():
             self.absent[name] = self.absent[name].holding(*record.held[name])
         return True
+
+    def _note_advertisers(self, names: Iterable[str]) -> None:
+        note_advertisers(self.advertisers, names, self.settings.first_unreached(self.time), self.floor)
 
     def _seal(self, run: RunRef) -> bool:
         if (run.file.first - 1, run.since) != self.unsealed() or run.file.last != self.archived:
