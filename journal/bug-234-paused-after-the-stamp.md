@@ -11,21 +11,25 @@ in 2 of 28.
 
 ## Cause
 
-The age is fixed, and the answer is then joined, hashed and compressed.
+The age was fixed, and the answer was then joined, hashed and compressed. A download's head and first bytes were two writes, a large
+stream message waited for the loop's next iteration, and a download for HTTP/1.0 was spooled after its stamp.
 
 ## Fix
 
-Open.
+A stamp holds until the answer would turn stale, and for 0.25 s at most. The writer looks at the clock once the bytes are ready, and
+has the answer stamped again if that time has passed. This covers polls, 304s, long reads, CSV, streams and spend. The bytes that
+state the age go out in the first write.
 
 ## Test
 
-`tests/known_bugs/test_234_paused_after_the_stamp.py`, expected to fail.
+`tests/serving/test_paused_answers.py`. Its nine cases fail without the fix.
 
 ## Options and wrong guesses
 
-No fix was tried, for lack of time. Looking at the age again just before the write would narrow the gap. Nothing closes it, since
-a pause can follow any last look. `as_of` is right.
+A pause can still begin between the last look and the system call, or in the middle of a large answer. No program can exclude that,
+and to the reader it is a delay of the network. Reading again instead of stamping again would add work to a busy machine.
 
 ## Cost
 
-None.
+One more look at the clock for each answer; not timed. A download for HTTP/1.0 states an age that is 1 s higher. If spooling outlasts
+that by 0.25 s, it is read once more and says `stale`. A large poll whose 304 has lapsed gets 503.

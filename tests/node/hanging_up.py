@@ -30,7 +30,9 @@ def cancelled_at(wait, coroutine):
 
 async def whole_answer(handler, request):
     reply = await handler(request)
-    return Response(b"".join([chunk async for chunk in reply.chunks])) if isinstance(reply, Download) else reply
+    if not isinstance(reply, Download):
+        return reply
+    return Response(b"".join([reply.stamp(0).body if reply.stamp else b"", *[chunk async for chunk in reply.chunks]]))
 
 
 async def handle(handler, request):

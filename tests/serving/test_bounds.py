@@ -15,6 +15,7 @@ from kestrel.serving import publish, streaming
 from kestrel.serving.messages import Fetches, Gap, Load, Selection
 from kestrel.serving.stream import difference
 from kestrel.settings import END_OF_TIME, MINUTE_MS
+from tests.node.hanging_up import whole_answer
 from tests.serving.site import Reader, Site, clicks, request, running_site
 from tests.serving.world import START
 
@@ -29,8 +30,8 @@ async def site(tmp_path: Path) -> AsyncIterator[Site]:
 
 
 async def poll(site: Site, start: int, end: int, advertiser: str = "a1") -> Any:
-    answer = await site.reads.counts(request(advertiser=advertiser, from_=start * MINUTE_MS, to=end * MINUTE_MS))
-    return json.loads(answer.body if hasattr(answer, "body") else b"".join([each async for each in answer.chunks]))
+    asked = request(advertiser=advertiser, from_=start * MINUTE_MS, to=end * MINUTE_MS)
+    return json.loads((await whole_answer(site.reads.counts, asked)).body)
 
 
 def record_loads(site: Site) -> list[list[int]]:

@@ -170,7 +170,7 @@ class Connection(Socket):
 
     def respond(self, response: Response) -> None:
         if not (self.unsettled or response.rest):
-            data = self._server.wire.whole(response, True, False, False)
+            data = response.as_written(self._server.wire.kept_alive)
             self.finish_answer(data[self.send(data) :])
         elif not self.closed:
             self.waiting = False

@@ -1,5 +1,6 @@
 """What a handler receives, and the three things that it may return: a `Response`, a `Download` or a `Feed`."""
 
+import math
 from collections.abc import AsyncIterator, Callable, Mapping
 from dataclasses import dataclass
 from enum import StrEnum
@@ -153,6 +154,17 @@ class Response:
     """More of a body that is too large to join on the loop."""
     lines: bytes = b""
     """More headers, as they are sent. For those that differ in each response, and hold no text from a client."""
+    good_until: float = math.inf
+    """The `uptime` after which the age that it states is untrue."""
+    restamp: "Callable[[], Response] | None" = None
+    """Gives the same answer with its present age."""
+
+    def as_written(self, encode: "Callable[[Response], bytes]") -> bytes:
+        """Write the result at once: a pause or a busy machine may have held the answer up at any step before."""
+        response, data = self, encode(self)
+        while self.restamp is not None and times.uptime() > response.good_until:
+            data = encode(response := self.restamp())
+        return data
 
 
 @dataclass(slots=True)
@@ -166,6 +178,11 @@ class Download:
     chunks: AsyncIterator[bytes]
     content_type: str = NDJSON
     headers: Mapping[str, str] | None = None
+    stamp: Callable[[float], Response] | None = None
+    """For one that states its age: its headers and first bytes, as they hold so many seconds from now.
+
+    The first of `chunks` is then empty, and the others agree with the last stamp.
+    """
 
 
 class Outlet(Protocol):
@@ -195,18 +212,25 @@ class Feed:
         self._outlet: Outlet | None = None
         self._early: list[bytes] = []
 
-    def send(self, data: bytes) -> None:
+    def send(self, data: bytes, has_lapsed: Callable[[], bool] = bool) -> bool:
+        """Sends nothing, and returns False, if the data `has_lapsed` just before the write."""
         if self.write_chunk is None or self.congested or not data:
-            self.send_pieces([data])
-        else:
-            self.write_chunk(b"%x\r\n%b\r\n" % (len(data), data))
+            return self.send_pieces([data], has_lapsed)
+        chunk = chunk_of(data)
+        if has_lapsed():
+            return False
+        self.write_chunk(chunk)
+        return True
 
-    def send_pieces(self, pieces: list[bytes]) -> None:
+    def send_pieces(self, pieces: list[bytes], has_lapsed: Callable[[], bool] = bool) -> bool:
         """They are not copied, so many feeds can share large ones."""
+        if has_lapsed():
+            return False
         if self._outlet is not None:
             self._outlet.push(*pieces)
         elif not self.closed:
             self._early += pieces
+        return True
 
     def fail(self, error: KestrelError) -> None:
         self.send(b"event: error\ndata: %b\n\n" % problem(error).body)
@@ -233,6 +257,10 @@ class Feed:
 
 
 Reply = Response | Download | Feed
+
+
+def chunk_of(data: bytes) -> bytes:
+    return b"%x\r\n%b\r\n" % (len(data), data)
 
 
 def json_response(value: object, status: int = 200, headers: Mapping[str, str] | None = None) -> Response:

@@ -5,10 +5,13 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections import deque
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, AsyncIterator
+from dataclasses import replace
 from enum import Enum, auto
+from functools import partial
 from socket import SHUT_WR
 from typing import TYPE_CHECKING
 
@@ -17,11 +20,12 @@ from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.hints import AVOID_COMMENT, VERSION_HEADER
 from kestrel.http.api import Endpoint
 from kestrel.http.head import Head
-from kestrel.http.messages import Download, Feed, Reply, Request, Response, problem
+from kestrel.http.messages import Download, Feed, Reply, Request, Response, chunk_of, problem
 from kestrel.http.preconditions import DATED_BYTES, Precondition
 from kestrel.http.tokens import Token
 from kestrel.http.unzip import unzip
 from kestrel.overload import REFUSE_AFTER_S
+from kestrel.times import uptime
 
 if TYPE_CHECKING:
     from kestrel.http.connection import Connection
@@ -35,6 +39,8 @@ _LINGER_S = 5.0
 _PROBE_AFTER_S = 2.0
 _PATIENT_STEPS = 3
 """TCP shows a slow reader's progress in uneven steps. It may take this many times as long as for its slowest so far."""
+_SPOOLING_S = 1.0, limits.STALE_AFTER_MS / 1000
+"""What a download for HTTP/1.0 adds to its age. If spooling takes longer, it is made again, and then says `stale`."""
 _CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
 
 
@@ -225,7 +231,7 @@ class Responder:
                 if self._outstayed and not turns:
                     turn.keep_alive = False
                     self._take_no_more()
-                self.socket.write(self._server.wire.whole(turn.answer, turn.keep_alive, turn.head_only, turn.public))
+                self.socket.write(turn.answer.as_written(partial(self._whole, turn)))
                 if turn.answer.rest and not turn.head_only:
                     self.socket.write_pieces(turn.answer.rest)
         self.held = False
@@ -236,17 +242,22 @@ class Responder:
             self.socket.write(_CONTINUE)
         self.socket.settle()
 
+    def _whole(self, turn: Turn, response: Response) -> bytes:
+        return self._server.wire.whole(response, turn.keep_alive, turn.head_only, turn.public)
+
     async def _run(self, turn: Turn, endpoint: Endpoint, request: Request, body: bytes) -> None:
         request.waited_s = self.socket.waited_s() if endpoint.only_reads else 0.0
         started = time.monotonic() - request.waited_s
         try:
-            reply = await self._handle(endpoint, request, body)
-            if isinstance(reply, Feed):
-                self._open_feed(turn, request, reply)
-            elif isinstance(reply, Download):
-                await self._download(turn, request, reply)
-            else:
-                turn.respond(reply)
+            for ahead_s in _SPOOLING_S:
+                reply = await self._handle(endpoint, request, body)
+                if isinstance(reply, Feed):
+                    self._open_feed(turn, request, reply)
+                elif not isinstance(reply, Download):
+                    turn.respond(reply)
+                elif not await self._download(turn, request, reply, ahead_s):
+                    continue
+                break
         except KestrelError as error:
             wait_s = started + REFUSE_AFTER_S - time.monotonic()
             if isinstance(error, Overloaded) and endpoint.only_reads and wait_s > 0:
@@ -295,7 +306,8 @@ class Responder:
         try:
             if self._server.streams >= limits.STREAMS:
                 raise Overloaded(f"this gateway has {limits.STREAMS} streams; use another")
-            self._begin_stream(turn, request, feed.content_type, {"X-Accel-Buffering": "no"})
+            self._begin_stream(turn, request)
+            self.socket.write(self._opening(turn, Response(b"", 200, feed.content_type, {"X-Accel-Buffering": "no"})))
         except KestrelError:
             feed.close()
             raise
@@ -311,16 +323,28 @@ class Responder:
             feed.close()
         feed.attach(self)
 
-    async def _download(self, turn: Turn, request: Request, download: Download) -> None:
-        chunks = download.chunks
+    async def _download(self, turn: Turn, request: Request, download: Download, ahead_s: float) -> bool:
+        """Returns False, with nothing sent, if it has aged by more than `ahead_s` in the spool."""
+        chunks, good_until = download.chunks, math.inf
         async with contextlib.AsyncExitStack() as stack:
             if isinstance(chunks, AsyncGenerator):
                 stack.push_async_callback(chunks.aclose)
             if not (self._chunked or turn.head_only):
+                if download.stamp is not None:
+                    first = download.stamp(ahead_s)
+                    download = Download(_after(first.body, chunks), first.content_type, first.headers)
+                    good_until = first.good_until
                 download = await stack.enter_async_context(self._server.spool.measured(download))
                 chunks = download.chunks
             chunk = await anext(chunks, None)
-            self._begin_stream(turn, request, download.content_type, dict(download.headers or {}))
+            if uptime() > good_until:
+                return False
+            self._begin_stream(turn, request)
+            if download.stamp is None:
+                first = Response(b"", 200, download.content_type, download.headers)
+            else:
+                first = replace(download.stamp(0), restamp=partial(download.stamp, 0))
+            self.socket.write(first.as_written(partial(self._opening, turn)))
             try:
                 while chunk is not None and not turn.head_only:
                     self.push(chunk)
@@ -333,10 +357,11 @@ class Responder:
             except Exception as error:
                 log.warning("%s was cut short: %s", request.path, error, exc_info=not isinstance(error, KestrelError))
                 self.abort("failed_download")
-                return
+                return True
         self.end_stream()
+        return True
 
-    def _begin_stream(self, turn: Turn, request: Request, content_type: str, headers: dict[str, str]) -> None:
+    def _begin_stream(self, turn: Turn, request: Request) -> None:
         if self.phase is Phase.GONE:
             raise Unavailable("the client has left")
         if request.token is not None:
@@ -345,7 +370,10 @@ class Responder:
             turn.keep_alive = False
             self._take_no_more()
         self.stream_token, self._head_only = request.token, turn.head_only
-        self.socket.write(self._server.wire.stream_head(content_type, headers, self._chunked, turn.keep_alive))
+
+    def _opening(self, turn: Turn, first: Response) -> bytes:
+        head = self._server.wire.stream_head(first.content_type, first.headers or {}, self._chunked, turn.keep_alive)
+        return head + chunk_of(first.body) if first.body and not turn.head_only else head
 
     def push(self, *pieces: bytes) -> None:
         if self.socket.unsent_bytes > limits.STREAM_BACKLOG_BYTES:
@@ -447,6 +475,12 @@ class Responder:
             if endpoint.only_reads or self.stream_token is not None:
                 task.cancel()
         self._turns.clear()
+
+
+async def _after(first: bytes, chunks: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+    yield first
+    async for chunk in chunks:
+        yield chunk
 
 
 _STREAMED = Response()

@@ -15,6 +15,7 @@ import sys
 import termios
 import time
 from collections.abc import Callable, Sequence
+from itertools import accumulate, takewhile
 from typing import TYPE_CHECKING, Any
 
 from kestrel import limits
@@ -89,11 +90,12 @@ class Socket(_sockets.Socket):
             self._keep([memoryview(data)[sent:]])
 
     def write_pieces(self, pieces: Sequence[bytes]) -> None:
-        """Large ones are not copied."""
-        if sum(map(len, pieces)) <= _JOINED_BYTES:
-            self.write(b"".join(pieces))
-        else:
-            self._keep([memoryview(piece) for piece in pieces])
+        """Large ones are not copied. Those before them go at once, since they may state an age."""
+        count = sum(1 for _ in takewhile(_JOINED_BYTES.__ge__, accumulate(map(len, pieces))))
+        if count:
+            self.write(b"".join(pieces[:count]))
+        if count < len(pieces):
+            self._keep([memoryview(piece) for piece in pieces[count:]])
 
     def close(self) -> None:
         """Drops what is unsent."""

@@ -34,6 +34,9 @@ class Wire:
         size = len(response.body) + (sum(map(len, response.rest)) if response.rest else 0)
         return b"%b%bContent-Length: %d\r\n\r\n%b" % (head, response.lines, size, b"" if head_only else response.body)
 
+    def kept_alive(self, response: Response) -> bytes:
+        return self.whole(response, True, False, False)
+
     def stream_head(self, content_type: str, headers: Mapping[str, str], chunked: bool, keep_alive: bool) -> bytes:
         framing = b"Transfer-Encoding: chunked\r\n\r\n" if chunked else b"\r\n"
         return self._head(200, content_type, keep_alive, False, headers) + framing

@@ -11,8 +11,8 @@ from zoneinfo import ZoneInfo
 from msgspec import Struct
 
 from kestrel import metrics
-from kestrel.errors import Invalid
-from kestrel.http.messages import JSON, Download, Request, Response
+from kestrel.errors import Invalid, Unavailable
+from kestrel.http.messages import JSON, Download, Request, Response, problem
 from kestrel.http.tokens import check_name
 from kestrel.names import partition_of
 from kestrel.serving import calendar, held, render, source
@@ -103,6 +103,63 @@ def _tag_of(windows: bytes) -> bytes:
     return tag.text
 
 
+class _Answer:
+    """What depends on the age is made anew if its write is held up."""
+
+    def __init__(self, request: Request, counts: Counts, began: float, is_csv: bool, is_poll: bool) -> None:
+        self._request, self._counts, self._began, self._is_csv = request, counts, began, is_csv
+        self._tag = (counts.tag or _tag_of(counts.windows)).decode() if is_poll else ""
+        self._is_known = is_poll and self._tag in request.headers.get("if-none-match", "")
+        self._stale = self._lacks_rest = False
+        self._packer: zlib._Compress | None = None
+
+    def is_known(self) -> bool:
+        """Whether a 304 will do. The rest is then not needed, so the choice is final."""
+        self._is_known = self._lacks_rest = self._is_known and not render.is_stale(self._age_ms(uptime()))
+        return self._is_known
+
+    def stamp(self, ahead_s: float = 0.0) -> Response:
+        request, counts, mark = self._request, self._counts, self._counts.watermark
+        age_ms = self._age_ms(at := uptime() + ahead_s)
+        good_until, headers = at + render.good_for_s(age_ms), dict[str, str]()
+        self._stale = render.is_stale(age_ms)
+        if self._tag:
+            headers = {"ETag": f"W/{self._tag}", "Vary": "Accept-Encoding"}
+            if self._is_known and not self._stale:
+                lines = render.Moment(mark, self._began).lines()
+                return Response(status=304, headers=headers, lines=lines, good_until=good_until)
+            if self._lacks_rest:
+                return problem(Unavailable("this gateway was held up until its answer was out of date; ask again"))
+            if takes_gzip(request.headers.get("accept-encoding", "")):
+                headers["Content-Encoding"], self._packer = "gzip", zlib.compressobj(1, wbits=_GZIP_WBITS)
+        if self._stale:
+            metrics.STALE_ANSWERS.inc()
+        if self._is_csv:
+            kind, first = "text/csv; charset=utf-8", render.finish_csv(counts.windows, mark.time, self._stale)
+            headers = {
+                "Kestrel-Cursor": str(mark.position),
+                "Kestrel-As-Of": format_time(mark.time),
+                "Kestrel-Stale": str(self._stale).lower(),
+            }
+        else:
+            kind, ranked = JSON, b"" if counts.ranked is None else b',"ranked":%d' % counts.ranked
+            first = b"".join((render.answer_opening(request.advertiser), ranked, mark.fields(age_ms), counts.windows))
+        return Response(self._encoded(first, counts.rest is None), 200, kind, headers, good_until=good_until)
+
+    def further(self, piece: bytes, is_last: bool) -> bytes:
+        as_of = self._counts.watermark.time
+        return self._encoded(render.end_rows(piece, as_of, self._stale) if self._is_csv else piece, is_last)
+
+    def _age_ms(self, at: float) -> int | None:
+        return self._counts.watermark.age_after(max(0.0, at - self._began - self._counts.waited_s))
+
+    def _encoded(self, text: bytes, is_last: bool) -> bytes:
+        text += b"]}" if is_last and not self._is_csv else b""
+        if (packer := self._packer) is None:
+            return text
+        return packer.compress(text) + packer.flush(zlib.Z_FINISH if is_last else zlib.Z_SYNC_FLUSH)
+
+
 async def get(node: Asker, request: Request, after: int | None, is_poll: bool) -> Response | Download:
     advertiser, form = request.advertiser, request.choice("format", "json", "csv")
     read = ReadCounts(
@@ -110,41 +167,13 @@ async def get(node: Asker, request: Request, after: int | None, is_poll: bool) -
     )
 
     counts, began = await source.ask(node, read, Counts, after)
-    mark = counts.watermark
-    source.check_cursor(read.partition, after, mark)
-    age_ms = mark.age_after(max(0.0, uptime() - began - counts.waited_s))
-    if stale := render.is_stale(age_ms):
-        metrics.STALE_ANSWERS.inc()
-    if read.csv:
-        kind, first, last = "text/csv; charset=utf-8", render.finish_csv(counts.windows, mark.time, stale), b""
-        headers = {
-            "Kestrel-Cursor": str(mark.position),
-            "Kestrel-As-Of": format_time(mark.time),
-            "Kestrel-Stale": str(stale).lower(),
-        }
-    else:
-        ranked = b"" if counts.ranked is None else b',"ranked":%d' % counts.ranked
-        first = b"".join((render.answer_opening(advertiser), ranked, mark.fields(age_ms), counts.windows))
-        kind, last, headers = JSON, b"]}", {}
-    rest, packer = counts.rest, None
-    if is_poll:
-        tag = (counts.tag or _tag_of(counts.windows)).decode()
-        headers |= {"ETag": f"W/{tag}", "Vary": "Accept-Encoding"}
-        if not stale and tag in request.headers.get("if-none-match", ""):
-            if rest is not None:
-                node.network.send(rest.node, DropRest(rest.ticket))
-            return Response(status=304, headers=headers, lines=render.Moment(mark, began).lines())
-        if takes_gzip(request.headers.get("accept-encoding", "")):
-            headers["Content-Encoding"], packer = "gzip", zlib.compressobj(1, wbits=_GZIP_WBITS)
-
-    def encoded(text: bytes, is_last: bool) -> bytes:
-        text += last if is_last else b""
-        if packer is None:
-            return text
-        return packer.compress(text) + packer.flush(zlib.Z_FINISH if is_last else zlib.Z_SYNC_FLUSH)
-
-    if rest is None:
-        return Response(encoded(first, True), 200, kind, headers)
+    source.check_cursor(read.partition, after, counts.watermark)
+    answer, rest = _Answer(request, counts, began, read.csv, is_poll), counts.rest
+    if rest is None or answer.is_known():
+        if rest is not None:
+            node.network.send(rest.node, DropRest(rest.ticket))
+        (response := answer.stamp()).restamp = answer.stamp
+        return response
 
     async def keep() -> None:
         while True:
@@ -154,12 +183,12 @@ async def get(node: Asker, request: Request, after: int | None, is_poll: bool) -
     async def pieces() -> AsyncIterator[bytes]:
         keeping = node.spawn(keep())
         try:
-            yield encoded(first, False)
+            yield b""
             for left in reversed(range(rest.pieces)):
                 piece = await node.network.call(rest.node, ReadRest(rest.ticket), bytes, _PIECE_TIMEOUT_S, bulk=True)
-                yield encoded(render.end_rows(piece, mark.time, stale) if read.csv else piece, not left)
+                yield answer.further(piece, not left)
         finally:
             keeping.cancel()
             node.network.send(rest.node, DropRest(rest.ticket))
 
-    return Download(pieces(), kind, headers)
+    return Download(pieces(), stamp=answer.stamp)

@@ -91,16 +91,24 @@ class Poll(Struct, eq=False):
         except KeyError:
             return False
         question.cost = 1 + windows.size // UNIT_BYTES
-        lines, fields = windows.lines, moment.fields(uptime())
-        if question.known_tags and windows.tag in question.known_tags and not moment.stale:
-            response = Response(status=304, lines=lines + moment.lines())
-        elif question.gzip and windows.size > _GZIP_BYTES and not moment.stale:
+        version = cache.open_version
+
+        def stamp() -> Response:
+            lines, fields = windows.lines, moment.fields(uptime())
+            if is_known and not moment.stale:
+                response = Response(status=304, lines=lines + moment.lines())
+            elif question.gzip and windows.size > _PLAIN_BYTES:
+                body = windows.gzip(view.opening + fields, version, b"]}")
+                response = Response(body, lines=lines + b"Content-Encoding: gzip\r\n")
+            else:
+                response = Response(b"".join((view.opening, fields, windows.text(version), b"]}")), lines=lines)
+            response.good_until = moment.good_until
+            return response
+
+        is_known = question.known_tags and windows.tag in question.known_tags
+        if question.gzip and windows.size > _GZIP_BYTES and not is_known and moment.is_fresh(uptime()):
             question.pass_on(self)
-            return True
-        elif question.gzip and windows.size > _PLAIN_BYTES:
-            body = windows.gzip(view.opening + fields, cache.open_version, b"]}")
-            response = Response(body, lines=lines + b"Content-Encoding: gzip\r\n")
         else:
-            response = Response(b"".join((view.opening, fields, windows.text(cache.open_version), b"]}")), lines=lines)
-        self.waiter.respond(response)
+            (response := stamp()).restamp = stamp
+            self.waiter.respond(response)
         return True

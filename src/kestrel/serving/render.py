@@ -2,6 +2,7 @@
 
 import csv
 import io
+import math
 from collections.abc import Iterable
 from functools import lru_cache
 from operator import add
@@ -11,7 +12,8 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from kestrel import limits, metrics
-from kestrel.times import format_minute, format_time
+from kestrel.http.delays import TRANSIT_S
+from kestrel.times import format_minute, format_time, uptime
 
 EMPTY = b"{}"
 MESSAGE_END = b"]}\n\n"
@@ -132,7 +134,15 @@ class Moment:
     def __init__(self, mark: Watermark, began: float) -> None:
         self.mark, self._began = mark, began
         self.event = b"id: %d\ndata: " % mark.position
-        self._fields, self.stale, self._valid_until = b"", False, float("-inf")
+        self._fields, self.stale, self._valid_until = b"", False, -math.inf
+        self.good_until = -math.inf
+        """Of the last `fields`."""
+
+    def is_fresh(self, now: float) -> bool:
+        return not is_stale(self.mark.age_after(now - self._began))
+
+    def has_lapsed(self) -> bool:
+        return uptime() > self.good_until
 
     def lines(self) -> bytes:
         """The snapshot as headers, for an answer without a body."""
@@ -147,6 +157,7 @@ class Moment:
             self._valid_until = now + AGE_STEP_S  # The age is rounded up, so that one text serves many answers.
             age_ms = self.mark.age_after(self._valid_until - self._began)
             self._fields, self.stale = self.mark.fields(age_ms), is_stale(age_ms)
+            self.good_until = self._valid_until + good_for_s(age_ms)
         if self.stale:
             metrics.STALE_ANSWERS.inc()
         return self._fields
@@ -154,6 +165,11 @@ class Moment:
 
 def is_stale(age_ms: int | None) -> bool:
     return age_ms is None or age_ms > limits.STALE_AFTER_MS
+
+
+def good_for_s(age_ms: int | None) -> float:
+    """For how long an answer that states this age may still be written."""
+    return math.inf if age_ms is None or is_stale(age_ms) else min(TRANSIT_S, (limits.STALE_AFTER_MS - age_ms) / 1000)
 
 
 def answer_opening(advertiser: str) -> bytes:

@@ -166,8 +166,11 @@ class Stream(Feed):
 
     def _send(self, moment: Moment, windows: list[bytes]) -> None:
         self.sent_at = time.monotonic()
-        pieces = [moment.event, self.view.opening, moment.fields(uptime()), *windows, MESSAGE_END]
-        self.send_pieces(pieces) if self.sent_bytes > LARGE_BYTES and windows else self.send(b"".join(pieces))
+        is_large, is_sent = self.sent_bytes > LARGE_BYTES and windows, False
+        while not is_sent:
+            pieces = [moment.event, self.view.opening, moment.fields(uptime()), *windows, MESSAGE_END]
+            has_lapsed = moment.has_lapsed
+            is_sent = self.send_pieces(pieces, has_lapsed) if is_large else self.send(b"".join(pieces), has_lapsed)
 
 
 @lru_cache(maxsize=64)

@@ -232,10 +232,12 @@ class StreamChannel(Channel):
                 else:
                     for minute in minutes:
                         self._note((stream,), range(minute, minute + 1), effects)
-        event, fields, now = cache.moment.event, cache.moment.fields, time.monotonic()
+        event, fields, has_lapsed = cache.moment.event, cache.moment.fields, cache.moment.has_lapsed
+        now = time.monotonic()
         for stream, opening, windows in due:
             stream.sent_at = now
-            stream.send(b"".join((event, opening, fields(uptime()), windows, MESSAGE_END)))
+            while not stream.send(b"".join((event, opening, fields(uptime()), windows, MESSAGE_END)), has_lapsed):
+                pass
 
     def _note(self, streams: Iterable[Stream], minutes: range, effects: Effects) -> None:
         for stream in streams:

@@ -17,11 +17,11 @@ from kestrel.billing.spend.messages import FRESHNESS, ListRated, Place, ReadSpen
 from kestrel.errors import Expired, Invalid, KestrelError, NotFound
 from kestrel.http import tokens
 from kestrel.http.api import Api
-from kestrel.http.messages import JSON, Download, Request
+from kestrel.http.messages import JSON, Download, Request, Response
 from kestrel.names import partition_of
 from kestrel.serving import source
 from kestrel.serving.host import Host
-from kestrel.serving.render import is_stale
+from kestrel.serving.render import good_for_s, is_stale
 from kestrel.times import format_time, uptime
 
 ASK_AGAIN_S = 0.85
@@ -39,9 +39,8 @@ class _Answer(NamedTuple):
     taken: float
     """An `uptime` that lies before its snapshot."""
 
-    @property
-    def is_stale(self) -> bool:
-        return is_stale(self.spend.watermark.age_after(uptime() - self.taken))
+    def age_ms(self, at: float) -> int | None:
+        return self.spend.watermark.age_after(at - self.taken)
 
 
 def install(node: Host, api: Api) -> None:
@@ -77,14 +76,13 @@ async def _get(node: Host, request: Request) -> Download:
     oldest = min((each.spend.watermark.time for each in answers.values()), default=None)
     about: dict[str, object] = {
         "as_of": oldest and format_time(oldest),
-        "stale": not answers or any(each.is_stale for each in answers.values()),
+        "stale": True,
         "cursor": tokens.encode(msgspec.msgpack.encode(Cursor(advertiser, places))),
         "unknown": sorted([*unknown, *(name for each in answers.values() for name in each.spend.unknown)]),
         "unavailable_partitions": sorted(unavailable),
     }
-    if about["stale"]:
-        metrics.STALE_ANSWERS.inc()
-    return Download(_body(node, about, [each for _, each in sorted(answers.items())]), JSON)
+    body = _Body(about, [each for _, each in sorted(answers.items())])
+    return Download(body.rest(node), stamp=body.stamp)
 
 
 async def _all(calls: Iterable[Coroutine[Any, Any, None]]) -> None:
@@ -110,16 +108,30 @@ async def _ask_replicas(node: Host, partition: int) -> set[str]:
     return names
 
 
-async def _body(node: Host, about: dict[str, object], answers: list[_Answer]) -> AsyncIterator[bytes]:
-    yield msgspec.json.encode(about)[:-1] + b',"advertisers":['
-    for index, answer in enumerate(each for each in answers if each.spend.advertisers.first):
-        if index:
-            yield b","
-        freshness = {"as_of": format_time(answer.spend.watermark.time), "stale": answer.is_stale}
-        async with contextlib.aclosing(relay.fetch(node, answer.spend.advertisers)) as pieces:
-            async for piece in pieces:
-                yield piece.replace(FRESHNESS, msgspec.json.encode(freshness)[1:-1])
-    yield b"]}"
+class _Body:
+    def __init__(self, about: dict[str, object], answers: list[_Answer]) -> None:
+        self._about, self._answers, self._stamped_for = about, answers, 0.0
+
+    def stamp(self, ahead_s: float) -> Response:
+        self._stamped_for = at = uptime() + ahead_s
+        ages_ms = [each.age_ms(at) for each in self._answers]
+        age_ms = None if not ages_ms or None in ages_ms else max(filter(None, ages_ms), default=0)
+        if stale := is_stale(age_ms):
+            metrics.STALE_ANSWERS.inc()
+        opening = msgspec.json.encode(self._about | {"stale": stale})[:-1] + b',"advertisers":['
+        return Response(opening, 200, JSON, good_until=at + good_for_s(age_ms))
+
+    async def rest(self, node: Host) -> AsyncIterator[bytes]:
+        yield b""
+        for index, answer in enumerate(each for each in self._answers if each.spend.advertisers.first):
+            if index:
+                yield b","
+            as_of = format_time(answer.spend.watermark.time)
+            async with contextlib.aclosing(relay.fetch(node, answer.spend.advertisers)) as pieces:
+                async for piece in pieces:
+                    freshness = {"as_of": as_of, "stale": is_stale(answer.age_ms(max(uptime(), self._stamped_for)))}
+                    yield piece.replace(FRESHNESS, msgspec.json.encode(freshness)[1:-1])
+        yield b"]}"
 
 
 def _read_cursor(text: str | None, advertiser: str | None) -> dict[int, Place]:
