@@ -13,8 +13,8 @@ staged replay therefore catches up once half its hold is used, by when they can 
 
 **Paused, or overtaken.** The first fix still lost the minutes of a paused replay, silently. A pause now yields to that one round.
 A cut of retention or a lost file can take them all the same, and then no exact credit can be computed: the timeline notes it, and
-activation gets 409. Making the cut wait for the replay would keep addresses that an operator has asked to delete. A replay that
-is activated already goes on with the rest, and its `from` says where it began.
+activation gets 409. A cut at first did not wait, so as to delete addresses at once. That lost the credit of a replay that was
+activated already, which is bug 231.
 
 **Cost.** Blocks and block lists of expired minutes stay for as long as the replay is unfinished.
 

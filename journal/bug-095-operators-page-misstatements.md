@@ -1,6 +1,6 @@
 # Smaller misstatements on the operators' page
 
-**Status:** fixed, but for the last row. **Found by** a model that tested the web pages in Chromium.
+**Status:** fixed. **Found by** a model that tested the web pages in Chromium.
 
 | How it showed | Cause and fix |
 |---|---|
@@ -11,7 +11,7 @@
 | "If this is activated first", beside an activated replay | It is said only beside one that is not. |
 | "Block or unblock" reopened on its last action | It is reset. |
 | A rejection for a token of the wrong kind didn't name it | The id was taken only after authorization. The error now carries it. |
-| Pausing a staged replay hides its money | **Open.** A preview first recounts the newest records, which a pause forbids. Activate now says to resume. |
+| Pausing a staged replay hides its money | A preview first recounts the newest records, which a pause forbade. One that is asked for during a pause now does so. Leaving those records out would have shown too little money. |
 
 **Test.** `tests/dashboard/test_operators_wording.py`. The third and fifth rows have none. The last has
-`tests/known_bugs/test_095_operators_page_misstatements.py`. The fixes cost nothing.
+`tests/billing/test_paused_preview.py`, and costs a round of tasks during a pause. The other fixes cost nothing.

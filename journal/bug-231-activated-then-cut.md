@@ -15,17 +15,24 @@ The fix of bug 48 reads `forgone_until` only at activation. The switch ignores i
 
 ## Fix
 
-Open.
+A cut leaves a replay's minutes until it has staged every record of them (`epochs/retention.py`). That holds for one that is
+activated, also in its first round or before a leader has begun it, and for one that is staged, since it may be activated at any
+moment. Those rounds start at once, even under a pause. An activated replay's blocks also need their second copy first.
+
+The wait ends with the hold that any replay has on retention, so one that never gets on can't keep addresses for ever. After that,
+or if a lost file takes such minutes, an activated replay still goes on with the rest.
 
 ## Test
 
-`tests/known_bugs/test_231_activated_then_cut.py`, expected to fail. It needs a race.
+`tests/billing/test_overtaken_replay.py`. It replaces a test that accepted either side of the race: a plugin now holds the
+replay's tasks, and each side has its own case.
 
 ## Options and wrong guesses
 
-No fix was tried, for lack of time. The cut could wait for an activated replay that is catching up, or be refused beside one. The
-test of bug 48 had been changed to accept either side of this race, which hid it; the tester who judged that change found this.
+Refusing the cut at the gateway races with activations. Refusing the switch leaves an activated replay unable to end. Waiting for
+the switch, and not only for the round, would make a cut wait for an operator to resume.
 
 ## Cost
 
-None.
+In a partition with rates, a cut takes as long as that round. It then answers with `held_back`, and status names the epoch.
+Around an archive that was given up, it waits until the replay has switched or is cancelled. No format changed.

@@ -1,24 +1,86 @@
-"""A replay whose previewed minutes were taken by a cut of retention is not activated as if it still had them."""
+"""A cut of retention takes no credit from a replay that is staged or activated."""
+
+import pytest
 
 from tests.backup import story
-from tests.cluster import wait_until
+from tests.cluster import event, wait_until
 from tests.known_bugs.clusters import QUICK, clicks, order, polls
 from tests.serving.reading import ok, save
 
+CUT = {"retention": "2d", "cut": True, "accept_loss": True}
+HOLD = """
+import asyncio
+import os
 
-def test_activation_is_refused_once_staged_minutes_are_lost(start_cluster):
+from kestrel.counting.custom import rule
+from kestrel.epochs import staging
+
+run_task = staging.run_task
+rule("none", fields={"type": str})(lambda events: [False] * len(events))
+
+
+async def held(node, task, lane="replay"):
+    while os.path.exists(os.environ["HOLD"]):
+        await asyncio.sleep(0.05)
+    return await run_task(node, task, lane)
+
+
+staging.run_task = held
+"""
+"""A plugin under which a replay's tasks last for as long as a file exists."""
+
+
+def with_fraud(start_cluster, folder, monkeypatch, plugin):
+    (folder / "holding.py").write_text(plugin)
+    for name, value in ("PYTHONPATH", folder), ("KESTREL_PLUGINS", "holding"), ("HOLD", hold := folder / "hold"):
+        monkeypatch.setenv(name, str(value))
     cluster, minute = start_cluster(*QUICK), story.days_ago(20)
     ok(cluster.request("PUT", "/v1/advertisers/a1/rates", {"currency": "USD", "cpc": "1"}))
     save(cluster, clicks(10, minute, publisher="bot"))
-    number = order(cluster, "staged", add={"block_publishers": ["bot"]}, replay_from=minute, activate=False)
+    return (
+        cluster,
+        minute,
+        hold,
+        {"rules": {"block_publishers": ["bot"], "custom": {"none": {}}}, "replay_from": minute},
+    )
+
+
+@pytest.mark.parametrize("state", ["staged", "paused", "paused and activated", "activated and paused at once"])
+def test_a_cut_waits_for_the_round_that_keeps_the_credit(start_cluster, tmp_path, monkeypatch, state):
+    cluster, minute, hold, body = with_fraud(start_cluster, tmp_path, monkeypatch, HOLD)
+    if state.endswith("at once"):
+        hold.touch()
+        number = order(cluster, "replaying", **body)
+    else:
+        number = order(cluster, "staged", **body, activate=False)
+        hold.touch()
+    if "paused" in state:
+        ok(cluster.post(f"/v1/epochs/{number}/pause"))
+    if "activated" in state:
+        ok(cluster.post(f"/v1/epochs/{number}/activate"))
+    save(cluster, [*clicks(5, minute), *clicks(3, minute, publisher="bot"), event("late", time=minute)])
+
+    cut = wait_until(lambda: ok(cluster.post("/v1/settings", CUT, timeout=60)), "the cut")
+    assert cut["held_back"] == [0] and polls(cluster, minute).status == 200
+    wait_until(lambda: f"for the unfinished epoch {number}" in str(cluster.status()["problems"]), "the warning")
+    hold.unlink()
+    wait_until(lambda: polls(cluster, minute).status == 410, "the window to expire")
+
+    for action in "activate", "resume":
+        ok(cluster.post(f"/v1/epochs/{number}/{action}"))
+    story.reach(cluster, number, "active")
+    period = {"advertiser": "a1", "from": minute, "to": minute + story.DAY}
+    assert wait_until(lambda: ok(cluster.post("/v1/invoices", period)))["total"] == "5.00"
+
+
+def test_activation_is_refused_once_the_cut_has_waited_in_vain(start_cluster, tmp_path, monkeypatch):
+    no_time = "from kestrel.epochs import retention\nretention.longest_hold = lambda settings: 0"
+    cluster, minute, hold, body = with_fraud(start_cluster, tmp_path, monkeypatch, HOLD + no_time)
+    number = order(cluster, "staged", **body, activate=False)
+    hold.touch()
     save(cluster, clicks(5, minute))
-    assert cluster.cli("cluster", "set", "--retention", "2d", "--yes", "--accept-loss").returncode == 0
+    wait_until(lambda: ok(cluster.post("/v1/settings", CUT, timeout=60)), "the cut")
     wait_until(lambda: polls(cluster, minute).status == 410, "the window to expire")
     reply = cluster.post(f"/v1/epochs/{number}/activate")
-    if reply.status == 200:  # It had caught up just before the cut, and so has kept the minute.
-        period = {"advertiser": "a1", "from": minute, "to": minute + story.DAY}
-        story.reach(cluster, number, "active")
-        assert wait_until(lambda: ok(cluster.post("/v1/invoices", period)))["total"] == "5.00"
-    else:
-        assert reply.status == 409 and "whole credit" in reply.json()["detail"]
-        ok(cluster.post(f"/v1/epochs/{number}/cancel"))
+    assert reply.status == 409 and "whole credit" in reply.json()["detail"]
+    ok(cluster.post(f"/v1/epochs/{number}/cancel"))

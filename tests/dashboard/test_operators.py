@@ -63,8 +63,12 @@ def test_a_replay_is_staged_previewed_paused_cancelled_and_activated(cluster, pa
     expect(newest.get_by_role("button", name="Resume")).to_be_focused()
     assert epoch(2)["state"] == "paused"
     expect(newest).to_contain_text("Nothing more is recounted until you resume.")
+    press(newest, "Preview")
+    expect(dialog.locator("#preview-advertisers tbody td")).to_have_text(["a1", "0", "-6", "-$3.00"])
+    page.keyboard.press("Escape")
     press(newest, "Activate")
     expect(dialog).to_contain_text("While it is paused, that waits.")
+    expect(dialog).to_contain_text("-$3.00 for 1 advertiser")
     press(dialog, "Go back")
     press(newest, "Resume")
     expect(newest).to_contain_text("staged")

@@ -5,7 +5,7 @@ import pytest
 from kestrel.billing.filing import plan_filing
 from kestrel.counting.epoch import Epoch
 from kestrel.epochs.orders import Order
-from kestrel.epochs.staging import is_falling_behind, is_paused
+from kestrel.epochs.retention import is_falling_behind, is_paused
 from kestrel.timeline import records
 from kestrel.timeline.files import FileRef
 from tests.timeline.test_timeline import NOW, Script, block

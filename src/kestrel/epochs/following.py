@@ -13,7 +13,7 @@ from kestrel.changes.emptied import list_emptied
 from kestrel.counting.definition import COUNT_NAMES, supports_all
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.schedule import replay_end
-from kestrel.epochs import orders, staging
+from kestrel.epochs import orders, retention, staging
 from kestrel.epochs.holding import hold
 from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
@@ -155,13 +155,13 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
             return await partition.propose(Cancel(number, abandons=True))
     elif order.cancelled or order.abandoned or order.replay_from is None:  # In 0.1.0, every epoch began a replay.
         return await partition.propose(Cancel(number, order.abandoned))
-    if staging.is_paused(order, timeline, replay) or not replay.gaps():
+    if retention.is_paused(order, timeline, replay) or not replay.gaps():
         return False
     await _hold_lists(node, partition, replay.epoch)
     if not replay.rounds:
         await staging.next_round(node, partition, replay)
         return True
-    if staging.is_falling_behind(timeline, replay):
+    if retention.is_falling_behind(timeline, replay):
         await staging.next_round(node, partition, replay)
     if order.paused or not order.activated or replay.governs is None or timeline.exact_until < replay.governs:
         return False

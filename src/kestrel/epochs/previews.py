@@ -41,6 +41,8 @@ class AskPreview(Struct):
     partition: int
     epoch: Epoch
     replays: bool
+    paused: bool = False
+    """It catches up all the same, since an operator has asked for that. Only a later pause stops it."""
 
 
 class Preview(Struct):
@@ -57,11 +59,11 @@ def install(node: Host) -> None:
 async def _get(node: Host, request: Request) -> Response:
     order, _ = await find_order(node.view, request.params["epoch"])
     replays = order.replay_from is not None
-    if order.cancelled or order.paused:
-        raise Conflict(f"epoch {order.epoch.number} is {'cancelled' if order.cancelled else 'paused'}")
+    if order.cancelled:
+        raise Conflict(f"epoch {order.epoch.number} is cancelled")
     if order.activated and not replays:
         raise Conflict(f"epoch {order.epoch.number} is activated already, so there is nothing to preview")
-    ask = partial(AskPreview, epoch=order.epoch, replays=replays)
+    ask = partial(AskPreview, epoch=order.epoch, replays=replays, paused=order.paused)
     parts = await node.leaders.each(ask, Preview, PREVIEW_TIMEOUT_S, bulk=True)
     changes, catches = [each for part in parts for each in part.changes], [part.catches for part in parts]
     described = await asyncio.to_thread(_describe_changes, changes)
@@ -113,7 +115,7 @@ async def _of_partition(node: Host, request: AskPreview) -> Preview:
     if replay is None or replay.epoch.number != number or not (replay.rounds or not replay.gaps()):
         raise Conflict(f"epoch {number} is not staged, so there is nothing to preview")
     # Catching up writes to the log, so only the comparison is stopped if the client leaves.
-    catching_up = asyncio.ensure_future(staged_view(node, partition, replay))
+    catching_up = asyncio.ensure_future(staged_view(node, partition, replay, request.paused))
     catching_up.add_done_callback(lambda task: task.cancelled() or task.exception())
     staged = await asyncio.shield(catching_up)
     start, end = staged[3:5]

@@ -16,21 +16,19 @@ from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.epochs import orders
 from kestrel.epochs.dispatch import Dispatcher
 from kestrel.epochs.host import Host
+from kestrel.epochs.retention import is_paused
 from kestrel.epochs.turns import AskTurn, Turns, Unused
 from kestrel.errors import Conflict, Unavailable, Unconfirmed
 from kestrel.files.drafts import on_one_machine
 from kestrel.files.nearness import in_bucket, nearest
 from kestrel.files.slices import summaries
-from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
-from kestrel.slowpath.duties import longest_hold
+from kestrel.settings import END_OF_TIME, Settings
 from kestrel.slowpath.patience import await_deferred
 from kestrel.slowpath.replay import Extents, count_range, each_task, screen_range, survey
 from kestrel.timeline.absences import Range
 from kestrel.timeline.epochs import Replay
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Staged
-from kestrel.timeline.timeline import Timeline
-from kestrel.times import format_duration
 from kestrel.workers.pool import Lane
 
 if TYPE_CHECKING:
@@ -49,7 +47,6 @@ CATCH_UP_ROUNDS = 5
 QUICK_ROUND_S = 2.0
 HELD_POSITIONS = 8_000_000
 """The most that closing ever waits for. A replay that can't come this near to the archive's end keeps trying."""
-HOLD_WARNING_MINUTES = 60
 DUTY = "replay"
 
 
@@ -110,7 +107,7 @@ async def next_round(node: Host, partition: Partition, replay: Replay) -> None:
 
 
 async def staged_view(
-    node: Host, partition: Partition, replay: Replay
+    node: Host, partition: Partition, replay: Replay, despite_pause: bool = False
 ) -> tuple[list[FileRef], Schedule, int, int, int, list[Range]]:
     """The arguments of a `preview`: the served blocks of some moment, and staged ones that hold the same records.
 
@@ -118,14 +115,14 @@ async def staged_view(
     """
     timeline, number = partition.timeline, replay.epoch.number
     async with partition.replaying:
-        await _come_near(node, partition, replay)
+        await _come_near(node, partition, replay, despite_pause)
         while timeline.deferred:
             await await_deferred(partition)
         end, through, schedule = timeline.exact_until, timeline.archived, list(timeline.schedule)
         served = [block for block in timeline.select("block", replay.start, end) if block.epoch != number]
         async with in_use(node, served):
             while replay.gaps() and replay.counted < through:
-                await _run_round(node, partition, replay, through)
+                await _run_round(node, partition, replay, through, despite_pause)
         staged = [block for block in timeline.select("block", replay.start, end) if block.epoch == number]
         return served + staged, schedule, number, replay.start, end, timeline.frozen()
 
@@ -166,43 +163,23 @@ async def caught_up(node: Host, partition: Partition, replay: Replay) -> AsyncIt
             await _run_round(node, partition, replay)
 
 
-async def _come_near(node: Host, partition: Partition, replay: Replay) -> None:
+async def _come_near(node: Host, partition: Partition, replay: Replay, despite_pause: bool = False) -> None:
     """Ends between two rounds."""
     for rounds in itertools.count(1):
         began = node.now().monotonic
-        await _run_round(node, partition, replay)
+        await _run_round(node, partition, replay, despite_pause=despite_pause)
         if not replay.done and (rounds >= CATCH_UP_ROUNDS or node.now().monotonic - began < QUICK_ROUND_S):
             return
 
 
-async def _run_round(node: Host, partition: Partition, replay: Replay, through: int | None = None) -> None:
-    await _Round(node, partition, replay, through).run()
+async def _run_round(
+    node: Host, partition: Partition, replay: Replay, through: int | None = None, despite_pause: bool = False
+) -> None:
+    await _Round(node, partition, replay, through).run(despite_pause=despite_pause)
     order = orders.known(node.view, replay.epoch.number)
-    if partition.timeline.replay is not replay or order is None or order.paused or order.cancelled or order.abandoned:
+    is_wanted = order and not (order.cancelled or order.abandoned) and (despite_pause or not order.paused)
+    if partition.timeline.replay is not replay or not is_wanted:
         raise Conflict(f"epoch {replay.epoch.number} was paused or ended while it was catching up")
-
-
-def is_falling_behind(timeline: Timeline, replay: Replay) -> bool:
-    """Whether minutes will soon expire whose late events it may not have counted. It could not keep those minutes."""
-    soon = timeline.expirable() - longest_hold(timeline.settings) // 2
-    return bool(timeline.books) and max(replay.start, replay.final_until) < soon
-
-
-def is_paused(order: orders.Order, timeline: Timeline, replay: Replay) -> bool:
-    """A pause doesn't stop the round without which a staged replay would lose its oldest minutes."""
-    return order.paused and not (replay.rounds and is_falling_behind(timeline, replay))
-
-
-def describe_hold(timeline: Timeline) -> list[str]:
-    """For status. A replay that reaches back to the floor holds it from the start, which is not worth a warning."""
-    replay, most = timeline.replay, longest_hold(timeline.settings)
-    if replay is None or (held := timeline.expirable() - replay.start) <= min(HOLD_WARNING_MINUTES, most // 2):
-        return []
-    what = "is expiring the oldest raw records of" if held >= most else "is waiting for"
-    return [
-        f"retention {what} the unfinished epoch {replay.epoch.number}, which can hold it back by "
-        f"{format_duration(most * MINUTE_MS)} at most; activate, resume or cancel the epoch"
-    ]
 
 
 def lacking(node: Host, epoch: Epoch) -> Unavailable:
@@ -232,12 +209,14 @@ class _Round:
         self._timeout = TASK_TIMEOUT_S
         self._drafts_until = 0.0 if replay.rounds or replay.done else node.now().monotonic + DRAFT_S
 
-    async def run(self, holding_steps: bool = False) -> None:
+    async def run(self, holding_steps: bool = False, despite_pause: bool = False) -> None:
         """Ends when the round is complete, or early when the order changes. Finished tasks are never repeated."""
         if (self.replay.rounds and self.after == self.through) or not self.replay.gaps():
             return
         timeline = self.partition.timeline
-        if self._order is None or (is_paused(self._order, timeline, self.replay) and not holding_steps):
+        if self._order is None or (
+            is_paused(self._order, timeline, self.replay) and not (holding_steps or despite_pause)
+        ):
             return
         extents = await survey(timeline, *timeline.settings.dedup_reach(self.replay.start, self.replay.gaps()[-1][1]))
         if holding_steps:

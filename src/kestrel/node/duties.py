@@ -11,6 +11,7 @@ from kestrel.billing.advertisers import Census
 from kestrel.configure.leader import follow_settings
 from kestrel.epochs import expiring, old_lists
 from kestrel.epochs.following import ENFORCING, ReplayFollower, follow_rules
+from kestrel.epochs.retention import awaited_by_cut
 from kestrel.epochs.staging import DUTY
 from kestrel.files.replicator import replicate
 from kestrel.partition.screen import run_job
@@ -44,8 +45,8 @@ async def lead(node: Node, partition: Partition) -> None:
             tasks.create_task(_repeat(node, partition, "compaction", compact_once, 2.0))
             tasks.create_task(_repeat(node, partition, "making up for lost files", backfill, 1.0))
             tasks.create_task(_repeat(node, partition, "changing settings", follow_settings, 0.5))
-            tasks.create_task(_repeat(node, partition, "retention", expire, 1.0))
             tasks.create_task(_repeat(node, partition, "listing advertisers", Census().work, 2.0))
+            tasks.create_task(_repeat(node, partition, "retention", _expire, 1.0))
             if partition.number == 0:
                 tasks.create_task(
                     _repeat(node, partition, expiring.DUTY, expiring.OrderExpirer().work, expiring.EVERY_S)
@@ -63,6 +64,10 @@ async def _repeat(node: Node, partition: Partition, name: str, duty: Duty, idle_
             busy = await duty(node, partition) or not idle_s
             pause_s = 0 if busy else until_tick(idle_s, node.now().wall_ms / 1000)
         await asyncio.sleep(pause_s)
+
+
+async def _expire(node: Node, partition: Partition) -> bool:
+    return await expire(node, partition, awaited_by_cut(node.view, partition.timeline)[0])
 
 
 async def screen_events(node: Node, partition: Partition) -> bool:

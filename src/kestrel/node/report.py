@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from kestrel.cluster.reports import Offload, PartitionReport, Shortfall
 from kestrel.epochs import orders
-from kestrel.epochs.staging import describe_hold
+from kestrel.epochs.retention import describe_hold
 from kestrel.partition.screen import describe_exemptions
 from kestrel.slowpath.lost_files import describe_absences
 
@@ -43,7 +43,7 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload) -> Pa
         alarms.append(doubt.value)
     if (load := partition.pressure()).level >= 0.5:
         alarms.append(f"refusing {'all' if load.level >= 1 else 'late'} events: {load.reason}")
-    alarms += describe_exemptions(timeline) + describe_hold(timeline) + describe_absences(timeline)
+    alarms += describe_exemptions(timeline) + describe_hold(partition.node.view, timeline) + describe_absences(timeline)
     return replace(
         report,
         leading=True,

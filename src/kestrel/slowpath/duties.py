@@ -22,6 +22,7 @@ from kestrel.storage.missing import Fetching
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Cutover, Expire, Missing, Sealed
+from kestrel.timeline.timeline import Timeline
 
 LONGEST_HOLD_MS = 7 * 86_400_000
 EXPIRY_SPEED = 10
@@ -112,10 +113,11 @@ async def backfill(node: Host, partition: Partition) -> bool:
     return await backfiller.work(node.files.lost(partition.number))
 
 
-async def expire(node: Host, partition: Partition) -> bool:
+async def expire(node: Host, partition: Partition, awaited: int) -> bool:
+    """The minutes from `awaited` on stay."""
     timeline = partition.timeline
-    floor = timeline.expirable()
-    if timeline.change and timeline.floor < (cut := min(floor, timeline.change.floor)):
+    floor = min(timeline.expirable(), awaited)
+    if timeline.floor < (cut := min(floor, cut_floor(timeline))):
         return await partition.propose(Expire(cut, overtakes=True, spares=True))
     if timeline.replay:
         floor = min(floor, max(timeline.replay.start, floor - longest_hold(timeline.settings)))
@@ -127,6 +129,11 @@ async def expire(node: Host, partition: Partition) -> bool:
 
 async def _spread(node: Host, partition: Partition, files: Iterable[FileRef], urgency: Urgency) -> tuple[FileRef, ...]:
     return tuple(await node.files.spread_or_delete(list(files), partition.replica.route.nodes, urgency))
+
+
+def cut_floor(timeline: Timeline) -> int:
+    """How far the last change of settings may raise the floor at once."""
+    return min(timeline.expirable(), timeline.change.floor) if timeline.change else 0
 
 
 def longest_hold(settings: Settings) -> int:

@@ -499,7 +499,7 @@ class Timeline(Prefix):
         # An event that is not yet archived was accepted after `archived_time`, so it lies above this limit.
         if not self.floor < floor <= self.expirable():
             return False
-        if self.replay and self.replay.start < floor and not (record.spares and self._has_staged(self.replay, floor)):
+        if self.replay and self.replay.start < floor and not (record.spares and self.has_staged(self.replay, floor)):
             self._forgo(self.replay, floor)
         self.floor = floor
         self._keep_unjudged()
@@ -533,7 +533,7 @@ class Timeline(Prefix):
             unjudged.note(self.expired_unjudged, number, own)
         self.unjudged_from = until
 
-    def _has_staged(self, replay: Replay, floor: int) -> bool:
+    def has_staged(self, replay: Replay, floor: int) -> bool:
         """Whether the minutes that are about to expire could be switched without their raw records."""
         if not (self.books and replay.rounds) or any(
             low < floor and replay.start < high for low, high in self.frozen()

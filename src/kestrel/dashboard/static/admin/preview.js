@@ -36,12 +36,11 @@ function exactCounts({ total, advertisers_affected: affected }) {
 /** The preview in a few sentences, or why there is none. An `overtaken` replay leaves the open windows alone. */
 export async function stakesOf(api, times, { epoch, state, replay_from: from }, overtaken, signal) {
   const unknown = `${from ? "the money" : "what it catches"} is not known`;
-  if (state === "paused") return sentence(`${unknown} while it is paused; resume it to see that`);
   try {
     const preview = await read(api, epoch, signal);
     return [from && exactCounts(preview), !overtaken && openWindows(preview, times)].filter(Boolean).join(" ");
   } catch (error) {
-    const running = state === "replaying" && error.status === 409;
+    const running = state !== "staged" && error.status === 409;
     return sentence(running ? `${unknown} until the recount has finished` : `${unknown}: ${error.message}`);
   }
 }

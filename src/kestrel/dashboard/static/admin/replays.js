@@ -132,11 +132,12 @@ export class Replays {
     };
     const toggle = state === "paused" ? "Resume" : "Pause";
     const settling = { "aria-disabled": this.#settling.has(epoch) && "true" };
+    const isPausedStaged = state === "paused" && !activated && row.events_done === row.events_total;
     const preview = () => showPreview(this.#api, this.#times, row, this.#isOvertaken(row));
     return [
       rules,
       button(toggle, () => this.#toggle(epoch, toggle.toLowerCase()), settling),
-      state === "staged" && button("Preview", preview),
+      (state === "staged" || isPausedStaged) && button("Preview", preview),
       !activated && [
         button("Cancel", () => this.#order(`/v1/epochs/${epoch}/cancel`, { question })),
         button("Activate", () => this.#activate(row), { class: "primary", disabled: Boolean(this.#obstacle(row)) }),

@@ -1,0 +1,59 @@
+"""Retention beside an unfinished replay. Invoices get its credit for an expired minute only if it has staged that."""
+
+from kestrel.cluster.view import ClusterView
+from kestrel.epochs import orders
+from kestrel.files.drafts import on_one_machine
+from kestrel.settings import END_OF_TIME, MINUTE_MS
+from kestrel.slowpath.duties import cut_floor, longest_hold
+from kestrel.timeline.epochs import Replay
+from kestrel.timeline.timeline import Timeline
+from kestrel.times import format_duration
+
+HOLD_WARNING_MINUTES = 60
+
+
+def is_falling_behind(timeline: Timeline, replay: Replay) -> bool:
+    """Whether minutes will soon expire whose late events it may not have counted. It could not keep those minutes."""
+    soon = max(timeline.expirable() - longest_hold(timeline.settings) // 2, cut_floor(timeline))
+    return bool(timeline.books) and max(replay.start, replay.final_until) < soon
+
+
+def is_paused(order: orders.Order, timeline: Timeline, replay: Replay) -> bool:
+    """A pause doesn't stop the round without which a staged or activated replay would lose its oldest minutes."""
+    return order.paused and not ((replay.rounds or order.activated) and is_falling_behind(timeline, replay))
+
+
+def awaited_by_cut(view: ClusterView, timeline: Timeline) -> tuple[int, int]:
+    """The first minute that a cut must leave for now, and the epoch that has yet to stage it."""
+    cut, replay, waits = cut_floor(timeline), timeline.replay, [(END_OF_TIME, 0)]
+    if not timeline.books or cut <= timeline.floor or timeline.expirable() - cut >= longest_hold(timeline.settings):
+        return waits[0]
+    for due in orders.after(view, timeline.last_replay):
+        if due.activated and not due.ended and due.replay_from is not None:
+            waits.append((due.replay_from, due.epoch.number))
+    if replay:
+        order = orders.known(view, replay.epoch.number)
+        if order is None or order.activated:
+            is_safe = timeline.has_staged(replay, cut) and not on_one_machine(timeline, view.machine_of)
+        else:  # One that can be previewed may be activated at any moment.
+            is_safe = not replay.rounds or timeline.has_staged(replay, cut)
+        if not is_safe:
+            waits.append((replay.start, replay.epoch.number))
+    return min(waits) if min(waits)[0] < cut else waits[0]
+
+
+def describe_hold(view: ClusterView, timeline: Timeline) -> list[str]:
+    """For status. A replay that reaches back to the floor holds it from the start, which is not worth a warning."""
+    replay, most = timeline.replay, longest_hold(timeline.settings)
+    if number := awaited_by_cut(view, timeline)[1]:
+        return [
+            f"the cut of retention waits, for {format_duration(most * MINUTE_MS)} at most, for the unfinished epoch "
+            f"{number}, whose credit invoices could not get otherwise; let it finish, or cancel it"
+        ]
+    if replay is None or (held := timeline.expirable() - replay.start) <= min(HOLD_WARNING_MINUTES, most // 2):
+        return []
+    what = "is expiring the oldest raw records of" if held >= most else "is waiting for"
+    return [
+        f"retention {what} the unfinished epoch {replay.epoch.number}, which can hold it back by "
+        f"{format_duration(most * MINUTE_MS)} at most; activate, resume or cancel the epoch"
+    ]
