@@ -50,7 +50,7 @@ async def test_a_connection_arrives_once_the_shortage_ends(monkeypatch, first, o
     with served:
         assert ends[0].send(served, first)
     await until(lambda: arrived)
-    ((adopted, data),) = arrived
+    ((adopted, data, _),) = arrived
     with client, adopted:
         adopted.send(b"answer")
         assert (data, client.recv(10), left[0] < 0) == (first, b"answer", True)

@@ -4,8 +4,10 @@ import contextlib
 import json
 import re
 import select
+import socket
 import time
 
+import psutil
 import pytest
 
 from kestrel.http import delays
@@ -93,6 +95,62 @@ def test_a_price_that_waited_in_a_relay_does_not_undo_its_correction(start_clust
                 assert not client.input.read()
         cpc = wait_until(lambda: json.loads(sound.send(request("GET", RATES, token=token)).read().body).get("cpc"))
     assert cpc == "0.45"
+
+
+@pytest.mark.parametrize(
+    ("kind", "pause_s", "campaigns", "leaves"),
+    [("serving", 1.2, 0, True), ("serving", 2.4, 0, False), ("relay", 1.2, 20_000, True), ("node", 1.2, 20_000, True)],
+)
+def test_a_price_that_waited_in_any_process_does_not_undo_its_correction(
+    start_cluster, tmp_path, kind, pause_s, campaigns, leaves
+):
+    cluster = start_cluster("--partitions", "1")
+    context, token, minute = secure(cluster, tmp_path), cluster.admin_token, now_ms() // 60_000 * 60_000
+    poll = request("GET", f"/v1/counts?advertiser=a1&from={minute}&to={minute + 60_000}", token=token)
+
+    def price(cpc, campaigns=0):
+        rates = {"currency": "USD", "cpc": cpc, "campaigns": {f"campaign{n}": {"cpc": "1"} for n in range(campaigns)}}
+        return request("PUT", RATES, token=token, body=json.dumps(rates).encode())
+
+    with contextlib.ExitStack() as cleanup:
+        sound = cleanup.enter_context(contextlib.closing(Client(cluster.port, context)))
+        wait_until(lambda: sound.send(price("1.00")).read().status == 200, "the first price")
+        leader = json.loads(sound.send(request("GET", "/v1/status", token=token)).read().body)["partitions"][0][
+            "leader"
+        ]
+        node = 1 if leader == "n2" else 2
+        late = [cleanup.enter_context(contextlib.closing(Client(cluster.port + 10 * node, context))) for _ in range(6)]
+        for client in late:
+            client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 21)
+            wait_until(lambda client=client: client.send(poll).read().status == 200, "a poll")
+        with paused([psutil.Process(cluster.pid(node))] if kind == "node" else children(cluster, node, kind)):
+            for client in late:
+                client.socket.settimeout(0.1)
+                with contextlib.suppress(TimeoutError):
+                    client.send(price("45.00", campaigns))
+                client.close() if leaves else client.socket.settimeout(30)
+            until = time.monotonic() + pause_s
+            wait_until(lambda: sound.send(price("0.45")).read().status == 200, "the correction")
+            time.sleep(max(0, until - time.monotonic()))
+        for client in () if leaves else late:
+            with contextlib.suppress(OSError):  # A process that was taken for hung has lost its connections.
+                assert client.input.read(12) in (b"HTTP/1.1 503", b"")
+        time.sleep(2)  # Nothing shows that a write without a client has been dropped.
+        cpc = wait_until(lambda: json.loads(sound.send(request("GET", RATES, token=token)).read().body).get("cpc"))
+    assert cpc == "0.45"
+
+
+def test_a_connection_that_moves_to_and_fro_forgets_an_old_wait(start_cluster):
+    cluster, minute = start_cluster("--partitions", "1"), now_ms() // 60_000 * 60_000
+    poll = request("GET", f"/v1/counts?advertiser=a1&from={minute}&to={minute + 60_000}", token=cluster.admin_token)
+    price = request("PUT", RATES, token=cluster.admin_token, body=b'{"currency": "USD", "cpc": "1"}')
+    with contextlib.closing(Client(cluster.port)) as client:
+        wait_until(lambda: client.send(poll).read().status == 200, "a poll")
+        with paused([psutil.Process(cluster.pid(0)), *children(cluster, 0, "serving")]):
+            client.send(price)
+            time.sleep(STALLED_S + 0.2)
+        assert client.read().status == 503
+        wait_until(lambda: client.send(poll).read() and client.send(price).read().status == 200, "the price")
 
 
 @pytest.mark.parametrize(

@@ -122,16 +122,16 @@ class Readers:
     def _blank_briefing(self, _: Supervisor) -> Briefing:
         return Briefing(self._node.view.settings, [], {}, [], None)
 
-    def _send(self, connection: socket.socket, request: bytes) -> bool:
+    def _send(self, connection: socket.socket, request: bytes, held_s: float) -> bool:
         first = self._streaming.processes[0]
         is_shared = not self._polling.processes and (first.connections < SHARED_CONNECTIONS or not self._polls_may_part)
         pool = self._streaming if is_shared or request.startswith(STREAMS) else self._polling
-        return _hand_over(pool, connection, request)
+        return _hand_over(pool, connection, request, held_s)
 
 
-def _hand_over(pool: Pool[Supervisor], connection: socket.socket, data: bytes = b"") -> bool:
+def _hand_over(pool: Pool[Supervisor], connection: socket.socket, data: bytes = b"", held_s: float = 0.0) -> bool:
     try:
         process = pool.choose()
     except OSError:
         return False
-    return process.connections < usable_descriptors() and process.send(connection, data)
+    return process.connections < usable_descriptors() and process.send(connection, data, held_s)

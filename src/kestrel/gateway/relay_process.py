@@ -24,7 +24,7 @@ class RelayProcess:
     def follow(self, briefing: Briefing) -> Report:
         return Report(self._handover.adopted, self._relay.connections)
 
-    def _adopt(self, client: socket.socket, _: bytes) -> None:
+    def _adopt(self, client: socket.socket, *_: object) -> None:
         self._relay.add(client)
 
 

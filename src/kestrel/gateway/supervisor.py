@@ -54,9 +54,9 @@ class Supervisor:
         """With those on their way, or taken since its last report."""
         return self.report.connections + max(0, self._sent - self.report.adopted)
 
-    def send(self, connection: socket.socket, data: bytes = b"") -> bool:
+    def send(self, connection: socket.socket, data: bytes = b"", held_s: float = 0.0) -> bool:
         """See `Handover.send`."""
-        if sent := self._accepts and self._handover.send(connection, data):
+        if sent := self._accepts and self._handover.send(connection, data, held_s):
             self._sent, self.sent_at = self._sent + 1, time.monotonic()
         return sent
 

@@ -35,7 +35,7 @@ from kestrel.http.head import (
 from kestrel.http.messages import BadRequest, Request, Response, TooSlow
 from kestrel.http.relay import address_of
 from kestrel.http.responder import OPEN, Phase, Responder
-from kestrel.http.sockets import Socket, SocketBatch
+from kestrel.http.sockets import Socket, SocketBatch, unread_bytes
 
 if TYPE_CHECKING:
     from kestrel.http.server import Server
@@ -55,7 +55,7 @@ class Mover(NamedTuple):
 
     belongs_elsewhere: Callable[[bytes], bool]
     """By the request's first bytes."""
-    send: Callable[[socket.socket, bytes], bool]
+    send: Callable[[socket.socket, bytes, float], bool]
     """See `Handover.send`."""
     only_reads: bool
     """This process answers nothing else, so it takes a pipeline's requests one by one, and can part with it at any."""
@@ -78,6 +78,9 @@ class Connection(Socket):
         """Its first request has had its turn among the arrivals."""
         self._server, self._number, self.out = server, next(_numbers), Responder(server, self)
         self._unread = bytearray()
+        self._unread_since = 0.0
+        self.held_s, self._held_bytes = 0.0, 0
+        """For how long another process may have held up the input in hand, and how much of that is yet to come."""
         self._ended = self._refusing = False
         self._reads_to_stay = 0
         self._target = bytearray()
@@ -110,6 +113,11 @@ class Connection(Socket):
         """When the unfinished request began."""
         self._grew_at = 0.0
 
+    def begin(self, first: bytes, held_s: float) -> None:
+        if held_s:
+            self.held_s, self._held_bytes = held_s, len(first) + unread_bytes(self.raw)
+        self.on_input(first) if first else self.settle()
+
     # What the socket reports
 
     def on_input(self, data: bytes | None) -> None:
@@ -126,6 +134,10 @@ class Connection(Socket):
 
     def _take_input(self, data: bytes | None) -> None:
         self.waiting, mover = False, self._server.mover
+        if self._held_bytes > 0:
+            self._held_bytes -= len(data or b"")
+        elif self.held_s and self.idle and not self._unread:
+            self.held_s = 0.0
         if data is None or self.closed:
             self.close()
         elif not data:
@@ -133,9 +145,14 @@ class Connection(Socket):
         elif self.out.phase is not OPEN:
             pass
         elif mover is not None and mover.only_reads:
+            self._unread_since = self._unread_since if self._unread else self._arrived()
             self._unread += data
-        elif not (mover is not None and self._should_move(mover, data) and self._move(mover, data)):
+        elif not (mover is not None and self._should_move(mover, data) and self._move(mover, data, self._arrived())):
             self._take(data)
+
+    def _arrived(self) -> float:
+        """The earliest time at which the input that was just read may have reached this gateway."""
+        return self._server.stalls.date(0.0, is_exact=False)[0] - self.held_s
 
     def on_congestion(self, congested: bool) -> None:
         self.out.set_congested(congested)
@@ -203,9 +220,9 @@ class Connection(Socket):
         self._reads_to_stay -= 1
         return self._reads_to_stay < 0 or b"/stream" in data[:32]
 
-    def _move(self, mover: Mover, data: bytes) -> bool:
+    def _move(self, mover: Mover, data: bytes, arrived: float) -> bool:
         self.read_with(None)
-        if moved := not self.unsent_bytes and mover.send(self.raw, data):
+        if moved := not self.unsent_bytes and mover.send(self.raw, data, time.monotonic() - arrived):
             self.out.phase = Phase.GONE
             self.close()
         return moved
@@ -220,7 +237,7 @@ class Connection(Socket):
                     out.hold_input()
                 break
             if is_between and mover.belongs_elsewhere(bytes(unread[:32])):
-                if not self._move(mover, bytes(unread)):
+                if not self._move(mover, bytes(unread), self._unread_since):
                     out.hold_input()
                     asyncio.get_running_loop().call_later(_MOVE_AGAIN_S, self.settle)
                 break

@@ -27,6 +27,10 @@ def has_gone_stale(output: bytes, waited_s: float, is_dated: bool) -> bool:
     return bool(ages_ms) and max(ages_ms) + 1000 * waited_s > limits.STALE_AFTER_MS
 
 
+def begins_write(data: bytes) -> bool:
+    return _WRITE.match(data) is not None
+
+
 def may_hold_write(data: bytes, is_first: bool) -> bool:
     """The first input after a wait may continue any request, unless it begins a new one."""
     return (is_first and not data.startswith(HARMLESS)) or _WRITE.search(data) is not None

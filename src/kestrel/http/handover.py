@@ -5,6 +5,8 @@ import errno
 import logging
 import os
 import socket
+import struct
+import time
 from collections import deque
 from collections.abc import Callable
 
@@ -14,8 +16,8 @@ log = logging.getLogger(__name__)
 
 _MESSAGE_BYTES = 192 * limits.KIB
 """Room for one read behind the longest head."""
-_LEAD = b"-"
-"""An empty message would read as the end."""
+_LEAD = struct.Struct("d")
+"""Since when the connection's input may have waited. All processes of a machine share the monotonic clock."""
 _AT_ONCE = 512
 _RETRY_S = 0.05
 _SHORTAGES = errno.ENOMEM, errno.ENOBUFS, errno.ETOOMANYREFS
@@ -25,11 +27,12 @@ def pair() -> tuple[socket.socket, socket.socket]:
     return socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
 
 
-Adopt = Callable[[socket.socket, bytes], None]
+Adopt = Callable[[socket.socket, bytes, float], None]
+"""Takes a connection, the bytes that come first, and the seconds for which its input may have been held up."""
 
 
 class Handover:
-    """One end. `adopt` takes over each connection that arrives, with the bytes that must be taken first."""
+    """One end. `adopt` takes over each connection that arrives."""
 
     def __init__(self, end: socket.socket, adopt: Adopt) -> None:
         end.setblocking(False)
@@ -40,11 +43,11 @@ class Handover:
         self.adopted = 0
         self._watch()
 
-    def send(self, connection: socket.socket, data: bytes = b"") -> bool:
+    def send(self, connection: socket.socket, data: bytes = b"", held_s: float = 0.0) -> bool:
         """Takes its descriptor. Returns False, and leaves the connection as it is, if there is no room."""
         if len(self._unsent) >= limits.CONNECTIONS:
             return False
-        self._unsent.append((_LEAD + data, connection.detach()))
+        self._unsent.append((_LEAD.pack(time.monotonic() - held_s) + data, connection.detach()))
         if len(self._unsent) == 1:
             self._flush()
         return True
@@ -89,7 +92,7 @@ class Handover:
 
     def _unpack(self, data: bytes, descriptor: int) -> None:
         os.set_inheritable(descriptor, False)
-        self._adopt(socket.socket(fileno=descriptor), data.removeprefix(_LEAD))
+        self._adopt(socket.socket(fileno=descriptor), data[_LEAD.size :], time.monotonic() - _LEAD.unpack_from(data)[0])
 
     def _flush(self) -> None:
         if self._end.fileno() < 0:

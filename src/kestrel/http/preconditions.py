@@ -12,6 +12,7 @@ from collections.abc import Callable
 from kestrel import limits
 from kestrel.errors import Invalid, Outdated, Unavailable
 from kestrel.hints import ASK_VERSION, VERSION_HEADER
+from kestrel.http.delays import TRANSIT_S
 
 STALLED_S = 2.0
 """A write is refused if the process has stood still for this long since it arrived."""
@@ -58,13 +59,29 @@ class Precondition:
     """The version that a write names. One that names none is bound to the version that is read while it is fresh."""
 
     def __init__(
-        self, header: str | None, stalls: Stalls, waited_s: float, is_exact: bool, has_left: Callable[[], bool]
+        self,
+        header: str | None,
+        stalls: Stalls,
+        waited_s: float,
+        is_exact: bool,
+        has_left: Callable[[], bool],
+        held_s: float = 0.0,
     ) -> None:
+        """`held_s` is its wait in the gateway's other processes, which counts as a stall."""
         self._named = header and header.strip()
         if self._named not in (None, ASK_VERSION) and not (self._named and self._named.isdecimal()):
             raise Invalid(f"{VERSION_HEADER} must be the `version` of an earlier answer, or {ASK_VERSION} to learn it")
         self._stalls, self._has_left = stalls, has_left
-        self._arrived, self._stalled_s = stalls.date(waited_s, is_exact)
+        arrived, stalled_s = stalls.date(waited_s, is_exact)
+        self._arrived, self._stalled_s = (
+            min(arrived, stalls.clock() - held_s),
+            min(stalled_s, stalls.total_s() - held_s),
+        )
+
+    async def await_close(self) -> None:
+        """A client's close travels behind its body, so after a wait it may be a moment away."""
+        if self._named is None and self._stalls.clock() - self._arrived >= ABANDONED_S:
+            await asyncio.sleep(TRANSIT_S)
 
     def require_fresh(self) -> None:
         age_s = self._stalls.clock() - self._arrived

@@ -20,8 +20,8 @@ from functools import partial
 from kestrel import limits
 from kestrel.http import delays
 from kestrel.http.arrivals import arrivals_on_running_loop
-from kestrel.http.preconditions import ABANDONED_S, STALLED_S
-from kestrel.http.sockets import has_hung_up, waited_s
+from kestrel.http.preconditions import ABANDONED_S, DATED_BYTES, STALLED_S
+from kestrel.http.sockets import has_hung_up, unread_bytes, waited_s
 from kestrel.times import until_tick
 
 _RECORD_BYTES = 16 * limits.KIB
@@ -67,8 +67,8 @@ def address_of(client: socket.socket) -> str:
 
 class _Session:
     __slots__ = (
-        "backlog", "deadline", "drained_at", "inner", "inward", "is_dated", "outer", "outward", "rank", "stage",
-        "watched",
+        "backlog", "deadline", "drained_at", "inner", "inward", "is_dated", "is_writing", "outer", "outward", "rank",
+        "stage", "watched",
     )  # fmt: skip
 
     def __init__(self, outer: ssl.SSLSocket) -> None:
@@ -80,7 +80,7 @@ class _Session:
         self.watched: dict[int, int] = {}
         self.drained_at = time.monotonic()
         """When it last had no output to pass on."""
-        self.is_dated = False
+        self.is_dated = self.is_writing = False
         self.backlog: bytes | None = None
         """The end of the last input, if that came too late for a write and more may lie behind it."""
 
@@ -254,7 +254,11 @@ class Relay:
         records: list[bytes] = []
         _read_records(session.outer, records, _RECORD_BYTES)
         waited = time.monotonic() - since
-        is_late = waited >= STALLED_S or (waited >= ABANDONED_S and has_hung_up(session.outer))
+        if records and not records[0].startswith(delays.HARMLESS):
+            session.is_writing = session.is_writing or delays.begins_write(records[0])
+        elif records:
+            session.is_writing = False
+        is_late = waited >= STALLED_S or (waited >= ABANDONED_S and _may_have_left(session, records))
         if is_late or session.backlog is not None:
             _check_late_input(session, records)
         session.inward = data = b"".join(records)
@@ -345,6 +349,12 @@ def _read_records(outer: ssl.SSLSocket, records: list[bytes], least_bytes: int) 
     except _NO_INPUT:
         return True
     return not records[-1]
+
+
+def _may_have_left(session: _Session, records: list[bytes]) -> bool:
+    """A client's close can't pass a body that has filled the socket."""
+    size = unread_bytes(session.outer) + sum(map(len, records))
+    return has_hung_up(session.outer) or (session.is_writing and size > DATED_BYTES)
 
 
 def _check_late_input(session: _Session, records: list[bytes]) -> None:

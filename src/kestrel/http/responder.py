@@ -283,6 +283,7 @@ class Responder:
                 )
             if not endpoint.only_reads:
                 request.precondition = self._precondition(request, len(body))
+                await request.precondition.await_close()
                 request.precondition.require_fresh()
         started = time.monotonic()
         try:
@@ -300,7 +301,7 @@ class Responder:
 
         header = request.headers.get(VERSION_HEADER.lower())
         is_exact = self._server.relay is None and size <= DATED_BYTES and not self.socket.closed
-        return Precondition(header, self._server.stalls, self.socket.waited_s(), is_exact, has_left)
+        return Precondition(header, self._server.stalls, self.socket.waited_s(), is_exact, has_left, self.socket.held_s)
 
     def _open_feed(self, turn: Turn, request: Request, feed: Feed) -> None:
         try:

@@ -82,8 +82,8 @@ class Server:
         self._refusals: dict[str, bytes] = {}
         """By cause, since the last sweep."""
 
-    def adopt(self, client: socket.socket, first: bytes = b"", has_queued: bool = False) -> None:
-        """`first` is what another process has read from it."""
+    def adopt(self, client: socket.socket, first: bytes = b"", held_s: float = 0.0, has_queued: bool = False) -> None:
+        """`first` is what another process has read from it, and `held_s` how long its input may have waited there."""
         if self.relay is not None and client.family != socket.AF_UNIX:
             self.relay.add(client)
         elif client.fileno() >= usable_descriptors():  # The kernel gives out the lowest free number.
@@ -92,7 +92,7 @@ class Server:
             self.listener.refuse(client, "too_many")
         else:
             self.connections.add(connection := Connection(self, client, has_queued))
-            connection.on_input(first) if first else connection.settle()
+            connection.begin(first, held_s)
 
     async def run(self) -> None:
         """Serves the connections until cancelled, and then ends them."""

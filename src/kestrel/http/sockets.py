@@ -42,6 +42,10 @@ def has_hung_up(raw: socket.socket) -> bool:
     return not _tcp_info(raw).startswith(b"\1")  # tcpi_state is ESTABLISHED
 
 
+def unread_bytes(raw: socket.socket) -> int:
+    return int.from_bytes(fcntl.ioctl(raw, termios.FIONREAD, bytes(4)), sys.byteorder)
+
+
 def _tcp_info(raw: socket.socket) -> bytes:
     try:
         return raw.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
