@@ -546,7 +546,7 @@ class Timeline(Prefix):
         oldest, reach = self.schedule[0][1].number, self.settings.dedup_start(self.final_until)
         aged = max((number for number, start in self.enforced.items() if start <= self.floor), default=0)
         self.enforced = {number: start for number, start in self.enforced.items() if number >= aged}
-        self.changed = {number: names for number, names in self.changed.items() if number >= oldest}
+        self.changed = {number: names for number, names in self.changed.items() if number >= min(oldest, aged)}
         self.restated = {number: each for number, each in self.restated.items() if each.end > self.floor}
         kept = {number: tuple(each for each in all_ if each.end > reach) for number, all_ in self.exempt.items()}
         self.exempt = {number: exempt for number, exempt in kept.items() if exempt}
