@@ -52,8 +52,10 @@ async def _get(node: Host, request: Request) -> Response:
     known = [
         orders.known(node.view, number) async for some in in_slices(changed.noticed, orders.AT_ONCE) for number in some
     ]
-    notes = {order.epoch.number: order.notice for order in known if order}
-    return json_response({"notes": notes, "replays": changed.replays})
+    noticed = {order.epoch.number: order for order in known if order and order.notice}
+    answer = {"notes": {number: order.notice for number, order in noticed.items()}, "replays": changed.replays}
+    starts = {number: format_minute(at) for number, order in noticed.items() if (at := order.replay_from) is not None}
+    return json_response(answer | ({"replayed_from": starts} if asked.names else {}))
 
 
 async def _changed(node: Host, request: AskChanged) -> Changed:

@@ -201,6 +201,7 @@ SCHEMAS: dict[str, Schema] = {
     "Notes": record(
         {"notes": mapping(TEXT)},
         {
+            "replayed_from": mapping(_RANGE["from"]),
             "replays": mapping(
                 record(
                     _RANGE | _RESTATED,
@@ -211,7 +212,7 @@ SCHEMAS: dict[str, Schema] = {
                         ),
                     },
                 )
-            )
+            ),
         },
     ),
     "RatesSet": record(

@@ -116,7 +116,7 @@ class Prefix(Struct):
     enforced: dict[int, int] = {}
     """The minute from which each took over the open windows, back to the last that did so before the floor."""
     changed: dict[int, tuple[str, ...]] = {}
-    """For each epoch in the schedule that has a notice, the advertisers whose counts it changed."""
+    """For each epoch with a notice whose minutes have not expired, the advertisers whose counts it changed."""
     restated: dict[int, records.Restatement] = {}
     """By epoch, the last replays that changed any count."""
     exempt: dict[int, tuple[Exemption, ...]] = {}

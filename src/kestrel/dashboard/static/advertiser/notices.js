@@ -1,6 +1,7 @@
 // Finds the operators' notices that explain an invoice's adjustments.
 
 const UNSURE = "(Perhaps about other campaigns or times.)";
+const NEVER = "9999";
 
 const inMs = ({ from, to }) => ({ from: Date.parse(from), to: Date.parse(to) });
 
@@ -35,15 +36,17 @@ export async function noticesFor({ api, advertiser }, invoice, earlier, read) {
   const periods = new Map(byRules.map((line) => [line.invoice, line]));
   const found = new Map();
   if (!periods.size) return found;
-  const { notes, replays } = await api.get("/v1/epoch-notes", { advertiser, campaigns: true });
+  const { notes, replays, replayed_from } = await api.get("/v1/epoch-notes", { advertiser, campaigns: true });
   const epochs = Object.keys(notes).map(Number);
+  // Of a replay that is no longer listed, only the start is known.
+  const spanOf = (epoch) => replays[epoch] ?? (replayed_from[epoch] && { from: replayed_from[epoch], to: NEVER });
   for (const id of earlier) {
     if (!epochs.length || found.size === periods.size) break;
     const last = await read(id);
     for (const [corrected, period] of periods) {
       const [before, after] = [basisOf(last, period), basisOf(invoice, period)];
       if (found.has(corrected) || !before.length) continue;
-      const between = epochs.filter((epoch) => cameBetween(epoch, replays[epoch], before, after));
+      const between = epochs.filter((epoch) => cameBetween(epoch, spanOf(epoch), before, after));
       found.set(corrected, between);
     }
   }
