@@ -29,7 +29,7 @@ Trusting a file whose times haven't changed would pass the tester's script, whos
 reading valid for a while would save little in a rolling restart, since a restarted node has forgotten its own. Letting the
 gateway remember when the questions began fails when the polls go to different gateways.
 
-Not covered: objects in a bucket are still only listed. Copies of up to 1 MiB are read through the page cache, as the scrubber
+Objects in a bucket became [bug 235](bug-235-changed-objects.md). Copies of up to 1 MiB are read through the page cache, as the scrubber
 reads them.
 
 ## Cost

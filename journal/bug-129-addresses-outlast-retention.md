@@ -19,18 +19,25 @@ Each node deletes its salvaged archives and its unreadable log files once a lead
 (`storage/leftovers.py`). An archive is dated by its footer. Any such file also counts as expired a day after the floor has passed
 its last write.
 
-The two kinds of object are open. Deleting what the log doesn't name is what loses data when a copy of the cluster shares the
-prefix (bug 9), and a former `--archive` may be the original's.
+A leader dates the objects that its log doesn't name in the same way, and deletes them once its floor has passed them
+(`files/strays.py`). As for any object, its cluster must own the prefix, and no copy of it may be running.
+
+A former `--archive` stays open, and no safe fix exists. A clone of the machines, with the same host names, paths and inodes, that is
+given another `--archive` leaves the same bytes everywhere as a cluster that has moved. The manual promises the clone's original
+that nothing is deleted there, also if the clone cuts its retention.
 
 ## Test
 
-`tests/storage/test_leftovers.py`, and `tests/known_bugs/test_129_addresses_outlast_retention.py` for an unnamed object.
+`tests/storage/test_leftovers.py` and `tests/bucket/test_strays.py`. `tests/known_bugs/test_129_addresses_outlast_retention.py`
+shows the former `--archive`.
 
 ## Options and wrong guesses
 
 Going by the node's clock needs no leader, but a wrong clock would delete the last trace of saved events. Salvaged books, lists
-and counts stay: they hold no raw records.
+and counts stay: they hold no raw records. Unnamed objects were first left alone for fear of bug 9, but expired ones are those that
+the owner would have deleted anyway.
 
 ## Cost
 
-Each node lists two folders every ten seconds.
+Each node lists two folders every ten seconds. A leader lists its objects once more at its start, and whenever the floor has risen
+by an hour.

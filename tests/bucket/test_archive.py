@@ -23,6 +23,7 @@ from tests.serving.reading import ok, save
 
 START = story.days_ago(10)
 END = START + 2 * DAY
+NOTES = "leaders", "owners", "verified"
 QUICK = ("--partitions", "1", "--lateness", "1s", "--ahead", "1s")
 
 
@@ -140,7 +141,7 @@ def test_compaction_replaces_objects_and_leaves_all_others_alone(start_cluster, 
         wanted = {
             key_of(file).removesuffix("parquet") + end for file in offload(cluster) for end in ("parquet", "index")
         }
-        return s3.sizes().keys() == wanted | foreign.keys() | {f"{own}leaders/0", f"{own}owners/0"}
+        return s3.sizes().keys() == wanted | foreign.keys() | {f"{own}{each}/0" for each in NOTES}
 
     wait_until(tidy, "the bucket to hold just the current files")
     assert len(story.raw_log(cluster, START, END)) == 9

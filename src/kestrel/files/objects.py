@@ -18,9 +18,11 @@ from kestrel.cluster.reports import Offload
 from kestrel.errors import Damaged, KestrelError, NotFound, Unavailable
 from kestrel.files import offloading
 from kestrel.files.slices import in_slices, summaries
+from kestrel.files.strays import Strays
+from kestrel.files.verified import Verified
 from kestrel.limits import MIB
 from kestrel.storage import versions
-from kestrel.storage.bucket import PART_BYTES, Bucket, BucketTrouble
+from kestrel.storage.bucket import PART_BYTES, Bucket, BucketTrouble, Listed
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Deleted, Record, Uploaded, Uploading
 from kestrel.timeline.timeline import Timeline
@@ -93,11 +95,14 @@ class Objects:
         """`url` is where new objects go, or empty. `upload(ref, url)` has a node with a copy store and verify it."""
         self.lost: set[str] = set()
         """Files whose objects are missing or damaged."""
+        self.unread: dict[str, str] = {}
+        """The ETags, by name, of the objects that have changed since they were last read through."""
         self.url = url
         self.uploads_fail = False
         self.offload = Offload()
         self._partition, self._upload, self._pace = partition, upload, pace
-        self._ownership = ownership
+        self._ownership, self._verified = ownership, Verified(Bucket(url), partition.number)
+        self._strays = Strays(Bucket(url), partition.number)
         self._earlier: set[str] = set()
         """The other buckets that still hold objects: an earlier --archive, perhaps that of this cluster's original."""
         self._versioned = False
@@ -121,26 +126,34 @@ class Objects:
             tasks.create_task(self._repeat("checking the bucket's versions", self._check_versions))
             tasks.create_task(self._repeat("deleting from the bucket", self._delete_dropped))
             tasks.create_task(self._repeat("checking the bucket", self._watch))
+            tasks.create_task(self._repeat("reading the bucket's changed objects", self._read_changed))
+            tasks.create_task(self._repeat("looking for objects that the log doesn't name", self._find_strays))
             tasks.create_task(self._scrub())
             while True:
                 await self._survey()
                 await asyncio.sleep(ROUND_S)
 
     async def recount(self) -> None:
-        """Brings `lost` up to date, by lists that are made after this call began."""
+        """Brings `lost` and `unread` up to date, by lists that are made after this call began."""
         self._damaged &= self._partition.timeline.files.keys()
         held, unlisted = await self._held(), list[FileRef]()
-        sizes: dict[str, dict[str, int]] = {}
+        listed: dict[str, dict[str, Listed]] = {}
         async for refs in in_slices(held):
-            for url in {ref.bucket for ref in refs} - sizes.keys():
-                sizes[url] = await Bucket(url).sizes(str(self._partition.number))
-            unlisted += [ref for ref in refs if sizes[ref.bucket].get(ref.name) != ref.size]
+            for url in {ref.bucket for ref in refs} - listed.keys():
+                listed[url] = await Bucket(url).listing(str(self._partition.number))
+            unlisted += [ref for ref in refs if not (at := listed[ref.bucket].get(ref.name)) or at.size != ref.size]
         # A proxy's own page reads as an empty list, so the store itself must confirm that it lacks one of them.
         while unlisted and await Bucket(unlisted[-1].bucket).has(unlisted[-1]):
             unlisted.pop()
         missing = {ref.name for ref in unlisted}
         self._rounds_to_list = max(LIST_EVERY_ROUNDS, len(held) // LISTED_IN_ROUND)
-        self.lost = (missing | self._damaged) & self._partition.timeline.files.keys()
+        unread = {}
+        if self.url in listed:  # Those in an earlier --archive are read as they are copied.
+            await self._verified.open()
+            own = [ref for ref in held if ref.bucket == self.url]
+            unread = await self._verified.review(own, listed[self.url], self._damaged)
+        self.lost = (missing | self._damaged | (self.lost & unread.keys())) & self._partition.timeline.files.keys()
+        self.unread = {name: tag for name, tag in unread.items() if name not in self.lost}
 
     def found_lost(self, name: str) -> None:
         """A whole read of the object found it gone or damaged."""
@@ -228,7 +241,7 @@ class Objects:
             raise
 
     async def _upload_batch(self, batch: list[FileRef]) -> None:
-        """The log hears of each object before it can exist, so nothing ever has to be deleted for being unknown."""
+        """The log hears of each object before it can exist, so only a log that goes back leaves unknown ones."""
         timeline, names, done = self._partition.timeline, [ref.name for ref in batch], []
         failures: list[KestrelError] = []
         if unannounced := offloading.unannounced(timeline, names, self.url):
@@ -240,6 +253,7 @@ class Objects:
                 if (ref := timeline.files.get(name)) and not any(isinstance(f, BucketTrouble) for f in failures):
                     try:
                         await (self._copy_object(ref) if ref.bucket else self._upload(ref, self.url))
+                        await self._vouch_for(name)
                         done.append(name)
                     except KestrelError as error:
                         failures.append(error)
@@ -249,12 +263,19 @@ class Objects:
                 tasks.create_task(take_turns())
         if done:
             await self._partition.propose(Uploaded(self.url, tuple(done)))
+            await self._verified.save()
         if failures:
             raise next((each for each in failures if isinstance(each, BucketTrouble)), Unavailable(str(failures[0])))
 
+    async def _vouch_for(self, name: str) -> None:
+        """It has just been read through."""
+        await self._verified.open()
+        self._verified.add(name, await Bucket(self.url).tag(name))
+
     async def _delete_dropped(self) -> None:
         """It counts confirmed rounds rather than seconds, so neither a pause nor a wrong clock shortens the wait."""
-        if not (self.url and (self._partition.timeline.unheld or self.offload.objects)):
+        strays = self._strays.expired(self._partition.timeline)[:_DELETES_IN_ROUND]
+        if not (self.url and (self._partition.timeline.unheld or self.offload.objects or strays)):
             return
         await self._partition.confirm()
         if self._rounds_to_sign <= 0:
@@ -268,14 +289,22 @@ class Objects:
                 f"a copy of this cluster is using {self.url} too; give the copy another --archive, "
                 "and let it run until it has copied the objects"
             )
-        if not (self._partition.timeline.unheld and self._ownership.owned):
+        if not ((self._partition.timeline.unheld or strays) and self._ownership.owned):
             return
-        dropped = offloading.deletable(self._partition.timeline, self.lost, _DELETES_IN_ROUND)
-        self._rounds = {ref.name: self._rounds.get(ref.name, 0) + 1 for ref in dropped}
+        dropped = offloading.deletable(self._partition.timeline, self.lost | self.unread.keys(), _DELETES_IN_ROUND)
+        self._rounds = {name: self._rounds.get(name, 0) + 1 for name in (*(ref.name for ref in dropped), *strays)}
         if due := [ref for ref in dropped if self._rounds[ref.name] > GRACE_ROUNDS]:
             # Only here: an object elsewhere may belong to this cluster's original, and may have been copied here.
             await Bucket(self.url).delete([ref.name for ref in due])
             await self._partition.propose(Deleted(tuple(ref.name for ref in due)))
+        if expired := [name for name in strays if self._rounds[name] > GRACE_ROUNDS]:
+            await Bucket(self.url).delete(expired)
+            self._strays.forget(expired)
+            log.info("partition %d: deleted %d expired objects of no file", self._partition.number, len(expired))
+
+    async def _find_strays(self) -> None:
+        if self.url and self._ownership.owned:
+            await self._strays.find(self._partition.timeline)
 
     async def _sign(self) -> None:
         """A cluster started from a copy of these disks has the same objects. While both run, neither deletes."""
@@ -310,8 +339,18 @@ class Objects:
             await self._upload(ref, ref.bucket)
         except KestrelError:
             await Bucket(ref.bucket).verify(ref, self._pace)
+        if ref.bucket == self.url:
+            await self._vouch_for(ref.name)
         self._damaged.discard(ref.name)
         self.lost.discard(ref.name)
+
+    async def _read_changed(self) -> None:
+        for ref in self._current(self.unread)[:_BATCH_FILES]:
+            if (tag := self.unread.get(ref.name)) is not None and await self._check(ref):
+                self._verified.add(ref.name, tag)
+                if self.unread.get(ref.name) == tag:
+                    del self.unread[ref.name]
+        await self._verified.save()
 
     async def _scrub(self) -> None:
         """In a random order, so that a change of leader doesn't keep it to the same objects."""
@@ -323,15 +362,18 @@ class Objects:
                     await self._check(ref)
                     await asyncio.sleep((ref.size / SCRUB_BYTES_IN_ROUND + 1) * ROUND_S)
 
-    async def _check(self, ref: FileRef) -> None:
+    async def _check(self, ref: FileRef) -> bool:
+        """Whether it was found sound."""
         try:
             await Bucket(ref.bucket).verify(ref, self._pace)
+            return True
         except (NotFound, Damaged) as error:
             if ref.name in self._partition.timeline.files:
                 log.error("partition %d: %s", self._partition.number, error)
                 self.found_lost(ref.name)
         except BucketTrouble as error:
             log.debug("the scrub passes over %s: %s", ref.name, error)
+        return False
 
     def _current(self, names: Iterable[str]) -> list[FileRef]:
         files = self._partition.timeline.files

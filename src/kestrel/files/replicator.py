@@ -173,6 +173,7 @@ class FileReplicator:
         """
         await self._partition.confirm()
         await self.objects.recount()
+        changed = len(self.objects.unread)
         await self._review_all()
         holders = self._catalog.holders
         await asyncio.gather(*(self._recount(name) for name in holders.keys() - self._gone))
@@ -182,7 +183,7 @@ class FileReplicator:
         await self._review_all()
         names = [name for name, holder in holders.items() if holder.names and name not in self._gone]
         asked = () if self.shortfall.missing else names
-        unread = sum(await asyncio.gather(*(self._reread(name, within_s) for name in asked)))
+        unread = changed + sum(await asyncio.gather(*(self._reread(name, within_s) for name in asked)))
         await self._partition.confirm()
         return replace(self.shortfall, unconfirmed=self.shortfall.unconfirmed + unread)
 

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from datetime import timedelta
 from functools import cache
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from xxhash import xxh3_128
 
@@ -62,6 +62,14 @@ class Traffic:
 
 
 TRAFFIC = Traffic()
+
+
+class Listed(NamedTuple):
+    size: int
+    tag: str
+    """Its ETag, which changes with its bytes."""
+    written: float
+    """In epoch seconds, by the store's clock."""
 
 
 def bucket_url(text: str) -> str:
@@ -200,14 +208,24 @@ class Bucket:
             return False
         return True
 
-    async def sizes(self, folder: str = "") -> dict[str, int]:
-        """By name, of all the objects in the folder and below it."""
+    async def tag(self, name: str) -> str:
+        """As `listing` gives it."""
+        return await self._ask(lambda client: _bare(client.head(name)["e_tag"]))
 
-        def listed(client: S3Store) -> dict[str, int]:
-            pages = client.list(folder or None, chunk_size=1000)
-            return {each["path"]: each["size"] for page in pages for each in page}
+    async def listing(self, folder: str = "") -> dict[str, Listed]:
+        """By name, all the objects in the folder and below it."""
+
+        def listed(client: S3Store) -> dict[str, Listed]:
+            return {
+                each["path"]: Listed(each["size"], _bare(each["e_tag"]), each["last_modified"].timestamp())
+                for page in client.list(folder or None, chunk_size=1000)
+                for each in page
+            }
 
         return await self._ask(listed)
+
+    async def sizes(self, folder: str = "") -> dict[str, int]:
+        return {name: each.size for name, each in (await self.listing(folder)).items()}
 
     async def delete(self, names: Sequence[str]) -> None:
         """Names that don't exist are no error."""
@@ -274,6 +292,10 @@ class Bucket:
             raise BucketTrouble(f"the bucket {self.url} failed: {_brief(str(error))}") from error
         finally:
             TRAFFIC.changed()
+
+
+def _bare(tag: str | None) -> str:
+    return (tag or "").strip('"')
 
 
 def _version(result: PutResult) -> str:

@@ -4,6 +4,7 @@ import contextlib
 import logging
 from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 
@@ -32,14 +33,25 @@ def delete_expired(paths: list[Path], floor: int) -> None:
 
 
 def _ends(path: Path) -> Iterator[int]:
-    """Minutes before which all its records lie. One that can't be read is dated by its last write."""
+    """Minutes before which all its records lie."""
+    yield end_by_write(path.stat().st_mtime)
+    if path.suffix == ".parquet":
+        yield from end_by_footer(path)
+
+
+def end_by_write(written: float) -> int:
+    return int(written) // 60 + DAY_MINUTES
+
+
+def end_by_footer(archive: Path | BinaryIO) -> list[int]:
+    """One minute, or none if the footer doesn't say. Blocks."""
     import pyarrow as pa
     import pyarrow.parquet as pq  # Slow to import, and most nodes never have a leftover.
 
-    yield int(path.stat().st_mtime) // 60 + DAY_MINUTES
-    with contextlib.suppress(pa.ArrowException):
-        if path.suffix == ".parquet":
-            footer = pq.read_metadata(path)
-            column = footer.schema.names.index("time")
-            groups = map(footer.row_group, range(footer.num_row_groups))
-            yield max(group.column(column).statistics.max_raw for group in groups) // MINUTE_MS + 1
+    with contextlib.suppress(pa.ArrowException, OSError, ValueError):
+        footer = pq.read_metadata(archive)
+        column = footer.schema.names.index("time")
+        spans = [footer.row_group(group).column(column).statistics for group in range(footer.num_row_groups)]
+        if all(span is not None and span.has_min_max and span.physical_type == "INT64" for span in spans):
+            return [max(span.max_raw for span in spans) // MINUTE_MS + 1]
+    return []
