@@ -15,9 +15,12 @@ traffic. Checking a share of the files in each run would be cheaper, but then ex
   after it has swapped the manifest. If it finds one, it leaves the deleting to the next run. Refusing instead would let a
   killed restore stop backups until its object counts as abandoned, after seven days.
 
-**What remains.** A restore whose keys can't write is not protected, nor is one that began before this release first wrote
-to the folder. It then fails and names the file. An update can't learn of a reader that leaves no trace, so only keeping former
-files in every run would help. That would keep expired events in every backup, and was not built.
+**Keys that can't write.** An update can't learn of such a restore. So the restore copes: if a file is gone and the manifest has
+changed, it goes on with the new backup of the same cluster, and says so. Files that it has sent already are not sent again. For
+that, no partition takes its timeline until all files are there, and the cluster lets only the command that began with the former
+backup change it. Keeping former files for a while would keep expired events in every backup, and a slow restore could outlast any
+while.
 
-**Tests.** `test_damage_is_named_and_mended` no longer gives `--verify`. `tests/backup/test_updates.py` has the two kinds of reader.
-Keys that can't write are in `tests/known_bugs/test_123_unannounced_restore.py`, expected to fail.
+**Tests.** `test_damage_is_named_and_mended` no longer gives `--verify`. `tests/backup/test_updates.py` has the two kinds of reader
+that announce themselves. `tests/backup/test_overtaken_restore.py` has keys that can't write. It replaces a test that demanded that
+the update delete nothing, and demands instead that the restore ends with every record.

@@ -14,8 +14,8 @@ It took every token that the secret signed, and knew only the backup's revocatio
 
 ## Fix
 
-If the old namespace is still in the same etcd, the restore takes over its revocations (`_still_on_record` in
-`backup/restoring.py`). If not, it ends every token that the old cluster or its ancestors issued, except ingest tokens, and
+If the old namespace is still in the same etcd, the restore takes over its revocations (`backup/revoking.py`).
+If not, it ends every token that another cluster issued, except ingest tokens, and
 whatever those have issued on the new cluster. `--keep-tokens` leaves them valid.
 
 Only partly, then: ingest tokens, and admin tokens made straight from the secret, still come back.
@@ -33,6 +33,10 @@ whichever it was, so a restore accepts both or neither. That was first taken to 
 apart. Ending ingest tokens would give every ad server 401 as the cluster opens, and a sender that doesn't retry that loses its
 events. A token made from the secret names no cluster and no time, so an old one looks like the one that runs the restore. A new
 secret ends both kinds.
+
+Dating the tokens that are made from the secret was weighed on paper, and not built. A restore could end those from before the
+backup. But a new cluster that is started before the last backup, as in a move, would lose its own admin token, and neither the
+tokens of 0.3.0 nor those made after the backup would be covered.
 
 ## Cost
 

@@ -15,16 +15,18 @@ Only the tokens of A and its ancestors were ended.
 
 ## Fix
 
-The tokens of every cluster that A's namespace names are ended too. That is open where A's store is gone, as nothing else names B.
+Such a restore now ends the tokens of every cluster but its own, also of those that nothing names (`STRANGERS` in
+`http/tokens.py`). Each cluster that is restored from it later adds itself to the exceptions, so `--keep-tokens` keeps what was
+valid. Ingest tokens stay, as in [bug 127](bug-127-restore-revives-tokens.md).
 
 ## Test
 
-`tests/backup/test_lapsed_tokens.py`, and `tests/known_bugs/test_221_second_restore_revives_tokens.py` for the open case.
+`test_it_ends_the_tokens_of_an_earlier_restore_that_nothing_names` in `tests/backup/test_lapsed_tokens.py`.
 
 ## Options and wrong guesses
 
-Left to try: a revocation that ends the tokens of every cluster but this one.
+The first fix ended the tokens of every cluster that A's namespace names, which did nothing where A's store was gone.
 
 ## Cost
 
-None.
+Two more entries among the revocations. An unrelated cluster that shares the secret can no longer issue tokens for this one.

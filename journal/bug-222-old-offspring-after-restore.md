@@ -15,16 +15,20 @@ hold.
 
 ## Fix
 
-None. It is open.
+A backup lists the issuer of each token that doesn't name it, and the restored cluster keeps that list for revocations and for its
+own backups (`cluster/lineage.py`). If the old namespace is still in the same etcd, the list is also read from there.
+
+That leaves a backup that 0.3.0 made, once its metadata store is gone. Nothing then records who issued which token, so no fix is
+possible. It concerns ingest tokens, and with `--keep-tokens` the others.
 
 ## Test
 
-`tests/known_bugs/test_222_old_offspring_after_restore.py`, expected to fail.
+`tests/backup/test_old_offspring.py`, and `tests/known_bugs/test_222_old_offspring_after_restore.py` for what remains.
 
 ## Options and wrong guesses
 
-Left to try: put the list into backups.
+Restoring the tokens' whole records would list them as valid under a new secret too.
 
 ## Cost
 
-None.
+A backup reads the list of tokens, and its manifest grows by 38 bytes for each such token.

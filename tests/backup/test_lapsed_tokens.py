@@ -66,3 +66,26 @@ async def test_it_ends_the_tokens_of_an_earlier_restore_whose_namespace_is_gone(
             assert await store.commit({}, {CLUSTER: b""})
         with restored(old, tmp_path / "third", "--etcd", etcd.location) as third:
             wait_until(lambda: third.get("/v1/token", token=leaked).status == 401, "the token to end")
+
+
+def statuses(cluster, *tokens):
+    return [cluster.get("/v1/token", token=token).status for token in tokens]
+
+
+def test_it_ends_the_tokens_of_an_earlier_restore_that_nothing_names(start_cluster, tmp_path):
+    run(old := start_cluster(*FLAGS), "backup", tmp_path / "backup")
+    old.stop()
+    with restored(old, tmp_path / "second") as second:
+        leaked, sender = issue(second, "admin"), issue(second, "ingest")
+        ok(second.request("DELETE", f"/v1/tokens/{leaked.split('.')[2]}"))
+    (tmp_path / "third").mkdir()
+    shutil.copy(old.dir / "secret", tmp_path / "third")
+    with Cluster(tmp_path / "third", *FLAGS, "--restoring") as third:
+        stolen = [leaked, child := issue(third, "admin", leaked), issue(third, "ingest", child)]
+        own = [admin := issue(third, "admin"), issue(third, "analyst", admin), sender]
+        run(third, "restore", tmp_path / "backup")
+        wait_until(lambda: statuses(third, *stolen, *own) == [401] * 3 + [200] * 3, "the tokens to end")
+        run(third, "backup", tmp_path / "backup", "--replace")
+    with restored(old, tmp_path / "fourth", keep=["--keep-tokens"]) as fourth:
+        own.append(issue(fourth, "analyst"))
+        wait_until(lambda: statuses(fourth, *stolen, *own) == [401] * 3 + [200] * 4, "the same tokens to stay")

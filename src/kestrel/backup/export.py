@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from kestrel import times
 from kestrel.backup.host import Host
 from kestrel.backup.wire import BINARY, Outline, Shared, mark_of, parse_file, parse_number
-from kestrel.cluster import changes, revocations
+from kestrel.cluster import changes, lineage, revocations
 from kestrel.cluster.mirror import by_key
 from kestrel.cluster.records import REVOKED, SHARED
 from kestrel.epochs import orders
@@ -65,7 +65,7 @@ async def _get_outline(node: Host, request: Request) -> Response:
     view, began = node.view, times.now_ms()
     positions = await node.leaders.each(AskPosition, int)
     revoked = [each for item in await view.meta.list(REVOKED) for each in revocations.ids_in(item)]
-    shared = Shared(await stored_orders(node), revoked, view.cluster.definition)
+    shared = Shared(await stored_orders(node), revoked, view.cluster.definition, await lineage.read(view.meta))
     await changes.read(view)
     await view.meta.check()
     return json_response(

@@ -43,18 +43,23 @@ class Restoration:
 
         await for_each(self.files, check, FILES_AT_ONCE)
 
-    async def run(self, client: AsyncClient, keep_tokens: bool = False) -> bool:
-        """False if the cluster had been restored from this backup already."""
+    async def run(self, client: AsyncClient, keep_tokens: bool = False, overtaken: tuple[str, ...] = ()) -> bool:
+        """False if the cluster had been restored from this backup already.
 
-        async def restore(partition: tuple[FileRef, list[FileRef]]) -> None:
-            timeline, refs = partition
-            await for_each(refs, lambda ref: self._upload(client, ref), FILES_AT_ONCE)
-            query = {"file": file_parameter(timeline)}
-            await client.call("POST", "/v1/restore/timeline", query=query, silence=_silence(timeline))
+        No partition takes its timeline until all files are there, so it can go on from the `overtaken` backups.
+        """
+
+        async def upload(partition: tuple[FileRef, list[FileRef]]) -> None:
+            await for_each(partition[1], lambda ref: self._upload(client, ref), FILES_AT_ONCE)
             self.transferred.partitions_done += 1
 
+        async def adopt(timeline: FileRef) -> None:
+            query = {"file": file_parameter(timeline)}
+            await client.call("POST", "/v1/restore/timeline", query=query, silence=_silence(timeline))
+
         shared = self.manifest.shared
-        for start in range(0, len(shared.revoked) or 1, REVOCATIONS_AT_ONCE):
+        lineage = list(shared.lineage.items())
+        for start in range(0, max(1, len(shared.revoked), len(lineage)), REVOCATIONS_AT_ONCE):
             revoked = shared.revoked[start : start + REVOCATIONS_AT_ONCE]
             begin = Begin(
                 self.id,
@@ -64,12 +69,15 @@ class Restoration:
                 self.manifest.namespace,
                 self.manifest.ancestors,
                 keep_tokens,
+                dict(lineage[start : start + REVOCATIONS_AT_ONCE]),
+                overtaken,
             )
             answer = await client.call("POST", "/v1/restore", begin, silence=4 * ANSWER_S)
             self.ended_tokens = answer.get("ended_tokens", False)
             if answer["done"]:
                 return False
-        await for_each(self._partitions, restore, PARTITIONS_AT_ONCE)
+        await for_each(self._partitions, upload, PARTITIONS_AT_ONCE)
+        await for_each(self.manifest.timelines, adopt, PARTITIONS_AT_ONCE)
         parts = list(_in_parts([*shared.orders, *self.rebuilt_orders]))
         for number, orders in enumerate(parts, 1):
             finish = Finish(self.id, orders, shared.definition, more=number < len(parts))

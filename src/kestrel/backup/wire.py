@@ -17,6 +17,7 @@ DEFAULT_NAMESPACE = "kestrel"
 ANCESTORS = 1000
 """Receipts outlast this many restores."""
 ClusterId = Annotated[str, Meta(max_length=64)]
+TokenId = Annotated[str, Meta(pattern="^[0-9a-f]{16}$")]
 BackupId = Annotated[str, Meta(pattern="^[0-9a-f]{32}$")]
 
 
@@ -28,6 +29,8 @@ class Shared(Struct, frozen=True):
     """Tokens' ids, and origins of tokens. A restored cluster may be given the old secret, which mustn't revive them."""
     definition: int | None = None
     """The version of the counting definition that epoch 1 names. Backups of 0.2.0 don't record it."""
+    lineage: dict[str, str] = {}
+    """By id, the issuer of each token that doesn't name it."""
 
 
 class Outline(Struct, frozen=True):
@@ -52,6 +55,9 @@ class Begin(Struct, frozen=True):
     ancestors: Annotated[tuple[ClusterId, ...], Meta(max_length=ANCESTORS)] = ()
     keep_tokens: bool = False
     """That cluster's tokens stay valid even if its later revocations can't be read."""
+    lineage: dict[TokenId, TokenId] = {}
+    overtaken: tuple[BackupId, ...] = ()
+    """The backups that the same command began with, and whose files an update has deleted."""
 
 
 class Finish(Struct, frozen=True):

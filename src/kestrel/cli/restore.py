@@ -17,6 +17,9 @@ from kestrel.backup.put_back import Restoration
 from kestrel.backup.wire import counting_of, flags_of
 from kestrel.cli import backup_progress
 from kestrel.cli.output import note, print_json, say
+from kestrel.errors import Damaged, NotFound
+
+MOST_UPDATES = 100
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -31,10 +34,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> int:
     began = time.monotonic()
-    source = backup_progress.destination_of(args)
-    with source.reading():
-        restoration = Restoration(source)
-        outcome = asyncio.run(_restore(args, restoration))
+    restoration, outcome = _restore_latest(args)
     manifest = restoration.manifest
     facts = backup_progress.summary(manifest, restoration.files, restoration.transferred, time.monotonic() - began)
     if restoration.ended_tokens:
@@ -58,11 +58,29 @@ def run(args: argparse.Namespace) -> int:
     return 0
 
 
-async def _restore(args: argparse.Namespace, restoration: Restoration) -> str:
+def _restore_latest(args: argparse.Namespace) -> tuple[Restoration, str]:
+    """With keys that can't write, it can't keep an update from deleting its files. It then goes on with that update."""
+    overtaken: tuple[str, ...] = ()
+    while True:
+        source = backup_progress.destination_of(args)
+        with source.reading():
+            backup, manifest = source.read()
+            try:
+                restoration = Restoration(source)
+                return restoration, asyncio.run(_restore(args, restoration, overtaken))
+            except (NotFound, Damaged):
+                latest, update = backup_progress.destination_of(args).read()
+                if latest == backup or update.cluster != manifest.cluster or len(overtaken) >= MOST_UPDATES:
+                    raise
+        note(f"{source.name} was updated meanwhile, so this goes on with the backup of {update.began}.")
+        overtaken += (backup,)
+
+
+async def _restore(args: argparse.Namespace, restoration: Restoration, overtaken: tuple[str, ...]) -> str:
     if args.check:
         await backup_progress.showing("checking", restoration.transferred, restoration.check())
         return "intact"
     async with backup_progress.connect(args) as client:
-        work = restoration.run(client, args.keep_tokens)
+        work = restoration.run(client, args.keep_tokens, overtaken)
         restored = await backup_progress.showing("restoring", restoration.transferred, work)
     return "restored" if restored else "already restored"

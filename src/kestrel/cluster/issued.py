@@ -13,6 +13,7 @@ from kestrel.errors import Unavailable
 from kestrel.http.messages import Request
 from kestrel.http.tokens import Author, Kind, Token, Unauthorized
 from kestrel.meta import codec
+from kestrel.meta.store import MetaStore
 
 TOKENS_IN_TURN = 500
 STORE_PATIENCE_S = 2.0
@@ -72,10 +73,14 @@ class Register:
                 self._unwritten.pop(key, None)
 
 
-async def issued(view: ClusterView) -> AsyncIterator[Issued]:
+def issued(view: ClusterView) -> AsyncIterator[Issued]:
+    return issued_in(view.meta)
+
+
+async def issued_in(store: MetaStore) -> AsyncIterator[Issued]:
     """There may be one for each advertiser, so they are read by the first digit of their ids, with pauses."""
     for digit in "0123456789abcdef":
-        for number, item in enumerate(await view.meta.list(TOKENS + digit), 1):
+        for number, item in enumerate(await store.list(TOKENS + digit), 1):
             yield codec.decode(item.value, Issued, item.key)
             if number % TOKENS_IN_TURN == 0:
                 await asyncio.sleep(0)

@@ -31,6 +31,9 @@ RESTORED_TO = "restored-to/"
 TOKENS = "tokens/"
 """What was issued, for the list. No check depends on it, so nobody watches it."""
 
+LINEAGE = "lineage/"
+"""See `lineage.py`."""
+
 CLAIMS = "claims/"
 """The `Member` of a process that wants a name which is registered at another address. Nobody watches it."""
 

@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from kestrel import limits, times
+from kestrel.cluster import lineage
 from kestrel.cluster.issued import TOKENS_IN_TURN, Issued, Register, issued
 from kestrel.cluster.view import ClusterView
 from kestrel.errors import Conflict, Invalid, NotFound
@@ -42,9 +43,10 @@ def _asked_expiry(order: TokenRequest, now_ms: int) -> int | None:
 async def _descendants(token_id: str, view: ClusterView) -> list[Issued]:
     """The recorded tokens that this one issued, those that they issued, and so on."""
     children = defaultdict(list)
+    family = {token_id, *lineage.descendants(token_id, await lineage.inherited(view.meta))}
     async for each in issued(view):
-        children[token_id if token_id in each.token.ancestors else each.by].append(each)
-    found, issuers = list[Issued](), [token_id]
+        children[each.by if family.isdisjoint(each.token.ancestors) else token_id].append(each)
+    found, issuers = list[Issued](), [*family]
     while issuers:
         found += (some := children.pop(issuers.pop(), []))
         issuers += [each.token.id for each in some if each.token.kind == Kind.ADMIN]
@@ -54,14 +56,16 @@ async def _descendants(token_id: str, view: ClusterView) -> list[Issued]:
 async def _revoke_with_offspring(token_id: str, caller: Token | None, view: ClusterView) -> list[Issued]:
     """Returns the recorded ones that this has ended. A token of 0.3.0 may not name that ancestor, and is named here."""
     tokens, before = [each.token for each in await _descendants(token_id, view)], set(view.revoked)
-    if caller and (token_id in caller.ancestors or any(token.id == caller.id for token in tokens)):
+    inherited = lineage.descendants(token_id, await lineage.inherited(view.meta))
+    family = {token_id, *inherited, *(token.id for token in tokens)}
+    if caller and not family.isdisjoint((caller.id, *caller.ancestors)):
         raise Conflict(
             "your own token came from that one, and would end with it, so nothing was revoked. If that one was leaked, "
             "use a token from `kestrel cluster admin-token`; if not, add keep_issued=true (--keep-issued)"
         )
     unmarked = [token for token in tokens if token_id not in token.ancestors]
-    issuers = [token_id, *(token.id for token in unmarked if token.kind == Kind.ADMIN)]
-    await view.revoke(token_id, *(OFFSPRING + each for each in issuers), *(token.id for token in unmarked))
+    issuers = [token_id, *inherited, *(token.id for token in unmarked if token.kind == Kind.ADMIN)]
+    await view.revoke(token_id, *(OFFSPRING + each for each in issuers), *inherited, *(each.id for each in unmarked))
     return [each for each in await _descendants(token_id, view) if not each.token.is_among(before)]
 
 

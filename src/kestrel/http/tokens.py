@@ -21,6 +21,10 @@ OFFSPRING = "0" * _ID_DIGITS
 """A revocation of this and a token's id ends every token that came from that one."""
 LAPSED = "f" * _ID_DIGITS
 """A revocation of this and a cluster's id ends every token that came from that cluster, except ingest tokens."""
+KNOWN = "e" * _ID_DIGITS
+STRANGERS = KNOWN * 2
+"""A revocation of this ends every token, except ingest tokens, that a cluster issued whose id is not listed among the
+revocations after `KNOWN`."""
 MOST_ANCESTORS = 200
 
 
@@ -70,9 +74,10 @@ class Token(NamedTuple):
             return True
         if not (revoked and self.origin):
             return False
-        return any(OFFSPRING + each in revoked for each in self.ancestors) or (
-            self.kind != Kind.INGEST and any(LAPSED + each in revoked for each in self.clusters)
-        )
+        if any(OFFSPRING + each in revoked for each in self.ancestors):
+            return True
+        is_strange = STRANGERS in revoked and KNOWN + self.clusters[0] not in revoked
+        return self.kind != Kind.INGEST and (is_strange or any(LAPSED + each in revoked for each in self.clusters))
 
     def origin_of_offspring(self, cluster: str) -> str:
         """A cluster that has an old secret accepts revoked tokens until a restore names them. Origins let the restore
