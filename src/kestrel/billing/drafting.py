@@ -18,6 +18,7 @@ from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_
 from kestrel.billing.volumes import write_volume
 from kestrel.errors import Conflict, Expired, Invalid, Unavailable
 from kestrel.http.messages import decode_json
+from kestrel.http.preconditions import not_done
 from kestrel.http.tokens import Author
 from kestrel.serving.calendar import zone_named
 from kestrel.serving.windows import outline, visible_blocks
@@ -50,6 +51,7 @@ class Pricing(Struct, frozen=True):
     now: int
     is_sure_of_time: bool
     floor: int
+    if_done: bool = False
 
 
 class Drafting(Struct, frozen=True):
@@ -81,9 +83,11 @@ def book_rates(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
     new.check()
     rates, tariff = Rates(new.currency, new.tz, new.cpm, new.cpc, new.campaigns), _tariff(store, job)
     minute = _first_minute(job, tariff, new.start)
-    entries = revise(tariff, [Change(minute, rates)], job.by, job.now, job.floor, job.books.invoices(store, Heading))
     until = tariff.next_change(minute) if tariff else None
     answer = documents.new_rates(NewPrices(rates, None if new.start is None else minute), until)
+    if job.if_done:
+        return _done(job, tariff, [Change(minute, rates)], new.tz, answer)
+    entries = revise(tariff, [Change(minute, rates)], job.by, job.now, job.floor, job.books.invoices(store, Heading))
     return Booking(_rates_record(store, job, tariff, entries, minute), answer)
 
 
@@ -103,17 +107,26 @@ def book_edits(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
         edits[minute] = edit
     if not (edits or tariff):
         raise Invalid("the rates need a currency, such as --currency USD")
+    changes = list(editor.revisions(edits)) if edits else []
+    answer = documents.as_json({"notes": editor.notes})
+    if job.if_done and not order.dry_run:
+        return _done(job, tariff, changes, zone, answer)
     issued = job.books.invoices(store, Heading)
-    entries = revise(tariff, editor.revisions(edits) if edits else (), job.by, job.now, job.floor, issued)
+    entries = revise(tariff, changes, job.by, job.now, job.floor, issued)
     if tariff and not entries and zone != tariff.tz:
         # A zone has no date, so the last rates are stated again. A new change would end prices dated before it.
         last = tariff.starts()[-1]
         restated = Change(last, replace(tariff.rates_at(last), tz=zone))
         entries = revise(tariff, [restated], job.by, job.now, job.floor, issued)
-    answer = documents.as_json({"notes": editor.notes})
     if order.dry_run:
         return Booking(None, answer, is_dry_run=True)
     return Booking(_rates_record(store, job, tariff, entries, min(edits, default=None)), answer)
+
+
+def _done(job: Pricing, tariff: Tariff | None, changes: list[Change], zone: str, answer: documents.Pieces) -> Booking:
+    if not (tariff and tariff.tz == zone and all(tariff.has(each.start, each.rates) for each in changes)):
+        raise not_done(f"the rates of {job.books.advertiser}")
+    return Booking(None, answer, is_dry_run=True)
 
 
 def _tariff(store: FileStore, job: Pricing) -> Tariff | None:

@@ -17,7 +17,7 @@ from kestrel.billing.evidence import Cursor
 from kestrel.billing.spend import endpoint as spend
 from kestrel.cluster.issued import author_of, sees_authors
 from kestrel.errors import Invalid
-from kestrel.hints import VERSION_HEADER
+from kestrel.hints import IF_DONE, VERSION_HEADER
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import JSON, Reply, Request
 from kestrel.http.tokens import check_name
@@ -81,13 +81,14 @@ async def _write_rates(
     advertiser, by = request.advertiser, await author_of(node.view, request)
     partition, edits = _partition_of(node, advertiser), request.method == "PATCH"
     # A second copy would meet the version that the first has made, and 412 promises that nothing was written.
-    repeat = VERSION_HEADER.lower() not in request.headers
+    named = request.headers.get(VERSION_HEADER.lower(), "").strip()
+    repeat, if_done = named in ("", IF_DONE), named == IF_DONE
     for _ in range(leader.ATTEMPTS):
         async with writers.setdefault(advertiser, asyncio.Lock()):
             version = await source.ask_leader(node, partition, leader.GetVersion(partition, advertiser), int)
-            request.require_version(version, f"the rates of {advertiser}")
+            request.require_version(version, f"the rates of {advertiser}", is_done=if_done)  # The leader checks that.
             async with large if len(request.body) > limits.MIB else contextlib.nullcontext():
-                write = leader.SetRates(partition, advertiser, bytes(request.body), by, version, edits)
+                write = leader.SetRates(partition, advertiser, bytes(request.body), by, version, edits, if_done)
                 with contextlib.suppress(leader.BooksChanged):
                     answer = await source.ask_leader(node, partition, write, relay.Document, repeat=repeat)
                     return relay.reply(node, answer)

@@ -82,6 +82,8 @@ class SetRates(Struct, frozen=True):
     """The version of the books that it applies to. None for any."""
     edits: bool = False
     """The body has `RatesEdits`, and not `NewRates`."""
+    if_done: bool = False
+    """Sets nothing, and fails unless these prices hold already."""
 
 
 class Issue(Struct, frozen=True):
@@ -160,6 +162,7 @@ class Clerk:
             if request.seen not in (None, books.version):
                 raise BooksChanged(f"the books of advertiser {request.advertiser} have changed")
             pricing = drafting.Pricing(request.partition, books, request.by, _now(partition), is_sure, timeline.floor)
+            pricing = replace(pricing, if_done=request.if_done)
             job = drafting.book_edits if request.edits else drafting.book_rates, pricing, PickleBuffer(request.body)
             lane = _lane(partition, request.advertiser, len(request.body))
             booking = await read_files(self._node, partition, lane, books.volumes, *job)

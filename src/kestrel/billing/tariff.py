@@ -99,6 +99,9 @@ class Tariff:
         revision = self.at(minute)
         return replace(with_table(revision.rates, revision.table, self._read), tz=self.tz)
 
+    def has(self, minute: int, rates: Rates) -> bool:
+        return self.at(minute).has_prices and self.rates_at(minute) == replace(rates, tz=self.tz)
+
     def read_table(self, table: str) -> dict[str, CampaignRates]:
         return decode(self._read(table), dict[str, CampaignRates])
 

@@ -37,13 +37,11 @@ def run(client: Client, args: argparse.Namespace) -> None:
     try:
         outcome = post(preview.version, cut=preview.loss is not None, accept_loss=args.accept_loss)
     except Outdated:
-        # A copy whose answer was lost may have made the change. Then only the wait for the partitions remains.
-        if (now := post(dry_run=True)).before != now.after:
-            raise Conflict(
-                f"the settings were changed meanwhile, to a retention of {now.before.retention} and a lateness of "
-                f"{now.before.lateness}; run this again if it is still meant"
-            ) from None
-        outcome = post(now.version)
+        now = post(dry_run=True).before
+        raise Conflict(
+            f"the settings were changed meanwhile, to a retention of {now.retention} and a lateness of "
+            f"{now.lateness}; run this again if it is still meant"
+        ) from None
     before, after = preview.before, outcome.after
     say(f"Retention is {after.retention}, and lateness {after.lateness}. History begins at {outcome.floor}.")
     if parse_duration(after.lateness) > parse_duration(before.lateness):

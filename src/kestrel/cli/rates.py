@@ -133,7 +133,7 @@ async def _rated(client: AsyncClient) -> set[str]:
 async def _carry_out(
     client: AsyncClient, edits: list[Edit], plan: _Plan, verbatim: bool, dry_run: bool = False
 ) -> _Plan:
-    """If the rates have changed since the plan, it plans again. Edits that have been made already change nothing."""
+    """If the rates have changed since the plan, it plans again."""
     advertiser, backoff = edits[0].advertiser, Backoff(client.timeout)
     while True:
         path, order = f"/v1/advertisers/{segment(advertiser)}/rates", replace(plan.order, dry_run=dry_run)

@@ -177,7 +177,8 @@ class AsyncClient:
         """Any endpoint, with JSON in and out. A gateway that takes longer than `silence` to answer is given up.
 
         With `version`, a write raises `Outdated` if what it changes is at another. Without, it asks for the current
-        one first, so that a copy which was given up can't take effect after a later write.
+        one first, so that a copy which was given up can't take effect after a later write. If an answer is lost, and
+        another write has come since, it raises `Conflict` unless what it asked for holds.
         """
         refuse_bytes(body)
         encoded = None if body is None else msgspec.json.encode(body)

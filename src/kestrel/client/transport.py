@@ -9,7 +9,7 @@ import ssl
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Mapping
 from contextlib import asynccontextmanager, closing, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any
 from urllib.parse import quote, urlencode
 
@@ -20,8 +20,8 @@ from kestrel.client.backoff import Backoff
 from kestrel.client.errors import error_for
 from kestrel.client.gateways import Gateways
 from kestrel.client.watchdog import READY_S, Patience, Watchdog
-from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable, Unconfirmed, Unreachable
-from kestrel.hints import AVOID_COMMENT, AVOID_HEADER, VERSION_HEADER
+from kestrel.errors import Invalid, KestrelError, Outdated, Overloaded, Unavailable, Unconfirmed, Unreachable
+from kestrel.hints import AVOID_COMMENT, AVOID_HEADER, IF_DONE, VERSION_HEADER
 
 if TYPE_CHECKING:
     import aiohttp
@@ -38,7 +38,7 @@ def segment(name: str) -> str:
     return quote(name, safe="").replace(".", "%2E")
 
 
-@dataclass(frozen=True)
+@dataclass
 class Request:
     method: str
     path: str
@@ -48,6 +48,8 @@ class Request:
     silence: float = ANSWER_S
     version: int | str | None = None
     """Of what it changes."""
+    in_doubt: bool = field(default=False, init=False)
+    """A copy of it may have taken effect. The transport sets this."""
 
     @property
     def headers(self) -> dict[str, str]:
@@ -105,6 +107,7 @@ class Transport:
                 async with self._open(request, movable=moves > 0) as (gateway, response):
                     return await self._read(gateway, response)
             except _Left:
+                request.in_doubt = True
                 moves -= 1
 
     async def lines(self, request: Request, timeout: float = 0.0) -> AsyncGenerator[bytes]:
@@ -146,7 +149,13 @@ class Transport:
                     return reply
                 retry_after = reply.retry_after
                 raise reply.error()
+            except Outdated:
+                if not (request.in_doubt and isinstance(request.version, int)):
+                    raise
+                # The new version may be that copy's own, and a later write may have corrected it since.
+                request = replace(request, version=IF_DONE)
             except retried as error:
+                request.in_doubt |= not isinstance(error, Unreachable | Overloaded)
                 if not await self.pause(error, backoff, retry_after):
                     raise
 

@@ -50,14 +50,14 @@ async def _post(node: Host, request: Request) -> Response:
     if node.closed:
         raise Unavailable(node.closed)
     stored, revision = await _read(node)
-    if not order.dry_run:
-        request.require_version(revision, "the settings")
     last: Change | None = stored
     standings = await node.leaders.each(AskStanding, InForce)
     for each in standings:
         last = each.change if each.change and each.change.follows(last) else last
     before = last.of(node.view.settings) if last else node.view.settings
     changes.check(after := replace(before, **given))
+    if not order.dry_run:
+        request.require_version(revision, "the settings", is_done=after == before)
 
     floor, loss = min(each.floor for each in standings), None
     if after.retention_ms < before.retention_ms:

@@ -130,18 +130,19 @@ async def _holdings(node: "Host", request: AskHoldings) -> dict[str, int]:
     return {name: held[name] for name in request.names if name in held}
 
 
-async def _member(node: "Host", request: Request) -> tuple[Member, int]:
+async def _member(node: "Host", request: Request, draining: bool | None = None) -> tuple[Member, int]:
     name = request.params["name"]
     item = await node.view.meta.get(MEMBERS + name)
     if item is None:
         raise NotFound(f"the cluster has no node named {name[:100]}; `kestrel status` lists the nodes")
-    request.require_version(item.revision, f"node {name}")
-    return codec.decode(item.value, Member, item.key), item.revision
+    member = codec.decode(item.value, Member, item.key)
+    request.require_version(item.revision, f"node {name}", is_done=member.draining == draining)
+    return member, item.revision
 
 
 async def _set_draining(node: "Host", draining: bool, request: Request) -> Response:
     while True:
-        member, revision = await _member(node, request)
+        member, revision = await _member(node, request, draining)
         wanted = replace(member, draining=draining)
         if await node.view.meta.cas(MEMBERS + member.name, codec.encode(wanted), revision):
             return json_response({"node": member.name, "draining": draining}, 202)

@@ -122,7 +122,8 @@ async def _accept(node: Host, request: Request) -> Response:
 async def _change(node: Host, change: Callable[[Order], Order], request: Request) -> Response:
     while True:
         order, revision = await find_order(node.view, request.params["epoch"])
-        request.require_version(revision, f"epoch {order.epoch.number}")
+        is_done = order.cancelled or order.abandoned if change is _cancel else order.paused == (change is _pause)
+        request.require_version(revision, f"epoch {order.epoch.number}", is_done)
         lost = await _lost_list(node, order) if change is _cancel else ""
         changed = replace(order, abandoned=True, problem=lost, format=4) if lost else change(order)
         key = orders.key_of(order.epoch.number)

@@ -100,10 +100,10 @@ class Request:
     precondition: Precondition | None = None
     """The server gives one to each write."""
 
-    def require_version(self, version: int, subject: str) -> None:
+    def require_version(self, version: int, subject: str, is_done: bool = False) -> None:
         """Call it between reading `version` and a compare-and-swap on that."""
         if self.precondition is not None:
-            self.precondition.require(version, subject)
+            self.precondition.require(version, subject, is_done)
 
     @property
     def advertiser(self) -> str:

@@ -10,8 +10,8 @@ import time
 from collections.abc import Callable
 
 from kestrel import limits
-from kestrel.errors import Invalid, Outdated, Unavailable
-from kestrel.hints import ASK_VERSION, VERSION_HEADER
+from kestrel.errors import Conflict, Invalid, Outdated, Unavailable
+from kestrel.hints import ASK_VERSION, IF_DONE, VERSION_HEADER
 from kestrel.http.delays import TRANSIT_S
 
 STALLED_S = 2.0
@@ -69,7 +69,7 @@ class Precondition:
     ) -> None:
         """`held_s` is its wait in the gateway's other processes, which counts as a stall."""
         self._named = header and header.strip()
-        if self._named not in (None, ASK_VERSION) and not (self._named and self._named.isdecimal()):
+        if self._named not in (None, ASK_VERSION, IF_DONE) and not (self._named and self._named.isdecimal()):
             raise Invalid(f"{VERSION_HEADER} must be the `version` of an earlier answer, or {ASK_VERSION} to learn it")
         self._stalls, self._has_left = stalls, has_left
         arrived, stalled_s = stalls.date(waited_s, is_exact)
@@ -91,10 +91,21 @@ class Precondition:
                 "nothing was changed, so send it again if it is still meant"
             )
 
-    def require(self, version: int, subject: str) -> None:
+    def require(self, version: int, subject: str, is_done: bool = False) -> None:
+        """`is_done` says that what the write asks for holds at this version."""
         if self._named is None:
             self.require_fresh()
+        elif self._named == IF_DONE:
+            if not is_done:
+                raise not_done(subject)
         elif self._named != str(version):
             raise Outdated(
                 f"the version of {subject} is {version}, not {self._named[:20]}; nothing was changed", version
             )
+
+
+def not_done(subject: str) -> Conflict:
+    return Conflict(
+        f"another request has changed {subject} while the answer to this one was lost; "
+        "look at the result, and repeat this one if it is still meant"
+    )
