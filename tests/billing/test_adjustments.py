@@ -10,10 +10,12 @@ import pyarrow.compute as pc
 import pytest
 
 from kestrel.billing import ledger
+from kestrel.billing.drafting import Drafting, draft_invoices
+from kestrel.billing.late import NeedsArchives
 from kestrel.billing.money import Rates
 from kestrel.billing.stored import encode
 from kestrel.cli import invoice as command
-from kestrel.counting.epoch import Epoch
+from kestrel.counting.epoch import NEWEST, Epoch
 from kestrel.counting.rules import Definition
 from kestrel.counting.text import Text
 from kestrel.counting.versions import version
@@ -108,3 +110,23 @@ def test_a_fix_to_deduplication_is_an_epoch_and_late_events_are_an_amendment(tmp
     ]
     redefine(shop, 1)
     assert shop.adjustments() == [("both", 0, 2, "2.00", "epoch"), ("fixed", 0, 1, "1.00", "epoch")]
+
+
+def test_raw_records_are_read_only_where_the_idea_of_a_duplicate_has_changed(tmp_path: Path) -> None:
+    """They may lie in a bucket that is down."""
+    shop = Shop(tmp_path, Rates("USD", cpc="1"))
+
+    def draft_without_them():
+        job = Drafting.of(shop.world.timeline, 0, "a1", (FIRST + 1, FIRST + 2))
+        (invoice,) = draft_invoices(shop.world.store, job)[0].values()
+        return [line.causes for line in invoice.adjustments[0].lines]
+
+    click(shop, "c", "a")
+    redefine(shop, 1)
+    shop.issue(FIRST, FIRST + 1)
+    click(shop, "c", "b")
+    redefine(shop, NEWEST)
+    assert draft_without_them() == [("amendment",)]
+    redefine(shop, ANY_CASE)
+    with pytest.raises(NeedsArchives):
+        draft_without_them()

@@ -6,7 +6,7 @@ from decimal import Decimal
 
 from msgspec import Struct
 
-from kestrel.billing.books import Billable, Cause, Charge, Count, Invoice, Line, Period
+from kestrel.billing.books import Billable, Cause, Charge, Count, Epochs, Invoice, Line, Period
 from kestrel.billing.money import Price, add_up
 from kestrel.billing.tariff import Tariff
 
@@ -14,8 +14,9 @@ Traffic = Sequence[tuple[int, int, int]]
 """One campaign's (first minute, impressions, clicks) for each part of a period."""
 Account = Sequence[tuple[Invoice, Charge]]
 """All that was billed for one period, in order: first its own invoice, then each that adjusted it."""
-LateEvents = Callable[[Period, int], Mapping[str, int] | None]
-"""By campaign, the events of a period that came after a position, without repeats. None if its records are gone."""
+LateEvents = Callable[[Period, int, Epochs], Mapping[str, int] | None]
+"""By campaign, the events of a period that came after a position, without repeats. None if its records are gone, or
+if these epochs agree on duplicates, so that the counts say as much."""
 
 
 class _Billed(Struct):
@@ -103,7 +104,7 @@ def _why_recounted(
         return ["epoch"]
     if not (more := more_valid + count.invalid.get(campaign, 0) - before.get(campaign, 0)):
         return ["epoch"]
-    found = late(last.period, billed.invoice.position) if late else None
+    found = late(last.period, billed.invoice.position, (*last.epochs, *count.epochs)) if late else None
     if not (came := max(0, more) if found is None else found.get(campaign, 0)):
         return ["epoch"]
     # As many invalid events as before may be other ones, so only a campaign with none was surely left alone.

@@ -11,7 +11,7 @@ from kestrel.billing import charges, days, documents, ledger
 from kestrel.billing.books import FINAL, SHARED, Heading, Invoice, Period, View, epoch_key, final_counts_in, invoice_id
 from kestrel.billing.edits import Editor, RatesEdit, RatesEdits
 from kestrel.billing.indexes import indexed
-from kestrel.billing.late import late_events
+from kestrel.billing.late import duplicates_versions, late_events
 from kestrel.billing.money import RATES_KEY, NewRates, Rates
 from kestrel.billing.stored import encode
 from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_tariff, revise
@@ -65,6 +65,8 @@ class Drafting(Struct, frozen=True):
     shared: View
     by: Author | None
     unjudged: list[Unjudged]
+    versions: dict[int, set[int]]
+    """By epoch, whose ideas of a duplicate it has."""
     archives: list[FileRef] | None = None
 
     @classmethod
@@ -75,7 +77,9 @@ class Drafting(Struct, frozen=True):
         books, shared = View.of(timeline, advertiser), View.of(timeline, SHARED)
         # It only says which epochs are pinned, and one may be pinned twice.
         shared = replace(shared, volumes=[volume for volume in shared.volumes if volume.name not in timeline.absent])
-        return cls(partition, period, outline(timeline, 0, 0), blocks, books, shared, by, timeline.unjudged(advertiser))
+        versions = {epoch.number: duplicates_versions(epoch) for _, epoch in timeline.schedule}
+        unjudged = timeline.unjudged(advertiser)
+        return cls(partition, period, outline(timeline, 0, 0), blocks, books, shared, by, unjudged, versions)
 
 
 def book_rates(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Booking:
@@ -205,7 +209,7 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
     unsettled = {each: until for each, until in unsettled.items() if each not in counts} | {period: carried_until}
     counts |= days.count_billed(store, timeline, job.blocks, books, tariff, unsettled)
     subject = ledger.Subject(job.partition, books.advertiser, period, month, job.by, carried_until)
-    late = late_events(store, timeline, job.archives, books.advertiser)
+    late = late_events(store, timeline, job.archives, books.advertiser, job.shared, job.versions)
     drafts = ledger.draft(timeline, subject, tariff, issued, counts, late)
     _check_judged(job.unjudged, drafts.values())
     return drafts, False

@@ -8,8 +8,11 @@ import pyarrow.compute as pc
 
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.scan import Selection
-from kestrel.billing.books import Period
+from kestrel.billing.books import Epochs, Period, View, epoch_key
 from kestrel.billing.charges import LateEvents
+from kestrel.billing.stored import decode
+from kestrel.counting.epoch import Epoch
+from kestrel.counting.versions import duplicates_version
 from kestrel.errors import KestrelError
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
@@ -20,11 +23,32 @@ class NeedsArchives(KestrelError):
     """Few invoices do, and the list of archives is long, so a job gets it only when it asks."""
 
 
+def duplicates_versions(epoch: Epoch) -> set[int]:
+    return {duplicates_version(piece.definition) for _, piece in epoch.pieces()}
+
+
 def late_events(
-    store: FileStore, timeline: Timeline, archives: Sequence[FileRef] | None, advertiser: str
+    store: FileStore,
+    timeline: Timeline,
+    archives: Sequence[FileRef] | None,
+    advertiser: str,
+    shared: View,
+    scheduled: Mapping[int, set[int]],
 ) -> LateEvents:
+    """`scheduled` has the `duplicates_versions` of the schedule's epochs. Those that were billed are in `shared`."""
+
     @cache
-    def count(period: Period, after: int) -> Mapping[str, int] | None:
+    def ideas_of_a_duplicate(number: int) -> set[int | None]:
+        if number in scheduled:
+            return {*scheduled[number]}
+        pinned = shared.get(store, epoch_key(number))
+        return {*duplicates_versions(decode(pinned, Epoch))} if pinned else {None}
+
+    @cache
+    def count(period: Period, after: int, epochs: Epochs) -> Mapping[str, int] | None:
+        ideas = {idea for _, _, number in epochs for idea in ideas_of_a_duplicate(number)}
+        if len(ideas) == 1 and None not in ideas:
+            return None
         lost = (each.file for each in timeline.absent.values() if each.file.kind == "archive")
         if period[0] < timeline.floor or any(after < file.last and file.overlaps(*period) for file in lost):
             return None

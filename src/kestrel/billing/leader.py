@@ -190,8 +190,9 @@ class Clerk:
             epochs = {epoch.number: epoch for _, epoch in partition.timeline.schedule}
             job = drafting.book_invoice, basis, request.dry_run, request.shows_author
             files = [*basis.blocks, *basis.books.volumes, *(basis.archives or ())]
+            lane: Lane = "audit" if with_archives else "books"  # No other invoice waits for the bucket.
             try:
-                booking = await read_files(self._node, partition, "books", files, *job)
+                booking = await read_files(self._node, partition, lane, files, *job)
             except NeedsArchives:
                 return await attempt(with_archives=True)
             await _pin(partition, [epochs[number] for number in booking.unpinned])
