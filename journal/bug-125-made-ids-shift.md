@@ -14,32 +14,44 @@ An id holds the row's number, so that equal rows stay apart, and the first row, 
 
 ## Fix
 
-Ids stay as they are. Before it sends, an import asks `POST /v1/lookalikes` about hashes of its rows, and stops if the cluster counts
-a row like one of them under an id that the run lacks. `--lookalikes skip` then pairs such rows with those events, one with one,
-and sends the rest. The cluster's log is the only state, so this also holds for what earlier releases or other machines imported.
+Partly. Ids stay as they are. Before it sends, an import asks `POST /v1/lookalikes` about hashes of its rows, and stops if the
+cluster counts a row like one of them under an id that the file lacks. `--lookalikes skip` then pairs such rows with those
+events, one with one, and sends the rest. The cluster's log is the only state, so this also holds for what earlier releases or
+other machines imported. [Bug 236](bug-236-converted-file-counts-again.md) has the rule for files that were converted and have
+grown. A row that was edited and moved is known by its time. One user's imports on a machine take turns, under a lock for each
+advertiser and day.
 
-The endpoint first took ingest tokens too. That broke the contract, by which they only send and read receipts, and
-`test_no_endpoint_tells_one_advertiser_of_another` failed. With such a token the import now says that it compares nothing.
+An ingest token may not compare, so with one the import sends nothing, and says so. No design is safe with that token, keeps it
+working, and tells it nothing: whether a moved row is sent must depend on what others imported, and so each import would test a
+guess about their events.
 
-A row that was both edited and moved can't be told from a new one, and imports that run at once don't see each other. That is open:
-`tests/known_bugs/test_125_row_edited_and_moved.py`.
+Two cases remain:
+
+- A row whose time was edited, and that has also moved. The same two files result if one event is deleted and the same user has
+  another, so no rule can tell. Nor can one if all times change, as under `--shift`: that is also the next day's report.
+- Imports that run at once on different machines. That needs a lock in the cluster, with a lease that fences a paused importer's
+  sends. It was not built.
 
 ## Test
 
-`tests/loading/test_lookalikes.py`: rows deleted, sorted, edited and inserted, from files and pipes.
+`tests/loading/test_lookalikes.py`: rows deleted, sorted, edited and inserted, from files and pipes, at once, and with an ingest
+token. `tests/known_bugs/test_125_row_edited_and_moved.py` is expected to fail.
 
 ## Options and wrong guesses
 
 - Numbering a row among its equals changes every id, and would bill each earlier file again.
-- A record beside the file knows nothing of 0.3.0's imports.
+- A record beside the file, or on the machine, knows nothing of 0.3.0's imports or another machine's.
 - Skipping without being told would drop a second server's rows, where a log has few columns.
-- Reading `/v1/log` needs an admin's or analyst's token. Listing all hashes would tell an ingest token how many events there are.
 - Comparing part by part could stop after half of a file, and a salt would then count that half twice.
-
-A row that was both edited and moved, or edited in a file of one row, can't be told from a new one by anything in the file or the log.
+- The endpoint first took ingest tokens too, and `test_no_endpoint_tells_one_advertiser_of_another` failed. Then such an import
+  only said that it compared nothing, which left the bug as it was.
+- Showing an ingest token only the events that it imported itself misses every other token's. The search's duration would still
+  show any advertiser's volume.
+- A kind of token that only sends and compares was written and undone: the contract fixes the kinds.
 
 ## Cost
 
-The file is read twice, and its advertisers' raw log once more. On a busy machine, 600,000 rows of 501 advertisers that
-0.3.0 had imported in 4.7 s took 14.5 s to import again, in one run, and counted once. Memory grows with the rows. A pipe is sent only once it has ended.
-Files of different servers that have equal rows need a salt each, unless they are imported in one run.
+`--make-ids` needs an admin's token, or `--lookalikes send`. The file is read twice, and its advertisers' raw log once more. On
+a busy machine, sending 600,000 rows of 200 files again took 28 s, and 7 s without comparing, in one run each. Memory grows with
+the rows. A pipe is sent only once it has ended. Files of different servers that have equal rows need a salt each, unless they
+are imported in one run. A stopped import holds up others of its advertisers and days.

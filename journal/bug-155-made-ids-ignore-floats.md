@@ -18,7 +18,7 @@ Ids stay. The comparison of [bug 125](bug-125-made-ids-shift.md) stops an import
 or in the same run. `--id-salt` then gives the second file ids of its own. Where `--drop-unmapped` would leave nothing of such
 columns, the event keeps their hash.
 
-It remains with an ingest token, which may not compare: see [bug 125](bug-125-made-ids-shift.md).
+With an ingest token, which may not compare, nothing is sent: see [bug 125](bug-125-made-ids-shift.md).
 
 ## Test
 

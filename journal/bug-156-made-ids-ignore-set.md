@@ -18,7 +18,7 @@ Ids depend on the file alone, so that a run with other flags counts nothing twic
 Ids stay. The comparison of [bug 125](bug-125-made-ids-shift.md) stops an import if a different event has a row's id.
 `--id-salt` then gives the second file ids of its own.
 
-It remains with an ingest token, which may not compare: see [bug 125](bug-125-made-ids-shift.md).
+With an ingest token, which may not compare, nothing is sent: see [bug 125](bug-125-made-ids-shift.md).
 
 ## Test
 

@@ -23,8 +23,8 @@ The changes "last two edited" and "a column added" in `tests/loading/test_lookal
 
 ## Options and wrong guesses
 
-Comparing number and time for any file would refuse the reports of two campaigns that have a row for each minute. A file that was
-converted and has also grown is still not recognised, which stays under bug 125.
+Comparing number and time for any file would refuse the reports of two campaigns that have a row for each minute. The fix of
+[bug 236](bug-236-converted-file-counts-again.md) accepts that, and replaces the rule that every row must match.
 
 ## Cost
 

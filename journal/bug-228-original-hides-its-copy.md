@@ -15,7 +15,7 @@ A saved event whose id any file of the run had was taken for explained, so the c
 
 ## Fix
 
-A second pass pairs each file's rows with equal events whose ids only other files of the run have.
+A file is also compared with its other versions in the run.
 
 ## Test
 
@@ -23,10 +23,9 @@ A second pass pairs each file's rows with equal events whose ids only other file
 
 ## Options and wrong guesses
 
-Comparing wholly file by file would take files times events. The second pass visits only files with a match. It looks for equal
-rows only, so a row that was edited in the copy, and two versions that are both new, are still cases of bug 125.
+The first fix paired equal rows of any two files of the run. That refused too much, as [bug 237](bug-237-interrupted-run-refused.md), and
+too little, as [bug 238](bug-238-original-hides-its-conversion.md).
 
 ## Cost
 
-Not timed. A run of several files that was interrupted is refused when run again, if an unsent row equals a saved row of another
-of its files. `--lookalikes send` goes on.
+Not timed.

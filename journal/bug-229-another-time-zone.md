@@ -6,25 +6,26 @@ A model that tested the fixes of imports.
 
 ## How it showed
 
-Ten rows imported as UTC and then as America/New_York counted as 20, with exit 0. Editing the last two rows gave 12.
+Ten rows imported as UTC and then as America/New_York counted as 20, with exit 0.
 
 ## Cause
 
-Lookalikes are sought only in the file's span plus the dedup window. The edited rows were a case of bug 219.
+Lookalikes were sought only in the file's span plus the dedup window.
 
 ## Fix
 
-Open for time zones. The edited rows are fixed with bug 219.
+With `--tz`, the rows' ids and hashes are also sought 26 hours to each side, which covers any two zones.
 
 ## Test
 
-`tests/known_bugs/test_229_another_time_zone.py`, expected to fail.
+`test_a_file_counts_once_in_whatever_zone_it_is_read` in `tests/loading/test_lookalikes.py`.
 
 ## Options and wrong guesses
 
-No fix was tried, for lack of time. Searching 26 hours on each side would cover every zone, but would read two more days of each
-advertiser's log for each import of local times.
+Asking about every mark that far would take yesterday's report for today's. A large file needs many questions, and each would
+read two more days, so one question with a sample of each advertiser's rows comes first.
 
 ## Cost
 
-None.
+One more search of the log, and two more days of it. On a busy machine, sending 600,000 rows again took 41 s with `--tz` and 28
+s without, in one run each.

@@ -1,8 +1,11 @@
 """`--make-ids` neither counts a changed file's rows again nor drops another file's, unless told to."""
 
+import fcntl
 import json
 import os
+import random
 import subprocess
+from datetime import UTC, datetime
 from uuid import uuid4
 
 import pyarrow as pa
@@ -10,7 +13,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from kestrel.cli.main import main
-from kestrel.loading import lookalikes
+from kestrel.errors import Unavailable
+from kestrel.loading import questions
+from kestrel.loading.loader import Loader
 from tests.cluster import KESTREL
 from tests.serving.reading import this_minute
 
@@ -50,7 +55,7 @@ class Importer:
 def importer(shared_cluster, tmp_path, capsys, monkeypatch):
     monkeypatch.setenv("KESTREL_URL", shared_cluster.gateways[0])
     monkeypatch.setenv("KESTREL_TOKEN", shared_cluster.admin_token)
-    monkeypatch.setattr(lookalikes, "ROWS_IN_QUESTION", 4)
+    monkeypatch.setattr(questions, "ROWS_IN_QUESTION", 4)
     return Importer(shared_cluster, tmp_path, capsys)
 
 
@@ -64,6 +69,13 @@ CHANGES = {
     "last two edited": lambda rows: [row.replace("u8", "other").replace("u9", "another") for row in rows],
     "a column added": lambda rows: HEADER.replace("\n", ",note\n") + "".join(rows).replace("\n", ",x\n"),
     "time edited": lambda rows: [row.replace("004,u4", "444,u4") for row in rows],
+    "last times edited": lambda rows: [row.replace("008,", "888,").replace("009,", "999,") for row in rows],
+    "type edited": lambda rows: [*rows[:4], rows[4].replace("click", "impression"), *rows[5:]],
+    "edited and moved": lambda rows: [*rows[:2], *rows[3:], rows[2].replace("u2", "other")],
+    "campaign renamed": lambda rows: [row.replace("spring", "summer") for row in rows],
+    "a field added": lambda rows: HEADER.replace("\n", ",publisher\n") + "".join(rows).replace("\n", ",x\n"),
+    "a field removed, and sorted": lambda rows: [row.rpartition(",")[0] + ",\n" for row in rows[::-1]],
+    "a column added, and edited": lambda rows: CHANGES["a column added"](CHANGES["edited"](rows)),
 }
 
 
@@ -150,10 +162,13 @@ def test_the_cluster_shows_nothing_for_marks_that_no_event_has(importer):
     assert {json.loads(line)["marks"] for line in reply.body.splitlines()} == {""}
 
 
-def test_an_ingest_token_imports_without_reading_the_log(importer, monkeypatch):
+def test_an_ingest_token_sends_nothing_that_it_could_not_compare(importer, monkeypatch):
     monkeypatch.setenv("KESTREL_TOKEN", importer.cluster.token("ingest"))
-    assert not importer.run(importer.rows) and "ids alone decide" in importer.capsys.readouterr().err
-    assert not importer.run(importer.rows) and importer.run(importer.rows, "--lookalikes", "skip")
+    assert "Use an admin's token" in importer.run(importer.rows)
+    assert importer.counted == 0
+    assert not importer.run(importer.rows, "--lookalikes", "send")
+    for flags in (), ("--lookalikes", "skip"):
+        assert "Use an admin's token" in importer.run(importer.rows[1:], *flags)
     assert importer.counted == len(importer.rows)
 
 
@@ -172,16 +187,107 @@ def test_a_file_grows_and_is_mended_beside_another_servers(importer):
     assert importer.counted == 20
 
 
-def test_files_of_two_campaigns_with_the_same_times_both_count(importer):
-    for rows in importer.rows, [row.replace("spring", "summer") for row in importer.rows]:
-        assert not importer.run(rows[:7]) and not importer.run(rows)
+@pytest.mark.parametrize("flags", [("--id-salt", "summer"), ("--lookalikes", "send"), None])
+def test_files_of_two_campaigns_with_the_same_times_both_count(importer, flags):
+    """Alone, the second can't be told from the first with its campaign renamed."""
+    one, other = importer.rows, [row.replace("spring", "summer") for row in importer.rows]
+    assert not importer.run(one[:7])
+    assert "may count twice" in importer.run(other[:7])
+    assert not importer.run(other[:7], *flags or [importer.file(one[:7])])
+    assert not importer.run(one) and not importer.run(other, *flags if flags and "summer" in flags else ())
     assert importer.counted == 20
 
 
-@pytest.mark.parametrize("change", ["deleted", "first deleted", "sorted"])
+@pytest.mark.parametrize("change", ["deleted", "first deleted", "sorted", "edited", "a column added"])
 def test_naming_the_original_too_does_not_hide_that_its_copy_was_imported(importer, change):
     assert not importer.run(importer.rows)
     copy = importer.file(CHANGES[change](importer.rows))
     assert "may count twice" in importer.run(importer.rows, copy)
     assert not importer.run(importer.rows, copy, "--lookalikes", "skip")
     assert importer.counted == len(importer.rows)
+
+
+@pytest.mark.parametrize("change", ["deleted", "first deleted", "sorted"])
+def test_two_versions_that_are_both_new_count_once(importer, change):
+    rows = [*importer.rows, importer.rows[5]]
+    copies = [importer.file(CHANGES[change](rows)) for _ in range(2)]
+    assert "may count twice" in importer.run(rows, *copies)
+    assert importer.counted == 0
+    for _ in range(2):
+        assert not importer.run(rows, *copies, "--lookalikes", "skip")
+        assert importer.counted == len(rows)
+
+
+def test_a_file_and_its_grown_copy_need_no_flag(importer):
+    assert not importer.run(importer.rows[:6], importer.file(importer.rows), importer.file(importer.rows))
+    assert importer.counted == len(importer.rows)
+
+
+@pytest.mark.parametrize("seconds", [3, 150])
+def test_an_interrupted_run_of_files_that_share_rows_goes_on(importer, monkeypatch, seconds):
+    async def send(loader, source, *rest, real=Loader._send):
+        if source.name == other:
+            raise Unavailable("interrupted")
+        await real(loader, source, *rest)
+
+    draw = random.Random(1).randrange
+    rows = [[f"click,spring,{importer.start + 1000 * draw(seconds)},\n" for _ in range(40)] for _ in range(2)]
+    one, other = (importer.file([f"click,spring,{importer.start},u{n}\n", *sorted(rows[n])]) for n in range(2))
+    assert set(rows[0]) & set(rows[1])
+    command = ["send", one, other, *importer.flags, "--concurrency", "1"]
+    with monkeypatch.context() as patch:
+        patch.setattr(Loader, "_send", send)
+        assert main(command) != 0 and importer.counted == 41
+    for _ in range(2):
+        assert main(command) == 0 and importer.counted == 82
+    assert main(["send", one, *importer.flags]) == 0 and importer.counted == 82
+
+
+@pytest.mark.parametrize("change", [list, CHANGES["first deleted"], CHANGES["sorted"]])
+def test_a_file_that_was_converted_and_has_grown_counts_once(importer, change):
+    assert not importer.run(importer.rows[:6])
+    converted = CHANGES["a column added"](change(importer.rows))
+    assert "may count twice" in importer.run(converted)
+    for _ in range(2):
+        assert not importer.run(converted, "--lookalikes", "skip")
+        assert importer.counted == len(importer.rows)
+
+
+def test_imports_at_once_see_each_other(importer, monkeypatch):
+    files = [importer.file(importer.rows[n:]) for n in range(4)]
+    monkeypatch.setenv("TMPDIR", str(importer.folder))
+    with (importer.folder / f"kestrel-imports-{os.getuid()}.lock").open("w") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        runs = [subprocess.Popen([*KESTREL, "send", each, *importer.flags], stderr=subprocess.PIPE) for each in files]
+        assert all(b"Waiting for another import" in run.stderr.readline() for run in runs)
+    errors = [run.communicate(timeout=120)[1] for run in runs]
+    assert sum(b"may count twice" in each for each in errors) == 3
+    assert importer.counted == len(importer.rows) - [run.returncode for run in runs].index(0)
+
+
+@pytest.mark.parametrize("change", [list, CHANGES["deleted"]])
+@pytest.mark.parametrize("zones", [("UTC", "Asia/Tokyo"), ("+14:00", "+02:00"), ("+09:00", "UTC")])
+def test_a_file_counts_once_in_whatever_zone_it_is_read(importer, zones, change):
+    time = datetime.fromtimestamp(importer.start / 1000, UTC)
+    rows = [f"click,spring,{time:%Y-%m-%d %H:%M}:{n:02},u{n}\n" for n in range(10)]
+    for _ in range(2):
+        assert not importer.run(rows[:9], "--tz", zones[0])
+    assert "may count twice" in importer.run(change(rows), "--tz", zones[1])
+    assert not importer.run(change(rows), "--tz", zones[1], "--lookalikes", "skip")
+    assert importer.counted == len(rows)
+
+
+def test_a_reject_that_names_the_clock_is_written_once(importer):
+    rows = [*importer.rows, f"click,spring,{importer.start + 86_400_000},\n", "click,spring,1100000000000,\n"]
+    command = ["send", importer.file(rows), *importer.flags]
+    assert main(command) == main(command) == 1
+    assert len((importer.folder / "rejects").read_text().splitlines()) == 2
+
+
+def test_a_row_that_was_rejected_does_not_hide_a_conversion(importer):
+    rows = importer.rows
+    assert "rejected" in importer.run([*rows[:3], "click,spring,1100000000000,u3\n", *rows[4:]])
+    converted = CHANGES["a column added"](rows)
+    assert "may count twice" in importer.run(converted)
+    assert not importer.run(converted, "--lookalikes", "skip")
+    assert importer.counted == len(rows)

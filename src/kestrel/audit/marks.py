@@ -32,6 +32,11 @@ class Mark(IntEnum):
     NUMBER_AND_REST = 5
     NUMBER_AND_FIELDS = 6
     """With the time, and without the columns that no field reads."""
+    FIELDS = 7
+    """The same, without the number."""
+    TIME = 8
+    PLACE = 9
+    """The number and time, whatever the type."""
 
 
 def with_made_ids(events: pa.Table) -> pa.Table:
@@ -48,12 +53,12 @@ def marks_of(events: pa.Table) -> Marks:
     time = column["time"]
     covered: tuple[list[pa.Array], ...]
     covered = [column["id"]], [rest, time], [salt, rest, time], [salt, row], [salt, number, time], [salt, number, rest]
-    fields = [column[name] for name in _REST if name != "extra"]
-    covered += ([salt, number, time, pc.binary_join_element_wise(*fields, "\x1f", null_handling="replace")],)
+    known = [column[name] for name in _REST if name != "extra"]
+    fields = pc.binary_join_element_wise(*known, "\x1f", null_handling="replace")
+    covered += [salt, number, time, fields], [salt, time, fields], [salt, time]
+    covered = *([column["type"], *own] for own in covered), [salt, number, time]
     marks = [
-        hash_keys(
-            *map(Text.from_arrow, [pa.repeat(str(kind), len(events)), column["advertiser"], column["type"], *own])
-        )
+        hash_keys(*map(Text.from_arrow, [pa.repeat(str(kind), len(events)), column["advertiser"], *own]))
         for kind, own in enumerate(covered)
     ]
     return np.stack([keys[:, 0] for keys in marks], axis=1).astype(MARK)

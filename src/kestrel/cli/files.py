@@ -19,6 +19,7 @@ from kestrel.client.tasks import task_group
 from kestrel.errors import Invalid, KestrelError
 from kestrel.loading.duplicates import REMEMBERED_IDS, Duplicates
 from kestrel.loading.loader import BODY_BYTES, Loader, usable_parts
+from kestrel.loading.lookalikes import Survey
 from kestrel.loading.mapping import FIELDS, Mapping
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Events, column_key, shown
@@ -115,12 +116,15 @@ def _compares(args: argparse.Namespace) -> bool:
 
 
 async def _compare(args: argparse.Namespace, loader: Loader, sources: Sequence[Source]) -> None:
+    survey = Survey(len(sources), is_salted=args.id_salt is not None, has_zone=args.tz is not None)
     try:
-        await loader.look_for_lookalikes(sources, args.from_line, args.id_salt is not None, args.lookalikes == "skip")
-    except Denied:
-        if args.lookalikes == "skip":
-            raise
-        note("Only an admin's token can compare these rows with earlier imports, so ids alone decide what counts.")
+        await loader.look_for_lookalikes(sources, args.from_line, survey, args.lookalikes == "skip", note)
+    except Denied as error:
+        raise Denied(
+            f"{error}. Nothing was sent. --make-ids must compare the rows with earlier imports, or some might count "
+            "twice or not at all. Use an admin's token, or pass --lookalikes send if the file is new or has only "
+            "grown, and no other begins with the same row"
+        ) from error
 
 
 def _explain_duplicates(duplicates: Duplicates) -> None:
@@ -216,8 +220,10 @@ async def _load(
                 await loader.load(sources, args.from_line, wait)
                 showing.cancel()
         except (KestrelError, OSError, asyncio.CancelledError):
-            _explain_stop(loader, sources)
+            _explain_stop(loader, sources, _compares(args))
             raise
+        finally:
+            await loader.end_turn()
     seconds = time.monotonic() - began
     if loader.skipped:
         note(f"{plural(loader.skipped, 'row')} left out, as imported before.")
@@ -238,16 +244,15 @@ async def _load(
         note("Pending events came late. They are durable, and are counted shortly whether or not anyone waits.")
 
 
-def _explain_stop(loader: Loader, sources: Sequence[Source]) -> None:
+def _explain_stop(loader: Loader, sources: Sequence[Source], compares: bool) -> None:
     if not loader.sending:
         note("Everything was sent and is durable. The cluster counts what is pending whether or not anyone waits.")
     elif loader.saved or loader.pending:
         index, line = loader.resume_at
         first = "" if index == 0 else f"leave out the files before {shlex.quote(sources[index].name)} and "
-        note(
-            f"Stopped after {plural(loader.saved + loader.pending, 'event')}. Running this again is safe. "
-            f"To skip what was sent, {first}add --from-line {line}"
-        )
+        # The rows of files that were left out would put equal rows of the others in doubt.
+        shortcut = "" if first and compares else f" To skip what was sent, {first}add --from-line {line}"
+        note(f"Stopped after {plural(loader.saved + loader.pending, 'event')}. Running this again is safe.{shortcut}")
 
 
 async def _show_progress(loader: Loader, sources: Sequence[Source]) -> None:

@@ -2,9 +2,9 @@
 
 import asyncio
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
-from contextlib import closing, suppress
+from contextlib import AsyncExitStack, closing, suppress
 from typing import Any
 
 from kestrel.audit.marks import Marks
@@ -21,6 +21,7 @@ from kestrel.loading.lookalikes import Survey, leaving_out, refusal
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Reject, shown
 from kestrel.loading.source import Part, Source
+from kestrel.loading.turns import turn
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.times import now_ms, parse_time
 
@@ -80,6 +81,7 @@ class Loader:
         self._unfinished: list[tuple[int, int]] = []
         self._next = (0, 1)
         self._skipped: dict[Source, Marks] = {}
+        self._turn = AsyncExitStack()
         self.rejects = rejects
         self.sending = True
 
@@ -100,18 +102,23 @@ class Loader:
     def skipped(self) -> int:
         return sum(map(len, self._skipped.values()))
 
-    async def look_for_lookalikes(self, sources: Sequence[Source], from_line: int, is_salted: bool, skip: bool) -> None:
+    async def look_for_lookalikes(
+        self, sources: Sequence[Source], from_line: int, survey: Survey, skip: bool, tell: Callable[[str], None]
+    ) -> None:
         """Reads the sources once without sending. Raises if it finds any, unless they are to be skipped."""
-        survey = Survey(len(sources), is_salted)
         for index, source in enumerate(sources):
             parts = source.parts() if index == 0 and from_line > 1 else usable_parts(source)
             while part := await _read_next(parts):
                 await self._learn_dedup_window()
                 await asyncio.to_thread(survey.add, index, await asyncio.to_thread(part.convert))
+        await self._turn.enter_async_context(turn(survey.subjects(), tell))
         found = await survey.compare(self._client.transport, self._patience, self._duplicates.window_ms, from_line)
         if not skip and (error := refusal(found, [source.name for source in sources])):
             raise error
         self._skipped = {source: ids for source, ids in zip(sources, found.ids, strict=True) if len(ids)}
+
+    async def end_turn(self) -> None:
+        await self._turn.aclose()
 
     async def load(self, sources: Sequence[Source], from_line: int, wait: bool) -> None:
         self._next = (0, from_line)
@@ -119,6 +126,7 @@ class Loader:
             following = tasks.create_task(self._follow_receipts())
             await self._send_all(sources)
             self.sending = False
+            await self.end_turn()
             if not wait:
                 following.cancel()
 

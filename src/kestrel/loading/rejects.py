@@ -1,6 +1,7 @@
 """Keeps the rows that were not loaded."""
 
 import os
+import re
 from collections import Counter
 from collections.abc import Collection, Iterable
 from hashlib import sha256
@@ -14,6 +15,12 @@ from kestrel.storage import disk
 from kestrel.storage.descriptors import open_descriptor
 
 EXAMPLES = 5
+_CLOCK = re.compile(rb"the cluster's clock, [-0-9T:.Z]+")
+
+
+def _digest(line: bytes) -> bytes:
+    """The reason why a time is too early or too late names the time of the run."""
+    return sha256(_CLOCK.sub(b"", line, 1)).digest()
 
 
 class Rejects:
@@ -39,7 +46,7 @@ class Rejects:
                 self._file = open_descriptor(self.path) or self._open()
             record = {"file": printable_name, "line": reject.line, "reason": reject.reason, "content": reject.content}
             line = msgspec.json.encode(record) + b"\n"
-            if name in self._rereadable and self._earlier[digest := sha256(line).digest()]:
+            if name in self._rereadable and self._earlier[digest := _digest(line)]:
                 self._earlier[digest] -= 1
             else:
                 self._file.write(line)
@@ -52,7 +59,7 @@ class Rejects:
     def _open(self) -> BinaryIO:
         if self._rereadable and self.path.is_file():
             with self.path.open("rb") as lines:
-                self._earlier.update(sha256(line).digest() for line in lines)
+                self._earlier.update(map(_digest, lines))
         return self.path.open("ab")
 
     def sync(self) -> None:
