@@ -1,6 +1,6 @@
 # A restart with all clocks hours ahead made future minutes exact
 
-**Status:** fixed for a partition that gets live events. Open for one that gets none.
+**Status:** fixed where etcd or any partition's senders have the right time. No fix is possible where no clock has.
 
 **Found by** a model that tested ageing clusters, from a caveat in `docs/guarantees.md`. All nodes restarted three hours ahead. After
 10 s log time followed, and those hours became exact zeros for good.
@@ -14,20 +14,31 @@ While a leader waits out a long gap, it watches the times of the events that it 
 is no such clock: a resent batch stands still, and a sender that moves on races. One event of the present ends the wait, as does a
 minute without newer events, an hour in all, or `--trust-clocks`.
 
+A partition that gets no events asks two more witnesses each second (`node/other_clocks.py`):
+
+- **Other partitions' senders.** It waits for as long as any partition does for that reason. The leader of partition 0 collects
+  this, so the messages grow only with the number of nodes.
+- **etcd,** by the `Date` header of every member's answer. It waits while most of them are over 10 minutes behind. That was first
+  rejected, since a node hears one member at a time, and one wrong clock could hold up real downtime.
+
+One event of the present outweighs both, so neither keeps a live event from being saved.
+
 | Other evidence, weighed on paper | Why it is not used |
 |---|---|
-| etcd's `Date` header | The manual runs etcd on the nodes' own machines, so it would seldom differ. A node hears one member at a time, so one wrong clock could hold up real downtime. |
 | The kernel's boot id, with the offset between its two clocks | It would catch a restart of processes during a jump, though not a reboot. It would also stop every cluster whose clocks were set right while its nodes were stopped. |
 | Waiting for a sender to confirm the time | An idle partition would never close its windows after downtime. |
 
-With SQLite, rebooted machines and no sender, both cases leave the same bytes on every disk and the same readings on every clock.
+With rebooted machines, no sender, and either SQLite or an etcd that shares the wrong clocks, both cases leave
+the same bytes on every disk and the same readings on every clock.
 No rule can then wait in one, and go on by itself in the other.
 
 ## Tests
 
 `tests/simulator/test_clocks.py` has live events against wrong clocks, and three kinds of backlog after real downtime.
-`tests/log/test_logtime.py` has the ways out. `tests/known_bugs/test_025_restart_with_clocks_ahead.py` is expected to fail: it sends nothing.
+`tests/log/test_logtime.py` has the ways out, and `tests/node/test_other_clocks.py` the two witnesses on real nodes.
+`tests/known_bugs/test_025_restart_with_clocks_ahead.py` has no witness, and is expected to fail.
 
 ## Cost
 
-After real downtime, a partition whose only senders are over 10 minutes slow waits for up to an hour.
+After real downtime, a partition whose only senders are over 10 minutes slow waits for up to an hour. Idle partitions wait with
+it. If most of etcd's clocks are that slow, idle partitions close no window until those are set right.

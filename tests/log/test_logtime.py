@@ -213,3 +213,27 @@ def test_a_sender_with_a_slow_clock_holds_up_real_downtime_only_so_long(way_out)
     else:
         trio.trusted[1] = trio.true
     assert send(2) == {None}
+
+
+@pytest.mark.parametrize("way_out", ["the store is set right", "a sender that agrees", "an operator's word"])
+def test_a_store_whose_clocks_are_behind_holds_up_a_leap(way_out):
+    trio = Trio(3 * HOUR)
+    trio.run(1)
+    trio.watches[0].hear_store(trio.true - 2 * HOUR, trio.now(0))
+    assert trio.run(4000) == {Doubt.STORE_DIFFERS}
+    if way_out == "the store is set right":
+        trio.watches[0].hear_store(trio.true, trio.now(0))
+    elif way_out == "a sender that agrees":
+        trio.watches[0].senders.hear(trio.true, trio.now(0))
+    else:
+        trio.trusted[1] = trio.true
+    assert trio.run(2) == {None}
+
+
+def test_other_partitions_senders_hold_up_a_leap_only_while_they_are_heard_of():
+    trio = Trio(3 * HOUR)
+    trio.run(1)
+    for _ in range(30):
+        trio.watches[0].senders.hear_of_others(trio.now(0))
+        assert trio.run(1) == {Doubt.SENDERS_DIFFER}
+    assert trio.run(10) == {Doubt.SENDERS_DIFFER, None}

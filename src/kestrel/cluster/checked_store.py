@@ -137,6 +137,9 @@ class CheckedStore(MetaStore):
     async def check_quorum(self) -> Quorum:
         return await self._store.check_quorum()
 
+    async def read_clock(self) -> int | None:
+        return await self._store.read_clock()
+
     async def try_writing(self) -> None:
         """Updates `problem` by a write whose condition never holds. A full etcd refuses even that."""
         with contextlib.suppress(Unavailable):

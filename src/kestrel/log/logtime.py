@@ -24,6 +24,8 @@ SENDERS_WATCHED_S, SENDERS_SILENT_S = 3.0, 60.0
 """Events' times count as a clock once they have kept pace for the first, and until they stand still for the second."""
 SENDERS_HEEDED_S = 3600.0
 """A sender's clock can be wrong too, so senders hold a partition up no longer than this."""
+HEARSAY_S = 5.0
+"""For how long a report of other partitions' senders counts."""
 
 
 class Doubt(StrEnum):
@@ -47,9 +49,13 @@ class Doubt(StrEnum):
         "clocks: they show a long pause, but live events are dated far earlier, so events are refused and answers are "
         "marked stale. If the nodes' clocks are wrong, set them right; if they are right, restart with --trust-clocks"
     )
+    STORE_DIFFERS = (
+        "clocks: they show a long pause, but etcd's are far behind them, so events are refused and answers are "
+        "marked stale. Set right whichever clocks are wrong, and counting goes on by itself"
+    )
 
 
-HALTING = frozenset({Doubt.STEPPED, Doubt.LONG_GAP, Doubt.LEAP, Doubt.SENDERS_DIFFER})
+HALTING = frozenset({Doubt.STEPPED, Doubt.LONG_GAP, Doubt.LEAP, Doubt.SENDERS_DIFFER, Doubt.STORE_DIFFERS})
 """While one of these lasts, log time stands still."""
 
 
@@ -136,7 +142,7 @@ class Senders:
         self._newest_ms = 0
         self._pace_since = (0, now.monotonic)
         """An event's time and its arrival, with which all newer ones have kept pace."""
-        self._kept_pace_at = float("-inf")
+        self._kept_pace_at = self._others_differed_at = float("-inf")
 
     def hear(self, time_ms: int, now: Now) -> None:
         if time_ms <= self._newest_ms:
@@ -149,7 +155,17 @@ class Senders:
 
     def contradict(self, claimed: int, now: Now) -> bool:
         is_clock = now.monotonic - self._kept_pace_at <= SENDERS_SILENT_S and now.monotonic < self._until
-        return is_clock and claimed - self._newest_ms > LEAP_MS
+        return is_clock and not self.confirm(claimed)
+
+    def confirm(self, claimed: int) -> bool:
+        return claimed - self._newest_ms <= LEAP_MS
+
+    def hear_of_others(self, now: Now) -> None:
+        """Another partition's senders contradict the clocks."""
+        self._others_differed_at = now.monotonic
+
+    def others_contradict(self, now: Now) -> bool:
+        return now.monotonic - self._others_differed_at <= HEARSAY_S
 
 
 class Watch:
@@ -164,6 +180,8 @@ class Watch:
         """For how long the clocks have shown the same leap."""
         self.senders: Senders | None = None
         """While a leap is in question. The leader's host tells it the times of the events that it refuses."""
+        self._store_booted_ms: float | None = None
+        """What the metadata store's clocks would show at an uptime of 0, if they were asked about this leap."""
         self.warning_ms = 0
         """Set by `date` while it doubts a step: the time without it, for replicas that began too late to see it."""
 
@@ -187,6 +205,10 @@ class Watch:
         if warning_ms and self.face(now, log_time).unstepped_ms > warning_ms + STEP_MS:
             self._booted_ms, self._since_ms = warning_ms - now.uptime * 1000, 0
 
+    def hear_store(self, time_ms: int, now: Now) -> None:
+        if self.senders:
+            self._store_booted_ms = time_ms - now.uptime * 1000
+
     def date(self, now: Now, log_time: int, peers: list[tuple[Sample, Face]]) -> Dating:
         own, reading = self.face(now, log_time), read_clocks(now, (sample for sample, _ in peers))
         doubt, self.warning_ms = None, 0
@@ -198,10 +220,9 @@ class Watch:
             doubt = self._question(log_time, reading.earliest, faces)
             if self._probation is not None:
                 self.senders = self.senders or Senders(now)
-                if self.senders.contradict(reading.earliest, now):
-                    doubt = Doubt.SENDERS_DIFFER
+                doubt = self._contradiction(self.senders, reading.earliest, now) or doubt
         else:
-            self._probation = self.senders = None
+            self._probation = self.senders = self._store_booted_ms = None
         if doubt:
             self.heed(self.warning_ms, now, log_time)
             return Dating(log_time, reading.latest, doubt)
@@ -210,6 +231,15 @@ class Watch:
         elif not reading.agreed:
             doubt = Doubt.SPLIT
         return Dating(max(log_time, reading.earliest), reading.latest, doubt)
+
+    def _contradiction(self, senders: Senders, claimed: int, now: Now) -> Doubt | None:
+        """One event of the present outweighs all other clocks, so they never keep live events from being saved."""
+        if senders.confirm(claimed):
+            return None
+        if senders.contradict(claimed, now) or senders.others_contradict(now):
+            return Doubt.SENDERS_DIFFER
+        store = self._store_booted_ms
+        return Doubt.STORE_DIFFERS if store is not None and claimed - store - now.uptime * 1000 > LEAP_MS else None
 
     def _question(self, log_time: int, claimed: int, faces: list[Face]) -> Doubt | None:
         """Why log time should not move on to `claimed`, if it shouldn't."""

@@ -6,6 +6,7 @@ import random
 import re
 import ssl
 from collections.abc import AsyncGenerator, Callable, Collection, Mapping, Sequence
+from email.utils import parsedate_to_datetime
 from typing import Any
 from urllib.parse import unquote
 
@@ -213,6 +214,17 @@ class EtcdStore(MetaStore):
             ]
         majority_left = len(voters) - len(silent) - 1 > len(voters) // 2
         return Quorum(tuple(failures), majority_left and (not unusable or len(given) - len(unusable) > 1))
+
+    async def read_clock(self) -> int | None:
+        async def ask(url: str) -> int | None:
+            with contextlib.suppress(*_FAILURES, ValueError):
+                async with asyncio.timeout(_MEMBER_TIMEOUT_S):
+                    async with await self._open(url, "kv/range", {"key": self._key("")}) as response:
+                        return int(parsedate_to_datetime(response.headers.get("Date", "")).timestamp()) * 1000
+            return None
+
+        shown = sorted(filter(None, await asyncio.gather(*map(ask, self._endpoints))))
+        return next(iter(shown[len(self._endpoints) // 2 :]), None)
 
     async def _identify(self, urls: Collection[str]) -> dict[str, int | None]:
         """The id of the member at each URL. Only one that has a leader and has caught up answers such a read."""

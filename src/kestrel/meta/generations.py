@@ -1,4 +1,4 @@
-"""Moves an SQLite store to a new file when a paused process holds its write lock, which nobody can take away.
+"""Moves an SQLite store to a new file when a paused or hung process holds its write lock, which nobody can take away.
 
 A mark ends a file, and only then is it copied. Whoever uses a file looks for the mark afterwards, and trusts the
 outcome only if there is none. So the copy holds all that anyone was told. Any process can do each step, and files
@@ -6,9 +6,11 @@ stay, so one that is paused while it copies holds nobody up and can undo nothing
 """
 
 import contextlib
+import glob
 import os
 import secrets
 import sqlite3
+import time
 from itertools import count
 from pathlib import Path
 
@@ -16,6 +18,8 @@ import psutil
 
 _WRITE_LOCK = "120"
 """Its byte in the `-shm` file: https://sqlite.org/walformat.html."""
+HUNG_S = 5.0
+_RECENT_S = 600.0
 
 
 def newest(first: Path) -> Path:
@@ -55,6 +59,12 @@ def is_locked_by_paused(file: Path) -> bool:
             if kind == "WRITE" and start == _WRITE_LOCK and where.endswith(f":{inode}") and int(pid) > 0:
                 return psutil.Process(int(pid)).status() in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
     return False
+
+
+def patience_s(first: Path) -> float:
+    """A lock that is held so long counts as hung. Each recent move doubles that, so a slow disk's writes get done."""
+    marks = first.parent.glob(f"{glob.escape(first.name)}*-ended")
+    return float(HUNG_S * 2 ** min(4, sum(abs(time.time() - mark.stat().st_mtime) < _RECENT_S for mark in marks)))
 
 
 def _copy(file: Path, following: Path) -> None:

@@ -20,7 +20,7 @@ _FORMAT = 1
 _LOCK_WAIT_S = 3.0
 _LOCK_RETRY_S = 0.005
 _PAUSED_S = 0.5
-"""After so long, a write looks whether the lock's holder is paused."""
+"""After so long, a write looks whether the lock's holder is paused or hung."""
 # A deleted key stays as an empty value, so that watchers learn of it and the revision never falls.
 _SCHEMA = f"""
 BEGIN IMMEDIATE;
@@ -54,6 +54,8 @@ class SqliteStore(MetaStore):
         self._db: sqlite3.Connection | None = None
         self._file: int | None = None
         self._bell = Bell(f"{path}-bell")
+        self._blocked: tuple[tuple[Path, int], float, float] | None = None
+        """The file and revision at which writes have found the lock taken, since when, and when last."""
 
     async def get(self, key: str) -> Item | None:
         item = await self._run(lambda db: _row(db, key))
@@ -79,7 +81,9 @@ class SqliteStore(MetaStore):
             # The key "" never exists. It keeps the list of conditions from being empty.
             conditions = [("", ABSENT), *expect.items()]
             statement = _COMMIT.format(values=_pairs(len(values)), conditions=_pairs(len(conditions)))
-            if not db.execute(statement, list(chain(*values.items(), *conditions))).rowcount:
+            changed = db.execute(statement, list(chain(*values.items(), *conditions))).rowcount
+            self._blocked = None
+            if not changed:
                 return 0
             revision = int(db.execute("SELECT revision FROM written").fetchone()[0])
             if generations.has_ended(self._path):
@@ -132,13 +136,22 @@ class SqliteStore(MetaStore):
 
     def _do(self, work: Callable[[sqlite3.Connection], T], is_overdue: bool) -> T:
         """What an ended file says is of no account. A write that may have reached its copy raises by itself."""
-        if is_overdue and generations.is_locked_by_paused(self._path):
+        if is_overdue and (generations.is_locked_by_paused(self._path) or self._is_locked_by_hung()):
             generations.end(self._path)
         while True:
             result = work(self._connect())
             is_written = isinstance(result, int) and result > 0
             if is_written or not generations.has_ended(self._path):
                 return result
+
+    def _is_locked_by_hung(self) -> bool:
+        """As in a frozen cgroup. A wrong guess only fails the holder's write, as one whose outcome is unknown."""
+        revision, now = _latest(self._connect()), time.monotonic()
+        state, since, last = self._blocked or (None, now, now)
+        if state != (self._path, revision) or now - last > generations.HUNG_S:
+            since = now
+        self._blocked = (self._path, revision), since, now
+        return now - since > generations.patience_s(self._first)
 
     def _connect(self) -> sqlite3.Connection:
         if self._db is not None and (_identity(self._path) != self._file or generations.has_ended(self._path)):

@@ -88,6 +88,10 @@ class MetaStore(ABC):
         """Asks each of the store's servers, if it has any."""
         return Quorum()
 
+    async def read_clock(self) -> int | None:
+        """A time that most of the store's servers have not passed, in epoch milliseconds, if it has any that answer."""
+        return None
+
     async def list(self, prefix: str) -> list[Item]:
         return (await self.snapshot(prefix)).items
 

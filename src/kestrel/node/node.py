@@ -49,7 +49,7 @@ from kestrel.log.messages import Fitness
 from kestrel.log.timing import Now
 from kestrel.net.certificates import Certificates
 from kestrel.net.rpc import Network
-from kestrel.node import duties, log_rereading, relations, warming
+from kestrel.node import duties, log_rereading, other_clocks, relations, warming
 from kestrel.node.opening import open_log
 from kestrel.node.report import describe
 from kestrel.overload import Overload
@@ -201,6 +201,7 @@ class Node:
 
     async def start(self) -> None:
         log_rereading.install(self)
+        other_clocks.install(self)
         await self.network.start(self.config.host, self.config.peer_port)
         self.view.on_change(self.files.holdings.enrolment.wake)
         upkeep: dict[str, Callable[[], Awaitable[None]]] = {
@@ -209,6 +210,8 @@ class Node:
             "log scrub": partial(scrub_logs, self),
             "filing invoices": partial(filing.run, self),
             "sampling": self._spot_checks.run,
+            "asking for the senders' time": partial(other_clocks.ask_senders, self),
+            "asking for etcd's time": partial(other_clocks.ask_store, self),
             "releasing memory": release_now_and_then,
         }
         for name, duty in upkeep.items():

@@ -1,0 +1,65 @@
+"""While a leader waits out a long gap, it asks clocks that its replicas don't share: etcd's, and those of the senders
+of other partitions. Whoever leads partition 0 collects what those senders show."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import AsyncIterator
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from kestrel.errors import KestrelError
+from kestrel.log.logtime import HEARSAY_S, Watch
+from kestrel.times import until_tick
+
+if TYPE_CHECKING:
+    from kestrel.node.node import Node
+
+EVERY_S = 1.0
+
+
+class CompareSenders(Struct, frozen=True):
+    """Answered with whether any partition's senders have lately contradicted the nodes' clocks."""
+
+    differ: bool
+
+
+def install(node: Node) -> None:
+    differed_at = -math.inf
+
+    async def compare(request: CompareSenders) -> bool:
+        nonlocal differed_at
+        if request.differ:
+            differed_at = time.monotonic()
+        return time.monotonic() - differed_at <= HEARSAY_S
+
+    node.network.handle(CompareSenders, compare)
+
+
+async def ask_senders(node: Node) -> None:
+    async for watches in _doubting(node):
+        now, senders = node.now(), [watch.senders for watch in watches if watch.senders]
+        question = CompareSenders(any(each.contradict(now.wall_ms, now) for each in senders))
+        with contextlib.suppress(KestrelError):
+            if await node.leaders.call(0, question, bool, 2 * EVERY_S):
+                for each in senders:
+                    each.hear_of_others(node.now())
+
+
+async def ask_store(node: Node) -> None:
+    async for watches in _doubting(node):
+        if (store_ms := await node.view.meta.read_clock()) is not None:
+            for watch in watches:
+                watch.hear_store(store_ms, node.now())
+
+
+async def _doubting(node: Node) -> AsyncIterator[list[Watch]]:
+    while True:
+        await asyncio.sleep(until_tick(EVERY_S))
+        replicas = [partition.replica for partition in node.partitions.values()]
+        if watches := [replica.watch for replica in replicas if replica.leader and replica.watch.senders]:
+            yield watches

@@ -1,0 +1,68 @@
+"""All nodes restart with clocks hours ahead. A partition that gets no events must heed the clocks of others."""
+
+import contextlib
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from kestrel.log.logtime import PROBATION_S
+from kestrel.meta.etcd import EtcdStore
+from kestrel.names import partition_of
+from tests.backup.story import HOUR
+from tests.cluster import Etcd, Ports, event, wait_until
+from tests.node.test_wrong_clocks import Clock, assert_recovers, assert_the_future_is_open, says
+from tests.serving.reading import save, this_minute
+
+
+def assert_waits(cluster, words):
+    """For longer than a gap that nothing contradicts is doubted."""
+    wait_until(lambda: says(cluster, words), "the doubt", 120)
+    time.sleep(PROBATION_S + 5)
+    assert assert_the_future_is_open(cluster)["stale"] and says(cluster, words)
+
+
+def test_clocks_that_etcd_contradicts_close_no_future_minute(start_cluster, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        cluster, start = start_cluster("--partitions", "1", "--etcd", etcd.location), this_minute()
+        save(cluster, [event("first")])
+        (clock := Clock(tmp_path / "clock")).set(3 * HOUR)
+        cluster.kill(0, 1, 2)
+        cluster.restart(0, 1, 2, env=clock.env)
+        assert_waits(cluster, "etcd's are far behind")
+        clock.set(0)
+        assert_recovers(cluster, start, 1)
+
+
+def test_clocks_that_another_partitions_senders_contradict_close_no_future_minute(start_cluster, tmp_path):
+    cluster, start, done = start_cluster("--partitions", "3"), this_minute(), threading.Event()
+    busy = next(name for name in map(str, range(99)) if partition_of(name, 3) not in (0, partition_of("a1", 3)))
+    save(cluster, [event("first")])
+
+    def send():
+        while not done.wait(0.2):
+            with contextlib.suppress(OSError):
+                cluster.send([event(str(time.time_ns()), busy)])
+
+    (clock := Clock(tmp_path / "clock")).set(3 * HOUR)
+    cluster.kill(0, 1, 2)
+    with ThreadPoolExecutor(4) as senders:
+        try:
+            for _ in range(4):
+                senders.submit(send)
+            cluster.restart(0, 1, 2, env=clock.env)
+            assert_waits(cluster, "live events are dated far earlier")
+            clock.set(0)
+        finally:
+            done.set()
+    assert_recovers(cluster, start, 1)
+
+
+async def test_the_time_of_etcd_takes_most_of_its_members(tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd, contextlib.ExitStack() as cleanup:
+        cleanup.callback((ports := Ports(1)).release)
+        before, dead = time.time() - 1, f"http://127.0.0.1:{ports.first}"
+        few, most = EtcdStore([*etcd.urls, dead, dead]), EtcdStore([*etcd.urls, *etcd.urls, dead])
+        assert await few.read_clock() is None
+        assert before <= await most.read_clock() / 1000 <= time.time()
+        await few.close()
+        await most.close()
