@@ -10,6 +10,7 @@ from kestrel.breakdown.from_counts import Subtotal, add_up, largest
 from kestrel.breakdown.messages import Found, Question, Snapshot
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.schedule import between, number_ranges
+from kestrel.errors import Expired
 from kestrel.serving import source
 from kestrel.serving.files import Superseded, read_files, with_new_snapshots
 from kestrel.serving.host import Host
@@ -20,6 +21,7 @@ from kestrel.slowpath.replay import extents_in, records_until, survey
 from kestrel.timeline.absences import Range
 from kestrel.timeline.files import FileRef, visible
 from kestrel.timeline.timeline import Timeline
+from kestrel.times import format_minute
 
 TASK_RECORDS = 8_000_000
 """Small tasks share a worker fairly, and show progress."""
@@ -97,7 +99,7 @@ async def advertisers(node: Host, request: AskAdvertisers) -> Counted:
 
     async def attempt() -> Counted:
         timeline = partition.timeline
-        check_kept(timeline.floor, start)
+        _check_counts(timeline, question)
         timeline.check_counted(start, end)
         snapshot, exact_until = _snapshot(timeline, question, timeline.time), timeline.exact_until
         exact, in_force, live = (start, min(end, exact_until)), timeline.in_force.number, []
@@ -120,8 +122,17 @@ async def advertisers(node: Host, request: AskAdvertisers) -> Counted:
 
 
 def _check_readable(timeline: Timeline, question: Question) -> None:
-    check_kept(timeline.floor, question.start)
+    _check_counts(timeline, question)
     timeline.check_recountable(question.start, question.end, question.advertiser)
+
+
+def _check_counts(timeline: Timeline, question: Question) -> None:
+    check_kept(timeline.floor, question.start)
+    if lost := timeline.incomplete_in(question.start, question.end):
+        raise Expired(
+            f"an accepted loss may have left the counts from {format_minute(lost[0][0])} to "
+            f"{format_minute(lost[-1][1])} too low; leave those minutes out, or read /v1/counts, which marks them"
+        )
 
 
 def _snapshot(timeline: Timeline, question: Question, as_of: int) -> Snapshot:
