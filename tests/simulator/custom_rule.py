@@ -34,6 +34,9 @@ class Sandbox:
     def bind(self, epoch, table, caps):
         return None
 
+    def bind_identity(self, name, version, table):
+        return version
+
     def attempt(self, name, parameters, table, seconds):
         agents = [] if name.startswith(PLUGIN) else table["user_agent"].to_pylist()
         if "poison" in agents or ("slow bot" in agents and self.random.random() < 0.5):

@@ -7,6 +7,7 @@ import ipaddress
 import uuid
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial, reduce
+from itertools import filterfalse
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -72,7 +73,7 @@ def recount_plainly(
     events = [
         event
         for start, end, identity in identity_ranges([(0, epoch)], sample.start, sample.end)
-        for event in read(sample._replace(start=start, end=end), identity)
+        for event in _with_exempt(partial(read, sample._replace(start=start, end=end)), identity)
     ]
     judges = {
         id(piece): _Judge(piece, epoch.exempt, own)
@@ -80,6 +81,18 @@ def recount_plainly(
         if (own := [event for event in events if epoch.at(reference.minute_of(event)) is piece])
     }
     return reference.count(events, lambda minute: judges[id(epoch.at(minute))])
+
+
+def _with_exempt(originals: Callable[[Identity], list[Event]], identity: Identity) -> list[Event]:
+    """Exempt records have the built-in verdict."""
+
+    def is_exempt(event: Event) -> bool:
+        return any(first <= event["position"] <= last for first, last in identity.exempt)
+
+    if not identity.exempt:
+        return originals(identity)
+    events = *filterfalse(is_exempt, originals(identity)), *filter(is_exempt, originals(BY_ID))
+    return sorted(events, key=lambda event: event["position"])
 
 
 def _originals(
@@ -99,7 +112,7 @@ def _originals(
     if identity == BY_ID:
         wanted = {name: pc.unique(own[name].drop_null()) for name in named}
     else:
-        keys = _keys_of_namesakes(store, files, around, own["position"].to_numpy(), identity)
+        keys = _keys_of_namesakes(store, files, around, own["position"].to_numpy(), identity, through)
         wanted = {"position": pa.array(list(keys), pa.int64())}
 
     def may_be_a_copy(table: pa.Table) -> pa.ChunkedArray:
@@ -116,12 +129,14 @@ def _originals(
 
 
 def _keys_of_namesakes(
-    store: FileStore, files: Sequence[FileRef], around: Sample, own: Integers, identity: Identity
+    store: FileStore, files: Sequence[FileRef], around: Sample, own: Integers, identity: Identity, through: int
 ) -> dict[int, bytes]:
     """By position. A plugin's identity has no second statement, so it is asked itself."""
     advertisers = None if around.advertiser is None else [around.advertiser]
-    selection = Selection(Minutes(around.start, around.end), advertisers=advertisers)
-    seen = Sightings.join([Sightings.of(selection.open(part), identity) for part in selection.parts(store, files)])
+    selection = Selection(Minutes(around.start, around.end), through=through, advertisers=advertisers)
+    if not (parts := selection.parts(store, files)):
+        return {}
+    seen = Sightings.join([Sightings.of(selection.open(part), identity) for part in parts])
     alike = seen.take(np.isin(seen.keys[:, 0], seen.keys[np.isin(seen.position, own), 0]).nonzero()[0])
     return {position: key.tobytes() for position, key in zip(alike.position.tolist(), alike.keys, strict=True)}
 

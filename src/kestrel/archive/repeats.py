@@ -119,8 +119,13 @@ def find_duplicates(
     edges = selection.minutes.edges
     for start, end, identity in identity_ranges(schedule, edges[0], edges[-1]) if edges else ():
         if (minutes := selection.minutes.within(start, end)).edges:
-            for part, rows in _find(store, settings, files, replace(selection, minutes=minutes), identity).items():
-                found[part] = np.append(found[part], rows) if part in found else rows
+            for judge in (identity, BY_ID) if identity.exempt else (identity,):
+                for part, rows in _find(store, settings, files, replace(selection, minutes=minutes), judge).items():
+                    own = rows
+                    if identity.exempt:
+                        position = Reading(part).stored("position").to_numpy().take(rows)
+                        own = rows[identity.exempts(position) == (judge == BY_ID)]
+                    found[part] = np.append(found[part], own) if part in found else own
     return found
 
 

@@ -109,7 +109,7 @@ def _recount(store: FileStore, job: Unfinished) -> dict[str, _Parts]:
         return {}
     epoch, selection = job.epoch, Selection(Minutes(job.start, job.end))
     if epoch.needs_screening():
-        exempt = screen_range(store, job.files, epoch, 0, END_OF_LOG, job.start, job.end)
+        exempt = screen_range(store, job.settings, job.files, epoch, 0, END_OF_LOG, job.start, job.end)
         epoch = replace(epoch, exempt=epoch.exempt + exempt)
     parts, sides = selection.parts(store, job.files), []
     for sign, schedule in (1, [(0, epoch)]), (-1, job.schedule):

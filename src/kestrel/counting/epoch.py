@@ -46,6 +46,9 @@ class StoredList(Struct, frozen=True, array_like=True):
 
 
 PLUGIN = "definition "
+IDENTITY = " (identity)"
+"""Ends the name under which a plugin's `identity` is screened. Such an exemption's minutes are those that it may
+change, and it covers its positions in any minute."""
 
 
 class Exemption(Struct, frozen=True, array_like=True):

@@ -20,15 +20,18 @@ def built_in_of(version: type[Definition]) -> type[Definition]:
     return AsLogged if issubclass(version, AsLogged) else Definition
 
 
-def _clickers(definition: Definition, clicks: Columns) -> Text:
+def as_text(given: object, events: Columns, method: str) -> Text:
     """Raises, and so fails the trial, on a result that counting could not use."""
-    given: object = definition.clicker(clicks)
     if isinstance(given, pa.ChunkedArray):
         given = given.combine_chunks()
     text = Text.from_arrow(given) if isinstance(given, pa.Array) else given
-    if not isinstance(text, Text) or text.records != len(clicks):
-        raise TypeError(f"clicker must return a Text or an Arrow array of {len(clicks)} values")
+    if not isinstance(text, Text) or text.records != len(events):
+        raise TypeError(f"{method} must return a Text or an Arrow array of {len(events)} values")
     return text
+
+
+def _clickers(definition: Definition, clicks: Columns) -> Text:
+    return as_text(definition.clicker(clicks), clicks, "clicker")
 
 
 class Guarded(Definition):

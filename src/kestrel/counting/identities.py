@@ -3,45 +3,86 @@
 Archives, indexes and runs hold only the built-in keys and verdicts. So such a version finds its duplicates afresh.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import DUPLICATE, LATE, id_keys
-from kestrel.counting.epoch import Schedule
+from kestrel.counting.epoch import IDENTITY, Epoch, Schedule
+from kestrel.counting.guarded import as_text
 from kestrel.counting.ids import Ids
 from kestrel.counting.rules import Definition
 from kestrel.counting.schedule import epoch_ranges
-from kestrel.counting.text import Keys, Text, hash_keys
+from kestrel.counting.text import Keys, Mask, Text, hash_keys
 from kestrel.counting.versions import version_of
 from kestrel.settings import END_OF_TIME, Settings
 
-Identity = Callable[[Columns], Text]
-BY_ID: Identity = Definition.identity
+
+class Identity(NamedTuple):
+    """Call it only on records within `dedup-window` of the minutes that it judges: no others have been screened."""
+
+    function: Callable[[Columns], Text]
+    name: str = ""
+    """What exemptions call it."""
+    exempt: tuple[tuple[int, int], ...] = ()
+    """The positions [first, last] of the records that are known by their ids, and keep the built-in verdict."""
+
+    def exempts(self, position: NDArray[np.int64]) -> Mask:
+        found: Mask = np.isin(position, [first for first, last in self.exempt if first == last])
+        for first, last in self.exempt:
+            if first < last:
+                found |= (position >= first) & (position <= last)
+        return found
 
 
-def identity_ranges(schedule: Schedule, start: int, end: int = END_OF_TIME) -> list[tuple[int, int, Identity]]:
+BY_ID = Identity(Definition.identity)
+Ranges = list[tuple[int, int, Identity]]
+
+
+def identity_ranges(schedule: Schedule, start: int, end: int = END_OF_TIME) -> Ranges:
     """Cuts the minutes [start, end) where the meaning of a duplicate changes."""
-    runs: list[tuple[int, int, Identity]] = []
+    runs: Ranges = []
     for first, until, epoch in epoch_ranges(schedule, start, end):
-        for low, high, piece in epoch_ranges(epoch.pieces(), first, until):
-            identity = version_of(piece).identity
+        for low, high, identity in _under(epoch, first, until):
             runs.append((runs.pop()[0] if runs and runs[-1][2] == identity else low, high, identity))
     return runs
 
 
-def own_ranges(schedule: Schedule, start: int, end: int = END_OF_TIME) -> list[tuple[int, int, Identity]]:
+def _under(epoch: Epoch, start: int, end: int) -> Iterator[tuple[int, int, Identity]]:
+    for low, high, piece in epoch_ranges(epoch.pieces(), start, end):
+        if (function := version_of(piece).identity) == BY_ID.function:
+            yield low, high, BY_ID
+            continue
+        name = piece.plugin + IDENTITY
+        own = [each for each in epoch.exempt if each.rule == name and each.start < end and start < each.end]
+        single = tuple((each.first, each.last) for each in own if each.first == each.last)
+        suspended = [each for each in own if each.first < each.last]
+        cuts = {edge for each in suspended for edge in (each.start, each.end) if low < edge < high}
+        for first, until in pairwise(sorted({low, *cuts, high})):
+            many = sorted({(each.first, each.last) for each in suspended if each.start <= first < each.end})
+            yield first, until, Identity(function, name, (*single, *many))
+
+
+def own_ranges(schedule: Schedule, start: int, end: int = END_OF_TIME) -> Ranges:
     """Those for which the stored verdicts don't hold."""
     return [each for each in identity_ranges(schedule, start, end) if each[2] != BY_ID]
 
 
-def keys_under(identity: Identity, columns: Columns) -> Keys:
-    """A record for which the identity is absent is known by its id."""
+def keys_under(identity: Identity, columns: Columns, near: Mask | None = None) -> Keys:
+    """A record that is exempt or not `near`, or for which the identity is absent, is known by its id."""
     if identity == BY_ID or not len(columns):
         return id_keys(columns)
-    text = identity(columns)
+    if identity.exempt:
+        near = ~identity.exempts(columns.position()) & (True if near is None else near)
+    if near is not None and not near.all():
+        keys = id_keys(columns)
+        keys[near] = keys_under(identity._replace(exempt=()), columns.take(near))
+        return keys
+    text = as_text(identity.function(columns), columns, "identity")
     keys = hash_keys(columns.text("advertiser"), text, flag=columns.click)
     if (array := text.to_arrow()).null_count:
         absent = np.asarray(array.is_null())
@@ -54,16 +95,29 @@ class OwnIds:
 
     def __init__(self, settings: Settings, schedule: Schedule, start: int) -> None:
         self._settings = settings
-        self.tables = [(low, high, identity, Ids(settings)) for low, high, identity in own_ranges(schedule, start)]
+        self.tables = [
+            (low, high, identity, Ids(settings))
+            for first, until, epoch in epoch_ranges(schedule, start, END_OF_TIME)
+            for low, high, identity in own_ranges([(0, epoch)], first, until)
+        ]
+        """Each epoch has its own, since it may come to exempt other records."""
 
-    def flags(self, columns: Columns, by_id: NDArray[np.uint8], closed_until: int) -> NDArray[np.uint8]:
-        """Takes and gives flags as `Fold.judge` does."""
+    def flags(
+        self, columns: Columns, by_id: NDArray[np.uint8], closed_until: int, schedule: Schedule
+    ) -> NDArray[np.uint8]:
+        """Takes and gives flags as `Fold.judge` does. The schedule has the latest exemptions."""
         self.tables = [table for table in self.tables if table[1] > closed_until]
         flags, minute = by_id.copy(), columns.minute
         late = minute < closed_until
-        for low, high, identity, ids in self.tables:
+        for low, high, first_known, ids in self.tables:
+            *_, (since, _, epoch) = epoch_ranges(schedule, max(low, closed_until), high)
+            since, _, identity = identity_ranges([(0, epoch)], since, high)[-1]
+            if identity.name != first_known.name:  # Another epoch has taken over, and is being counted elsewhere.
+                continue
             ids.forget(self._settings.dedup_start(max(low, closed_until)))
-            own = ids.flags(keys_under(identity, columns), minute, late)
+            first, end = self._settings.dedup_reach(since, high)
+            own = ids.flags(keys_under(identity, columns, (minute >= first) & (minute < end)), minute, late)
             own[late] = own[late] & DUPLICATE | LATE
-            np.copyto(flags, own, where=(minute >= low) & (minute < high))
+            judged = (minute >= low) & (minute < high)
+            np.copyto(flags, own, where=judged & ~identity.exempts(columns.position()) if identity.exempt else judged)
         return flags

@@ -23,9 +23,10 @@ import pyarrow as pa
 from kestrel import limits
 from kestrel.counting.columns import Columns
 from kestrel.counting.custom import BoundRule
-from kestrel.counting.epoch import PLUGIN, Epoch, Exemption
+from kestrel.counting.epoch import IDENTITY, PLUGIN, Epoch, Exemption
+from kestrel.counting.identities import Identity, keys_under
 from kestrel.counting.rules import Definition
-from kestrel.counting.versions import definition_of
+from kestrel.counting.versions import definition_of, version_of
 from kestrel.errors import Invalid, Unavailable
 from kestrel.settings import END_OF_TIME
 from kestrel.shortage import find_shortage, require_spare_resources
@@ -74,6 +75,7 @@ class Sandbox:
 
     def __init__(self) -> None:
         self._child: tuple[psutil.Process, Connection] | None = None
+        self._identities: set[str] = set()
 
     def bind(self, epoch: Epoch, table: pa.Table, caps: bool) -> tuple[int, list[str], bool]:
         """The parameters for trying its plugin's definition on the table, and its `clicker` too if it `caps`.
@@ -86,12 +88,22 @@ class Sandbox:
             _definitions[key] = definition
             if len(_definitions) > DEFINITIONS:
                 del _definitions[next(iter(_definitions))]
-            self._end_child()
-            call = _Call(epoch.plugin, msgspec.json.encode(parameters), _serialize(first := table[:FIRST_EVENTS]))
-            if not self._run(call, FIRST_CALL_S).fault:
-                self._end_child()
-                _try_definition(call.parameters, first)
+            self._call_first(epoch.plugin, parameters, table)
         return parameters
+
+    def bind_identity(self, name: str, version: int, table: pa.Table) -> int:
+        """The same for a version's `identity`."""
+        if name not in self._identities:
+            self._identities.add(name)
+            self._call_first(name, version, table)
+        return version
+
+    def _call_first(self, name: str, parameters: Any, table: pa.Table) -> None:
+        self._end_child()
+        call = _Call(name, msgspec.json.encode(parameters), _serialize(first := table[:FIRST_EVENTS]))
+        if not self._run(call, FIRST_CALL_S).fault:
+            self._end_child()
+            _try_plugin(name, call.parameters, first)
 
     def attempt(self, name: str, parameters: Any, table: pa.Table | None, seconds: float) -> Trial:
         """A fault stands only if it repeats in a new child, which the rule's call on a bare event has left sound.
@@ -185,6 +197,14 @@ def _bind(name: str, parameters: bytes) -> BoundRule:
     return rule
 
 
+def _try_plugin(name: str, parameters: bytes, table: pa.Table) -> None:
+    if name.endswith(IDENTITY):
+        version = version_of(Epoch(0, definition=msgspec.json.decode(parameters)))
+        keys_under(Identity(version.identity, name), Columns.from_arrow(table))
+    else:
+        _try_definition(parameters, table)
+
+
 def _try_definition(parameters: bytes, table: pa.Table) -> None:
     """As counting calls it. A row's `position` is 0 if custom rules must not be called on it."""
     key, custom, caps = msgspec.json.decode(parameters)
@@ -203,7 +223,7 @@ def _call(name: str, parameters: bytes, table: bytes | None) -> Trial:
         events = None if table is None else pa.ipc.open_stream(table).read_all()
         if name.startswith(PLUGIN):
             if events is not None:
-                _try_definition(parameters, events)
+                _try_plugin(name, parameters, events)
         elif (rule := _bind(name, parameters)) and events is not None:
             _, raised = rule.try_table(events)
     except Exception as error:

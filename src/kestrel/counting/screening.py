@@ -12,12 +12,14 @@ from typing import Any, NamedTuple
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.counting.columns import Columns
 from kestrel.counting.custom import read_fields
 from kestrel.counting.definition import by_epoch
-from kestrel.counting.epoch import Epoch, Exemption
+from kestrel.counting.epoch import IDENTITY, Epoch, Exemption
+from kestrel.counting.identities import own_ranges
 from kestrel.counting.sandbox import Fault, Sandbox
 from kestrel.counting.text import Mask
 from kestrel.counting.versions import version_of, without_plugin
@@ -53,9 +55,10 @@ def check_rules(epoch: Epoch) -> None:
             raise Invalid(f"custom rule {name!r} {fault} on an event without optional fields; check its parameters")
 
 
-def screen(epoch: Epoch, events: Columns, start: int, end: int, patience: int) -> list[Finding]:
+def screen(epoch: Epoch, events: Columns, start: int, end: int, patience: int, margin: int = 0) -> list[Finding]:
     """Tries the epoch's plugins on the events of the minutes [start, end) that are not exempt already.
 
+    An identity is also tried on those within `margin`, which is `dedup-window` in minutes.
     A rule is given up after more than `patience` failed calls.
     """
     findings: list[Finding] = []
@@ -88,15 +91,21 @@ def screen(epoch: Epoch, events: Columns, start: int, end: int, patience: int) -
         # Its `clicker` gets only the clicks that the custom rules pass, so it is tried after them.
         if piece.plugin and piece.rules.custom and (clicks := sound & events.click).any():
             search_definition(piece, clicks, judged, caps=True)
+    for low, high, identity in own_ranges([(0, replace(epoch, exempt=tuple(events.exempt)))], start, end):
+        near = (events.minute >= low - margin) & (events.minute < high + margin)
+        if (asked := near & ~identity.exempts(events.position())).any():
+            table, number = events.take(asked).to_arrow(), epoch.at(low).definition
+            search(identity.name, _sandbox.bind_identity(identity.name, number, table), table, asked)
     return findings
 
 
-def exemptions_of(events: Columns, finding: Finding, positions: Iterable[int]) -> Iterator[Exemption]:
+def exemptions_of(events: Columns, finding: Finding, positions: Iterable[int], margin: int = 0) -> Iterator[Exemption]:
     """One for each of its records."""
+    reach = margin if finding.rule.endswith(IDENTITY) else 0
     records = events.pick(np.array(finding.records, np.int32))
     advertisers, raised = records.text("advertiser").to_arrow().to_pylist(), int(isinstance(finding, Raising))
     for at, minute, advertiser in zip(positions, records.minute.tolist(), advertisers, strict=True):
-        yield Exemption(finding.rule, at, at, minute, minute + 1, advertiser, raised)
+        yield Exemption(finding.rule, at, at, minute - reach, minute + 1 + reach, advertiser, raised)
 
 
 def _allowance(events: int) -> float:

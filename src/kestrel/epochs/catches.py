@@ -60,7 +60,7 @@ def try_rules(store: FileStore, trial: Trial) -> Catches:
     """The epoch's rules for new windows are tried, also if it gives older minutes others."""
     epoch = replace(trial.epoch, earlier=())
     if epoch.needs_screening():
-        exempt = screen_range(store, trial.files, epoch, 0, END_OF_LOG, trial.start, END_OF_TIME)
+        exempt = screen_range(store, trial.settings, trial.files, epoch, 0, END_OF_LOG, trial.start, END_OF_TIME)
         epoch = replace(epoch, exempt=epoch.exempt + exempt)
     traffic, current = _catch(store, trial, [(0, epoch)])
     _, in_force = _catch(store, trial, trial.schedule)

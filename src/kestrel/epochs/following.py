@@ -81,7 +81,8 @@ async def _screen(node: Host, partition: Partition, epoch: Epoch) -> bool:
     timeline = partition.timeline
     await archive_all_written(partition)
     start, epoch = timeline.closed_until, timeline.with_exemptions(epoch)
-    job = timeline.foldable(start), epoch, 0, timeline.archived, start, END_OF_TIME
+    files = timeline.foldable(timeline.settings.dedup_start(start))
+    job = timeline.settings, files, epoch, 0, timeline.archived, start, END_OF_TIME
     return await partition.propose(Screened(epoch.number, await node.workers.run("recount", screen_range, *job)))
 
 

@@ -88,7 +88,8 @@ async def run_task(node: Host, task: Task, lane: Lane = "replay") -> Staged:
     if lane == "replay":
         node.files.require_room(0)
     epoch, scope = task.epoch, (task.after, task.through, task.start, min(task.end, task.governs))
-    exempt = await node.workers.run(lane, screen_range, task.files, epoch, *scope) if epoch.needs_screening() else ()
+    screening = screen_range, task.settings, task.files, epoch, *scope
+    exempt = await node.workers.run(lane, *screening) if epoch.needs_screening() else ()
     epoch = replace(epoch, exempt=epoch.exempt + exempt)
     job = count_range, task.partition, task.settings, task.files, epoch, *scope, task.explain
     blocks, events, caught = await node.workers.run(lane, *job)

@@ -95,7 +95,7 @@ class Recount:
     ready: bool = False
 
     def add(self, columns: Columns, flags: NDArray[np.uint8], closed_until: int, schedule: Schedule) -> None:
-        flags = self.own_ids.flags(columns, flags, closed_until) if self.own_ids else flags
+        flags = self.own_ids.flags(columns, flags, closed_until, schedule) if self.own_ids else flags
         self.counter.add(columns, schedule, np.logical_not(flags))
 
 
@@ -361,7 +361,7 @@ class State:
         elif self.recount:
             self.recount.add(columns, verdicts, closed_until, self.recount_schedule())
         if self._own_ids:
-            verdicts = self._own_ids.flags(columns, verdicts, closed_until)
+            verdicts = self._own_ids.flags(columns, verdicts, closed_until, schedule)
         fold.counter.add(columns, schedule, np.logical_not(verdicts))
         pending = verdicts & (LATE | ECHOES_LATE)
         if not np.count_nonzero(pending):

@@ -81,7 +81,8 @@ async def screen_events(node: Node, partition: Partition) -> bool:
     slow = asyncio.get_running_loop().call_later(SLOW_SCREENING_S, partition.give_way, UNSCREENED)
     try:
         if scopes:
-            findings = await node.workers.run("rules", run_job, screen.job(scopes, parts, node.now().monotonic))
+            job = screen.job(partition.timeline, scopes, parts, node.now().monotonic)
+            findings = await node.workers.run("rules", run_job, job)
     except Exception as error:
         intake.turn_away()
         screen.failed_jobs += 1

@@ -11,7 +11,8 @@ from msgspec.structs import replace
 from kestrel import limits
 from kestrel.archive.scan import END_OF_LOG
 from kestrel.counting.columns import Columns
-from kestrel.counting.epoch import Epoch, Exemption, Rules, Schedule
+from kestrel.counting.epoch import IDENTITY, Epoch, Exemption, Rules, Schedule
+from kestrel.counting.identities import own_ranges
 from kestrel.counting.schedule import epoch_ranges
 from kestrel.counting.screening import Finding, Raising, check_rules, exemptions_of, screen
 from kestrel.counting.versions import without_plugin
@@ -40,6 +41,7 @@ class Job(NamedTuple):
     scopes: list[Scope]
     rows: bytes
     patience: int
+    margin: int
 
 
 def run_job(store: FileStore, job: Job) -> list[tuple[int, Finding]]:
@@ -47,7 +49,7 @@ def run_job(store: FileStore, job: Job) -> list[tuple[int, Finding]]:
     return [
         (epoch.number, finding)
         for start, end, epoch in job.scopes
-        for finding in screen(epoch, events, start, end, job.patience)
+        for finding in screen(epoch, events.exempting(epoch.exempt), start, end, job.patience, job.margin)
     ]
 
 
@@ -78,18 +80,26 @@ class Screen:
             self._checked = timeline.schedule, any(epoch.needs_screening() for _, epoch in timeline.schedule)
         if not parts or not (self._checked[1] or timeline.pending or self._switching):
             return []
-        start, end = min(p.min_time for p in parts) // MINUTE_MS, max(p.max_time for p in parts) // MINUTE_MS + 1
+        first, until = min(p.min_time for p in parts) // MINUTE_MS, max(p.max_time for p in parts) // MINUTE_MS + 1
+        start, end = timeline.settings.dedup_reach(first, until)
         found = list(epoch_ranges(timeline.fold_schedule(), start, end))
         if timeline.pending and pending_too:
             found.append((max(start, timeline.closed_until), end, timeline.pending.epoch))
         if (replay := timeline.replay) and replay.epoch.number == self._switching:
             found.append((max(start, replay.start), min(end, replay.governs or end), replay.epoch))
-        return [Scope(low, high, bare) for low, high, epoch in found if low < high and (bare := self._bare(epoch))]
+        scopes = [Scope(low, high, bare) for low, high, epoch in found if low < high and (bare := self._bare(epoch))]
+        # Only an identity meets the events of other minutes than its own.
+        return [
+            each
+            for each in scopes
+            if (each.start < until and first < each.end) or own_ranges([(0, each.epoch)], each.start, each.end)
+        ]
 
-    def job(self, scopes: list[Scope], parts: Sequence[Part], now: float) -> Job:
+    def job(self, timeline: Timeline, scopes: list[Scope], parts: Sequence[Part], now: float) -> Job:
         while self._failed_at and self._failed_at[0] < now - 60:
             self._failed_at.popleft()
-        return Job(scopes, b"".join(part.rows for part in parts), max(0, FAILED_CALLS - len(self._failed_at)))
+        patience = max(0, FAILED_CALLS - len(self._failed_at))
+        return Job(scopes, b"".join(part.rows for part in parts), patience, timeline.settings.dedup_minutes)
 
     def decide(
         self, timeline: Timeline, parts: Sequence[Part], findings: list[tuple[int, Finding]], now: float
@@ -108,7 +118,8 @@ class Screen:
             first = 0
             for part, exemptions in zip(parts, decided, strict=True):
                 if own := [record - first for record in records if first <= record < first + part.count]:
-                    found = exemptions_of(Columns.from_rows(part.rows), finding._replace(records=own), own)
+                    events, margin = Columns.from_rows(part.rows), timeline.settings.dedup_minutes
+                    found = exemptions_of(events, finding._replace(records=own), own, margin)
                     exemptions += [(number, each) for each in found]
                 first += part.count
         return decided
@@ -127,9 +138,14 @@ class Screen:
             custom = {name: parameters for name, parameters in piece.rules.custom.items() if name not in suspended}
             if piece.plugin and piece.plugin not in suspended:
                 return Epoch(epoch.number, replace(piece.rules, custom=custom), piece.definition, lists=piece.lists)
-            return Epoch(epoch.number, Rules(custom=custom), without_plugin(piece).definition)
+            has_identity = piece.plugin + IDENTITY not in suspended and own_ranges([(0, replace(piece, earlier=()))], 0)
+            return Epoch(
+                epoch.number, Rules(custom=custom), (piece if has_identity else without_plugin(piece)).definition
+            )
 
-        result = replace(bare(epoch), earlier=tuple((until, bare(piece)) for until, piece in epoch.earlier))
+        earlier = tuple((until, bare(piece)) for until, piece in epoch.earlier)
+        exempt = tuple(Exemption(rule, 0, END_OF_LOG, 0, END_OF_TIME) for rule in sorted(suspended))
+        result = replace(bare(epoch), earlier=earlier, exempt=exempt)
         return result if result.needs_screening() else None
 
 

@@ -77,12 +77,14 @@ class LateRecords:
         duplicate, minute = self.duplicate.copy(), self._own.minute
         for start, end, identity in own_ranges(schedule, int(minute[0]), int(minute[-1]) + 1):
             if len(some := np.arange(*minute.searchsorted((start, end)))):
-                step = Sightings(keys_under(identity, self._step.columns()), self._step.minute, self._step.position)
-                sieve = Sieve(step.keys.take(self.rows[some], axis=0))
                 nearby = Selection(Minutes.of(minute[some]).widen(self._margin), advertisers=self._named(some))
+                keys = keys_under(identity, self._step.columns(), nearby.minutes.contains(self._step.minute))
+                step = Sightings(keys, self._step.minute, self._step.position)
+                sieve = Sieve(step.keys.take(self.rows[some], axis=0))
                 readings = map(nearby.open, nearby.parts(self._store, self._files.values()))
                 everyone = Sightings.join([step, *(sieve.sift(Sightings.of(each, identity)) for each in readings)])
-                duplicate[some] = everyone.duplicates(self._settings).take(self.rows[some])
+                judged = some[~identity.exempts(self._own.position[some])]
+                duplicate[judged] = everyone.duplicates(self._settings).take(self.rows[judged])
                 self._marked[some] = True
         return duplicate
 

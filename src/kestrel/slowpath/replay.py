@@ -23,6 +23,7 @@ from kestrel.counting.caught import Caught
 from kestrel.counting.definition import COUNT_NAMES, Counter, Counts
 from kestrel.counting.epoch import Epoch, Exemption, Schedule
 from kestrel.counting.explaining import Catcher
+from kestrel.counting.identities import own_ranges
 from kestrel.counting.schedule import replay_end
 from kestrel.counting.screening import Raising, exemptions_of, screen
 from kestrel.files.slices import summaries
@@ -129,16 +130,24 @@ def records_until(archives: Extents, after: int, through: int) -> tuple[np.ndarr
 
 
 def screen_range(
-    store: FileStore, files: Sequence[FileRef], epoch: Epoch, after: int, through: int, start: int, end: int
+    store: FileStore,
+    settings: Settings,
+    files: Sequence[FileRef],
+    epoch: Epoch,
+    after: int,
+    through: int,
+    start: int,
+    end: int,
 ) -> tuple[Exemption, ...]:
     """The further exemptions without which `count_range` could hang, crash or run out of memory."""
-    selection, patience = Selection(Minutes(start, end), after, through), FAILED_CALLS
+    margin = settings.dedup_minutes if own_ranges([(0, epoch)], start, end) else 0
+    selection, patience = Selection(Minutes(start, end).widen(margin), after, through), FAILED_CALLS
     single: list[Exemption] = []
     given_up: list[Exemption] = []
     raised: dict[tuple[str, str], dict[int, int]] = defaultdict(lambda: defaultdict(int))
     for part in selection.parts(store, files):
         events = selection.open(part).events().exempting((*epoch.exempt, *given_up))
-        for finding in screen(epoch, events, start, end, patience):
+        for finding in screen(epoch, events, start, end, patience, margin):
             rule, records, failed_calls = finding
             patience = max(0, patience - failed_calls)
             if isinstance(finding, Raising):
@@ -148,7 +157,7 @@ def screen_range(
                 single = [each for each in single if each.rule != rule]
                 given_up.append(Exemption(rule, after + 1, through, start, end))
             elif records:
-                single += exemptions_of(events, finding, events.position()[records].tolist())
+                single += exemptions_of(events, finding, events.position()[records].tolist(), margin)
     return (*single, *given_up, *(each for key, by_minute in raised.items() for each in _reports(*key, by_minute)))
 
 

@@ -14,7 +14,7 @@ from kestrel.archive.tally import Verdicts, caps_clicks, prime_parts
 from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.explaining import Explainer
-from kestrel.counting.identities import Identity, identity_ranges, keys_under
+from kestrel.counting.identities import BY_ID, Identity, identity_ranges, keys_under
 from kestrel.counting.text import Mask
 from kestrel.settings import Settings
 from kestrel.slowpath.tail import select_tail
@@ -72,7 +72,9 @@ class History:
         found, edges = [_NONE], page.minutes.edges
         for start, end, identity in identity_ranges(schedule, edges[0], edges[-1]):
             if (minutes := page.minutes.within(start, end)).edges:
-                found.append(self._repeated(replace(page, minutes=minutes, after=0), identity))
+                own = self._repeated(selection := replace(page, minutes=minutes, after=0), identity)
+                by_id = self._repeated(selection, BY_ID) if identity.exempt else _NONE
+                found += [own[~identity.exempts(own)], by_id[identity.exempts(by_id)]]
         return np.concatenate(found)
 
     def _repeated(self, selection: Selection, identity: Identity) -> Integers:
