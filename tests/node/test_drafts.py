@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from tests.backup import story
 from tests.cluster import event, wait_until
 from tests.node.test_epochs import create, first_minute, reach, save
 
@@ -50,3 +51,14 @@ def test_a_replay_goes_on_without_the_node_that_had_its_draft(staged, returns):
     cluster.post("/v1/epochs/2/activate")
     reach(cluster, 2, "active")
     assert first_minute(cluster) == (2, 1, 1)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_backup_goes_on_without_the_node_that_had_a_draft(staged, start_cluster, tmp_path, fault):
+    cluster, holder, _ = staged
+    getattr(cluster, fault)(holder)
+    story.run(cluster, "backup", tmp_path / "backup", "--timeout", "1m")
+    cluster.kill(*filter(cluster.running, range(3)))
+    new = start_cluster("--lateness", "1s", "--ahead", "1s", "--partitions", "1", "--restoring")
+    story.run(new, "restore", tmp_path / "backup")
+    assert wait_until(lambda: new.get("/v1/epochs/2/preview").json().get("total"), "a preview")["impressions"] == -1

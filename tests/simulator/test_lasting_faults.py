@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
-from kestrel.log.messages import Pull
+from kestrel.log.messages import Handover, Pull
+from kestrel.log.route import Plan
 from tests.simulator.disasters import kill_all
+from tests.simulator.lasting_faults import PATIENCE_S
 from tests.simulator.run import simulate
 from tests.simulator.test_hard_times import leading, soon
 from tests.simulator.test_named_failures import SEED
@@ -63,5 +65,33 @@ def test_a_takeover_goes_on_without_a_longest_log_that_never_arrives():
         replica.fence()
         await soon(lambda: scene.leader is not old, 6)
         assert (await scene.window())[2] == 1
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3])
+def test_saving_goes_on_if_the_heirs_disk_hangs_during_a_handover(delay_s):
+    async def story(world):
+        scene = await settled(world)
+        old, nodes = scene.leader.name, world.routes[scene.number].nodes
+        heir = next(name for name in nodes if name != old)
+        replica = world.processes[heir].partitions[scene.number].replica
+        receive, invited = replica.receive, asyncio.Event()
+
+        def note(sender, message, now):
+            if isinstance(message, Handover):
+                invited.set()
+            receive(sender, message, now)
+
+        replica.receive = note
+        world.plans[scene.number] = Plan(scene.number, (heir, *(name for name in nodes if name != heir)))
+        world.announce()
+        await invited.wait()
+        await asyncio.sleep(delay_s)
+        world.disks[heir].hung = True
+        for number in range(30):
+            async with asyncio.timeout(PATIENCE_S):
+                await scene.send(f"e{number}")
+            await asyncio.sleep(1)
 
     simulate(SEED, story)

@@ -1,6 +1,8 @@
 """Takes a backup. It pins nothing in the cluster: if compaction removes a file first, it takes a newer timeline."""
 
 import asyncio
+import math
+import time
 from collections.abc import AsyncIterator
 from functools import partial
 
@@ -14,7 +16,8 @@ from kestrel.backup.work import FILES_AT_ONCE, PARTITIONS_AT_ONCE, Transferred, 
 from kestrel.client import AsyncClient
 from kestrel.client.transport import Query, Request
 from kestrel.epochs.orders import Order
-from kestrel.errors import Conflict, Damaged, KestrelError, NotFound, Unavailable
+from kestrel.errors import Conflict, Damaged, KestrelError, NotFound, Overloaded, Unavailable
+from kestrel.files.drafts import is_draft
 from kestrel.log.entry import Snapshot
 from kestrel.storage.store import Checksum, new_name
 from kestrel.timeline.files import FileRef
@@ -24,6 +27,8 @@ from kestrel.times import format_time, now_ms
 SILENCE_S = 30.0
 FRUITLESS_ROUNDS = 5
 ROUND_PAUSE_S = 1.0
+DRAFT_PATIENCE_S = 2.0
+"""If a draft's one holder is away, the leader counts it again under another name, which only a newer timeline has."""
 
 
 class Backup:
@@ -115,9 +120,9 @@ class Backup:
         finished = all(each.has_finished(order.epoch.number, order.replay_from is not None) for each in self._progress)
         return order if finished else replace(order, finished_events=None)
 
-    async def _get(self, path: str, query: Query | None = None) -> bytes:
+    async def _get(self, path: str, query: Query | None = None, patience_s: float = math.inf) -> bytes:
         request = Request("GET", path, query, silence=SILENCE_S)
-        return (await self._client.transport.call(request, self._client.timeout)).body
+        return (await self._client.transport.call(request, min(patience_s, self._client.timeout))).body
 
     async def _outline(self) -> Outline:
         return msgspec.json.decode(await self._get("/v1/backup"), type=Outline)
@@ -126,17 +131,23 @@ class Backup:
         have: set[str] = set()
         failures: list[KestrelError] = []
         previous: set[str] = set()
+        awaited: dict[str, float] = {}
+        """Since when each draft has been out of reach."""
         fruitless = 0
 
         async def copy(ref: FileRef) -> None:
+            replaceable = is_draft(timeline, ref)
             try:
-                await self._copy_file(ref)
+                await self._copy_file(ref, DRAFT_PATIENCE_S if replaceable else math.inf)
                 have.add(ref.name)
             except (NotFound, Damaged) as error:
                 self.transferred.bytes_due -= ref.size
                 failures.append(error)
-            except Unavailable:
-                if ref.name not in timeline.absent:
+            except (Unavailable, Overloaded) as error:
+                if replaceable:
+                    failures.append(error)
+                    awaited.setdefault(ref.name, time.monotonic())
+                elif ref.name not in timeline.absent or isinstance(error, Overloaded):
                     raise
                 self.transferred.bytes_due -= ref.size
 
@@ -150,12 +161,13 @@ class Backup:
             await for_each(sorted(wanted, key=lambda ref: ref.size), copy, FILES_AT_ONCE)
             if not (lacking := timeline.files.keys() - have - timeline.absent.keys()):
                 break
-            fruitless = fruitless + 1 if lacking & previous else 0
-            if fruitless >= FRUITLESS_ROUNDS:
+            fruitless = fruitless + 1 if (lacking - awaited.keys()) & previous else 0
+            waited_s = max((time.monotonic() - awaited[name] for name in lacking & awaited.keys()), default=0)
+            if fruitless >= FRUITLESS_ROUNDS or waited_s > self._client.timeout:
                 raise Unavailable(f"{failures[-1]}; see `kestrel status`. The last complete backup is unchanged")
             previous = lacking
             failures.clear()
-            await asyncio.sleep(fruitless * ROUND_PAUSE_S)
+            await asyncio.sleep(max(fruitless, bool(waited_s)) * ROUND_PAUSE_S)
         saved = await self._add_timeline(partition, state, timeline.archived)
         self._timelines[partition] = saved
         self._progress.append(replace(timeline, files={}, books={}, spans=[], schedule=timeline.schedule[-1:]))
@@ -174,19 +186,19 @@ class Backup:
             raise Damaged(f"{name} was damaged on its way to {self._destination.name}")
         return ref
 
-    async def _copy_file(self, ref: FileRef) -> None:
+    async def _copy_file(self, ref: FileRef, patience_s: float = math.inf) -> None:
         has = partial(self._destination.has, ref, verify=True, unfinished=True)
         if ref.name not in self._sound and not await asyncio.to_thread(has):
             # A wrong checksum may come from an earlier run's remains, or from any holder, so each goes first in turn.
             for turn in range(len(ref.holders) + 1):
-                if await self._download(replace(ref, holders=ref.holders[turn:] + ref.holders[:turn])):
+                if await self._download(replace(ref, holders=ref.holders[turn:] + ref.holders[:turn]), patience_s):
                     break
             else:
                 raise Damaged(f"every copy of {ref.name} in the cluster fails its checksum")
         self._sound.add(ref.name)
         self.transferred.bytes_done += ref.size
 
-    async def _download(self, ref: FileRef) -> bool:
+    async def _download(self, ref: FileRef, patience_s: float) -> bool:
         """Whether the result is right."""
         parameter, shown = file_parameter(ref), 0
 
@@ -195,7 +207,7 @@ class Backup:
             while offset < ref.size:
                 self.transferred.bytes_done += offset - shown
                 shown = offset
-                chunk = await self._get("/v1/backup/file", {"file": parameter, "offset": offset})
+                chunk = await self._get("/v1/backup/file", {"file": parameter, "offset": offset}, patience_s)
                 offset += len(chunk)
                 self.transferred.bytes_copied += len(chunk)
                 yield chunk
