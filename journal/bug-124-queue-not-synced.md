@@ -11,3 +11,6 @@
   65,000. `offer` promises never to wait, so it still returns before the sync; `flush` after a run of them is the fast way.
   The blocking `put` syncs on its caller's thread, so that `on_rejected` can still call it. A first version of `close` synced
   before it stopped the sender, so that `close(timeout=0)` went on sending; two tests caught it.
+- **Against 0.3.0:** its manual promised a sync every 0.1 s, and no rate. A thread that put 133 events a second, one ad server's
+  share, kept up. At 2,000 a second it fell behind, taking 7.9 s for 5 s of events, and all 10,000 counted. So `put` stays as it
+  is: going back would lose events that it had confirmed, and the changelog gives the step to `offer`.

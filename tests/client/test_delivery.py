@@ -101,10 +101,12 @@ async def test_waiting_for_a_receipt_times_out():
 
 
 async def test_a_stream_resumes_from_its_cursor_and_marks_the_gap_stale():
+    windows = [{"start": (as_of := "2027-01-01T00:00:00Z")}]
+
     def message(cursor):
         return b"id: %d\ndata: %b\n\n" % (
             cursor,
-            json.dumps({"cursor": cursor, "stale": False, "windows": [1]}).encode(),
+            json.dumps({"cursor": cursor, "stale": False, "as_of": as_of, "windows": windows}).encode(),
         )
 
     async with FakeGateway() as gateway, AsyncClient(gateway.url, "t") as client:
@@ -121,7 +123,7 @@ async def test_a_stream_resumes_from_its_cursor_and_marks_the_gap_stale():
             async with aclosing(client.reader("a1").stream()) as stream:
                 async for each in stream:
                     seen.append((each["cursor"], each["stale"], each["windows"]))
-    assert seen == [(5, False, [1]), (5, True, []), (7, False, [1])]
+    assert seen == [(5, False, windows), (5, True, []), (7, False, windows)]
     assert gateway.stream_cursors == [None, "5"]
 
 

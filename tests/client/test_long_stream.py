@@ -3,6 +3,7 @@
 import contextlib
 import json
 
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
@@ -11,6 +12,8 @@ from kestrel.errors import Invalid
 from kestrel.times import format_time, now_ms, parse_time
 from tests.backup.story import DAY
 from tests.serving.reading import this_minute
+
+HOUR = DAY // 24
 
 
 async def test_a_stream_that_began_over_a_week_ago_reconnects():
@@ -56,3 +59,27 @@ async def test_a_stream_whose_start_expired_in_an_outage_goes_on_from_the_floor(
         while (await anext(stream))["cursor"] < 2:
             pass
     assert starts[-1] == start + 60_000
+
+
+@pytest.mark.parametrize(("most_hours", "kept_hours"), [(8, 8), (3, 2), (0, None)])
+async def test_a_stream_without_a_start_keeps_its_minutes_as_far_as_they_fit(most_hours, kept_hours):
+    now, starts = this_minute(), []
+
+    async def gateway(request):
+        """The first connection has lasted for seven hours."""
+        starts.append(parse_time(request.query.get("from", now - HOUR if starts else now - 8 * HOUR)))
+        if len(starts) > 1 and starts[-1] < now - most_hours * HOUR:
+            return web.json_response({"detail": "the answer would be too large"}, status=422)
+        windows = [{"start": format_time(starts[-1])}]
+        message = {"cursor": len(starts), "stale": False, "as_of": format_time(now), "windows": windows}
+        return web.Response(text=f"data: {json.dumps(message)}\n\n")
+
+    async with (
+        RawTestServer(gateway) as server,
+        AsyncClient(f"http://127.0.0.1:{server.port}", "t") as client,
+        contextlib.aclosing(client.reader("a1").stream()) as stream,
+    ):
+        with contextlib.nullcontext() if kept_hours else pytest.raises(Invalid):
+            while (await anext(stream))["cursor"] < 2:
+                pass
+    assert starts[-1] == now - (kept_hours or 1) * HOUR

@@ -12,7 +12,7 @@ from tests.client.fake_gateway import FakeGateway
 
 def answer(version):
     window = {"start": "2027-01-01T00:00:00Z", "kind": "exact" if version == 9 else "provisional", "version": version}
-    return {"cursor": version, "stale": False, "windows": [window | {"campaigns": {}}]}
+    return {"cursor": version, "stale": False, "as_of": window["start"], "windows": [window | {"campaigns": {}}]}
 
 
 async def gateway(request):

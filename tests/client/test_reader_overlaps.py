@@ -71,3 +71,35 @@ async def test_steady_polls_neither_starve_a_stream_nor_cost_it_windows():
         await polling
     assert given == sorted(given)
     assert starts == list(range(len(starts)))
+
+
+async def test_a_stream_says_that_it_is_stale_while_a_poll_that_it_has_passed_hangs():
+    calls, passed, hangs, released = itertools.count(), asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+    async def gateway(request):
+        if request.path != "/v1/counts":
+            await (response := web.StreamResponse()).prepare(request)
+            with contextlib.suppress(ConnectionError):
+                while True:
+                    await response.write(f"data: {json.dumps(answer(9))}\n\n".encode())
+                    await asyncio.sleep(0.1)
+            return response
+        if next(calls) == 0:
+            await passed.wait()
+            return web.json_response(answer(2))
+        hangs.set()
+        await released.wait()
+        return web.json_response(answer(9))
+
+    async with reader_of(gateway) as reader, contextlib.aclosing(reader.stream()) as stream:
+        poll = asyncio.create_task(reader.counts(0, 60_000))
+        assert not (await anext(stream))["stale"]
+        passed.set()
+        await hangs.wait()
+        try:
+            assert (await asyncio.wait_for(anext(stream), 20))["stale"] and not poll.done()
+        finally:
+            released.set()
+        assert (await poll)["cursor"] == 9
+        while (await anext(stream))["stale"]:
+            pass

@@ -3,8 +3,8 @@
 import asyncio
 import math
 import time
-from collections.abc import AsyncGenerator
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, AsyncIterator
+from contextlib import aclosing, asynccontextmanager, suppress
 from typing import Any, Unpack
 
 import msgspec
@@ -13,7 +13,7 @@ from kestrel.client.answers import Counts, CountsOptions, Time, time_text
 from kestrel.client.backoff import Backoff
 from kestrel.client.errors import error_for
 from kestrel.client.transport import ANSWER_S, Request, Transport
-from kestrel.errors import Expired, Overloaded, Unavailable, Unconfirmed
+from kestrel.errors import Expired, Invalid, Overloaded, Unavailable, Unconfirmed
 from kestrel.limits import STALE_AFTER_MS, WINDOWS_IN_ANSWER
 from kestrel.times import format_minute, parse_time, uptime
 
@@ -47,6 +47,13 @@ def _still_in_reach(start: str, latest: Counts, heard_at: float) -> str:
     now_ms = parse_time(latest["as_of"]) + (uptime() - heard_at) * 1000
     first = max(int(now_ms // 60_000) - REACH_MINUTES, parse_time(latest.get("floor") or 0) // 60_000)
     return start if parse_time(start) >= first * 60_000 else format_minute(first)
+
+
+def _halved(start: str, latest: Counts) -> str | None:
+    """The start of the later half of the range, but at least of the last hour. None if it is no longer than that."""
+    now = parse_time(latest["as_of"]) // 60_000
+    minutes = now - parse_time(start) // 60_000
+    return format_minute(now - max(minutes // 2, 60)) if minutes > 60 else None
 
 
 class AsyncReader:
@@ -104,6 +111,8 @@ class AsyncReader:
                             reopens = True
                             break
                         last, heard_at, backoff, silence = message, uptime(), Backoff(), SILENCE_S
+                        if first is None and message.get("windows"):
+                            first = time_text(message["windows"][0]["start"])
                         yield message
                         if not message["stale"]:
                             fresh_at = time.monotonic()
@@ -116,6 +125,9 @@ class AsyncReader:
                     raise
                 seeks_floor = True
                 await asyncio.sleep(backoff.next_delay())
+            except Invalid:  # A range that the caller didn't choose has grown too large to be sent again.
+                if start is not None or first is None or last is None or not (first := _halved(first, last)):
+                    raise
             except (Unavailable, Overloaded) as error:
                 if last is not None:
                     yield {**last, "cursor": self.cursor or 0, "stale": True, "age_ms": None, "windows": []}
@@ -128,7 +140,7 @@ class AsyncReader:
         It can't just be skipped, since later ones hold only what changes.
         """
         with suppress(TimeoutError, StopAsyncIteration):
-            async with self._turn, asyncio.timeout(CATCH_UP_S):
+            async with self._turn_of_stream(), asyncio.timeout(CATCH_UP_S):
                 while not ageing.is_too_old(message):
                     if not self._is_behind(message):
                         return self._seen(message)
@@ -138,6 +150,19 @@ class AsyncReader:
                     windows = {window["start"]: window for window in earlier["windows"] + message["windows"]}
                     message["windows"] = [windows[start] for start in sorted(windows)]
         return None
+
+    @asynccontextmanager
+    async def _turn_of_stream(self) -> AsyncIterator[None]:
+        """A poll may keep the turn for its whole timeout, and a stream must not fall silent meanwhile."""
+        try:
+            async with asyncio.timeout(CATCH_UP_S):
+                await self._turn.acquire()
+        except TimeoutError:
+            raise Unconfirmed("another call of this reader is still catching up") from None
+        try:
+            yield
+        finally:
+            self._turn.release()
 
     def _is_behind(self, answer: Counts) -> bool:
         return answer["cursor"] < (self.cursor or 0)
