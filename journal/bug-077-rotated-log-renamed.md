@@ -1,15 +1,18 @@
 # Sending a rotated log counted shipped pixels again
 
-- **Status:** fixed for names. Padded ids are open: `tests/known_bugs/test_077_padded_id_counts_again.py`.
+- **Status:** fixed.
 - **Found by** a model that tested the clients.
 - **How it showed:** a name with a no-break space was shipped as written, and `kestrel send` of the same log counted its
   events again under the cleaned name.
 - **Cause:** `send` cleans names, and the API does not.
 - **Fix:** the recipe says `--verbatim`. Before a part with a cleaned advertiser is sent, `send` and `import` ask whether
   the cluster knows the name as written, and refuse if so. An ingest token may not read counts, and asks
-  `GET /v1/uncleaned-name`, which answers only for names that cleaning would change.
+  `GET /v1/uncleaned-name`, which answers only for names that cleaning would change. Where JSON without flags has an id
+  with spaces around it, they read that advertiser's minute of the log, and send the id as written if it is there. An ingest
+  token may not, and stops.
 - **Test:** `tests/loading/test_shipped_log.py`.
 - **Options and cost:** never cleaning JSON would change the names of files that earlier releases imported, and so count
   those again. Refusing every such name for an ingest token would refuse files that are only padded. With that token, each
-  such name costs a listing of one partition's advertisers. Campaigns and ids are not checked: a cleaned campaign counts
-  once, but an id with spaces around it counts again.
+  such name costs a listing of one partition's advertisers. A cleaned campaign counts once, so it is not checked. Each
+  advertiser's minute with a padded id costs a read of its log. Refusing a shipped id, as with names, would come after earlier
+  parts were sent trimmed, and `--verbatim` would then count those again.

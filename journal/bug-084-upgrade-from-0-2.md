@@ -26,6 +26,14 @@ messages that 0.2.0 sent and did not commit, and nothing records which those are
 
 ## Options and wrong guesses
 
+For the ids, three ways were weighed, and none was built:
+
+- Marking commits from now on. Neither 0.2.0 nor 0.3.0 marks its own, so refusing an unmarked commit would stop every group of 0.3.0.
+  Its operator could not act on the refusal either, except by trusting that the last stop was clean.
+- Sending both ids. Each counts unless it was sent before, and at most one was.
+- Looking for the old ids in the log. That works only with an admin's token, and 0.2.0's manual gives a consumer an ingest token,
+  which may learn nothing of the log.
+
 Refusing every old staged order is simpler, but most lift nothing, and a staged replay can be hours of work.
 
 ## Cost

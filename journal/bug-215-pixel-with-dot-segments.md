@@ -14,18 +14,20 @@ nginx decodes only paths, and resolves dot segments as it does.
 
 ## Fix
 
-Partly. Such a pixel gets 400, and so is never billed under another name. It is still not counted.
+Partly. nginx logs such a pixel undecoded, under a type that the cluster would reject, and syslog-ng decodes it. A name whose
+`/../` would lead above the site's root, such as `a/../../../../b`, still gets 400: nginx refuses it as it parses the request,
+before any setting applies. It is never billed under another name.
 
 ## Test
 
-`test_a_name_with_dots_between_slashes_is_never_logged_as_another` in `tests/docs/test_shippers.py`, and
-`tests/known_bugs/test_215_pixel_with_dot_segments.py`, expected to fail.
+`test_a_name_with_dots_between_slashes_counts_as_it_is` in `tests/docs/test_shippers.py`, which replaces the one that expected
+400. `tests/known_bugs/test_215_pixel_with_dot_segments.py` is expected to fail.
 
 ## Options and wrong guesses
 
-Not tried: a marker before each such dot, which the decoder removes. nginx can't replace every match, so that would cover only a
-fixed number. A scripting module could decode, but the recipe is for plain nginx.
+Decoding every name in syslog-ng would leave a log that `kestrel send` can't read. Names in the query would avoid the remainder,
+but change the address in every ad.
 
 ## Cost
 
-None.
+`kestrel send` of a rotated log rejects these lines.

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import os
 import re
@@ -146,15 +147,24 @@ def test_a_pixel_is_logged_with_its_plain_names(site):
     assert [tuple(map(json.loads(line).get, keys)) for line in lines] == expected
 
 
-def test_a_name_with_dots_between_slashes_is_never_logged_as_another(site):
+def test_a_name_with_dots_between_slashes_counts_as_it_is(site):
     site.nginx(examples(PAGE, "nginx")[0])
-    browser, log = site.connect(), site.folder / "kestrel.ndjson"
-    plain = ["a/.../b", "../a", "a/..", "a/.b/c"]
-    for campaign in "a/./b", "a/b/../c", *plain:
-        browser.request("GET", f"/click/acme/{quote(campaign, safe='')}/1799064000000/e1.gif")
-        assert browser.getresponse().read().startswith(b"GIF") == (campaign in plain), campaign
-    lines = wait_until(lambda: len(lines := log.read_text().splitlines()) >= len(plain) and lines)
-    assert [json.loads(line)["campaign"] for line in lines] == plain
+    browser, served, advertiser = site.connect(), now_ms(), 'A/S "Ü"'
+    campaigns = ["a/./b", "a/b/../c", "a/./././b+c %41,d", "7/../ü\\", "a/.../b", "../a", "a/..", "a/.b/c"]
+    publishers = {"": None, "Daily%20News": "Daily News", "100%": "100%"}
+    expected = [(each, f"{each}{written}", name) for each in campaigns for written, name in publishers.items()]
+    expected += [("007", f"x/./{written}", name) for written, name in publishers.items()]
+    for (campaign, key, _), written in zip(expected, itertools.cycle(publishers)):
+        path = "/".join(quote(each, safe="") for each in (advertiser, campaign, str(served), key))
+        browser.request("GET", f"/impression/{path}.gif?publisher={written}", headers={"User-Agent": b'odd "\\ \xff'})
+        assert browser.getresponse().read().startswith(b"GIF"), campaign
+    site.syslog_ng()
+    wait_until(lambda: site.impressions(advertiser) == len(expected), "all the pixels")
+    events = [
+        json.loads(line)["event"] for line in site.cluster.get("/v1/log", site.query(advertiser)).body.splitlines()
+    ]
+    assert {(each["campaign"], each["id"], each.get("publisher")) for each in events} == set(expected)
+    assert {(each["time"], each["ip"], each["user_agent"][:6]) for each in events} == {(served, "127.0.0.1", 'odd "\\')}
 
 
 def test_a_run_of_pixels_with_long_headers_does_not_stop_the_shipper(site):

@@ -1,13 +1,14 @@
 """`kestrel send` of a rotated log does not count shipped pixels again."""
 
 import json
+from uuid import uuid4
 
 import pytest
 
 from kestrel.cli.main import main
 from kestrel.client.transport import Transport
 from tests.cluster import event
-from tests.serving.reading import ok, save
+from tests.serving.reading import ok, save, this_minute
 
 
 def test_sending_a_shipped_log_counts_nothing_twice(start_cluster, tmp_path):
@@ -43,3 +44,27 @@ def test_a_cleaned_name_needs_no_list_of_all_advertisers(start_cluster, tmp_path
     cluster, log = start_cluster("--partitions", "1"), tmp_path / "events.ndjson"
     log.write_text(json.dumps(event("e", "a1 ")) + "\n")
     assert main(["send", str(log), "--dir", str(cluster.dir)]) == 0
+
+
+@pytest.mark.parametrize("kind", ["admin", "ingest"])
+def test_a_shipped_event_with_a_padded_id_counts_once(shared_cluster, tmp_path, monkeypatch, capsys, kind):
+    monkeypatch.setenv("KESTREL_URL", shared_cluster.gateways[0])
+    monkeypatch.setenv("KESTREL_TOKEN", shared_cluster.token(kind))
+    log, name, minute = tmp_path / "kestrel.ndjson.1", uuid4().hex, this_minute()
+    events = [event(each, name, time=minute) for each in (" e1", "e2\u00a0", "e3", " e4\t", "e5")]
+    save(shared_cluster, events[:3])
+    log.write_text("".join(json.dumps(each) + "\n" for each in events))
+    if kind == "ingest":
+        assert main(["send", str(log)]) != 0 and "--verbatim" in capsys.readouterr().err
+    for _ in range(2):
+        assert main(["send", str(log), *["--verbatim"] * (kind == "ingest")]) == 0
+    lines = shared_cluster.get("/v1/log", {"advertiser": name, "from": minute, "to": minute + 60_000}).body.splitlines()
+    counted = [each["event"]["id"] for each in map(json.loads, lines) if each["verdict"] != "duplicate"]
+    assert counted == [" e1", "e2\u00a0", "e3", " e4\t" if kind == "ingest" else "e4", "e5"]
+
+
+def test_a_padded_id_with_an_impossible_time_is_only_rejected(shared_cluster, tmp_path):
+    log, rejects = tmp_path / "events.ndjson", tmp_path / "rejects"
+    log.write_text("".join(json.dumps(event(" e1", time=time)) + "\n" for time in (1_100_000_000_000, 9 * 10**12)))
+    assert main(["send", str(log), "--rejects", str(rejects), "--dir", str(shared_cluster.dir)]) == 1
+    assert len(rejects.read_text().splitlines()) == 2

@@ -120,21 +120,32 @@ def cleaned(events: Events, respelled: set[str]) -> Events:
     """The events with their fields spelled as mapping would spell them. Only the lines that change are parsed here."""
     columns, indexes, _ = events.decoded()
     changes: dict[int, dict[str, str]] = {}
-    faults = Faults()
+    faults, padded = Faults(), np.zeros(len(indexes), np.bool_)
+    places: frozenset[tuple[str, int]] = frozenset()
     for name in (name for name in FIELDS if name not in ("type", "time")):
         sent = columns.text(name).to_arrow()
         clean = values.one_spelling(name, pc.utf8_trim_whitespace(sent))
         if name == "id":
             values.refuse_rewritten_numbers(name, clean, faults, whole_too=False)
+            padded = mask_of(pc.not_equal(sent, clean))
+        if name == "advertiser":
+            places = frozenset(zip(clean.filter(padded).to_pylist(), columns.minute[padded].tolist(), strict=True))
         if not clean.equals(sent):
             differs = mask_of(pc.not_equal(sent, clean))
             if name == "advertiser":
                 respelled.update(sent.filter(differs).unique().to_pylist())
             for index, text in zip(indexes[differs].tolist(), clean.filter(differs).to_pylist(), strict=True):
                 changes.setdefault(index, {})[name] = text
-    if changes:
-        lines = events.json.to_pylist()
-        for index, change in changes.items():
-            lines[index] = jsontext.dumps({**_members_of(lines[index]), **change}) + "\n"
-        events = Events(events.lines, pa.array(lines, pa.string()), events.rejects)
+    events = changed(events, changes)
+    events.padded = places
     return events.without({int(indexes[row]): reason for row, reason in faults.reasons.items()})
+
+
+def changed(events: Events, changes: dict[int, dict[str, str]]) -> Events:
+    """With other values for some fields of the events at these indexes."""
+    if not changes:
+        return events
+    lines = events.json.to_pylist()
+    for index, change in changes.items():
+        lines[index] = jsontext.dumps({**_members_of(lines[index]), **change}) + "\n"
+    return Events(events.lines, pa.array(lines, pa.string()), events.rejects)

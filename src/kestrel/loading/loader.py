@@ -20,6 +20,7 @@ from kestrel.loading.duplicates import Duplicates
 from kestrel.loading.lookalikes import Survey, leaving_out, refusal
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Reject, shown
+from kestrel.loading.shipped import ShippedIds
 from kestrel.loading.source import Part, Source
 from kestrel.loading.turns import turn
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
@@ -77,6 +78,7 @@ class Loader:
         self._knows_window = False
         self._unknown: set[str] = set()
         self._listing = asyncio.Lock()
+        self._shipped = ShippedIds(client)
         self._saved = 0
         self._unfinished: list[tuple[int, int]] = []
         self._next = (0, 1)
@@ -189,7 +191,7 @@ class Loader:
         return any(window["campaigns"] for window in (await total(floor + MINUTE_MS, end))["windows"])
 
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
-        events = (await asyncio.to_thread(part.convert)).since(start[1])
+        events = (await self._shipped.restored(await asyncio.to_thread(part.convert), source.name)).since(start[1])
         if source in self._skipped:
             events = await asyncio.to_thread(leaving_out, events, self._skipped[source])
         await self._refuse_renaming(source)
