@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from kestrel.cli.output import note
+from kestrel.cli.tables import JOINED, has_joined_rows
 from kestrel.counting.epoch import LISTS
 from kestrel.counting.lists import ADDRESSES, SUBSTRINGS
 from kestrel.errors import Invalid
@@ -86,6 +87,8 @@ def _cells(path: Path, lines: list[str], at: int, delimiter: str, column: int, w
         try:
             if not line.startswith("#"):
                 row, used = _row(lines, at, delimiter)
+                if has_joined_rows(row, delimiter, width):
+                    raise csv.Error(JOINED)
             elif line[1:2].isalnum() and line.count(delimiter) >= width - 1 and (column or _COUNTED.search(line)):
                 raise csv.Error(
                     "it may or may not be a comment; put a space after #, or its first cell in double quotes"

@@ -18,6 +18,7 @@ from msgspec import Struct
 from kestrel.billing.edits import RatesEdit
 from kestrel.billing.money import PRICES, Rates, check_price
 from kestrel.cli.documents import read_document
+from kestrel.cli.tables import JOINED, has_joined_rows
 from kestrel.errors import Invalid
 from kestrel.http.tokens import check_name
 from kestrel.loading.rows import column_key
@@ -193,6 +194,8 @@ def _rows(name: str) -> Iterator[tuple[str, dict[str, str]]]:
                 raise Invalid(f"{name} has an unknown or repeated column {column!r}; it may have {', '.join(COLUMNS)}")
         for cells in reader:
             source = f"{name}, line {skipped + reader.line_num}"
+            if has_joined_rows(cells, delimiter, len(columns)):
+                raise Invalid(f"{source}: {JOINED}")
             if any(cell.strip() for at, cell in enumerate(cells) if at >= len(columns) or not columns[at]):
                 raise Invalid(f"{source} has a cell without a column; write prices with a point, like 2.50")
             row = {column: cell for column, cell in zip_longest(columns, cells, fillvalue="") if column in COLUMNS}

@@ -120,8 +120,11 @@ async def _describe(view: ClusterView, order: Order, parts: Sequence[Progress]) 
 
 def describe_rules(order: Order, epoch: Epoch) -> dict[str, Any]:
     rules = rules_of(epoch)
+    shown = None if order.rules_dropped or epoch.lists else epoch.rules
+    custom = {name: msgspec.json.encode(given).decode() for name, given in shown.custom.items()} if shown else {}
     return {
-        "rules": None if order.rules_dropped or epoch.lists else epoch.rules,
+        "rules": shown,
+        "custom_json": custom,
         "list_sizes": {rule: size for rule in LISTS if (size := len(getattr(rules, rule)))},
         "definition": epoch.definition,
     }

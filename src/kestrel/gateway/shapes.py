@@ -166,6 +166,7 @@ SCHEMAS: dict[str, Schema] = {
         notice=TEXT,
         undo=nullable(COUNT),
         rules=said(nullable(ref("Rules")), "Null if long lists are left out."),
+        custom_json=said(mapping(TEXT), "The custom rules' parameters as text, since JavaScript rounds long numbers."),
         list_sizes=mapping(COUNT),
         definition=COUNT,
         replay_from=nullable(TIME),

@@ -21,6 +21,17 @@ function wholeSet({ rules }) {
   throw new Error("Give the rules as an object. Only {} lifts them all.");
 }
 
+/** An epoch's rules for the form. Custom parameters come from their text, which has every digit. */
+function asText({ rules, custom_json: custom }) {
+  if (!rules) return "null";
+  const object = (members) => {
+    const lines = members.map(([name, text]) => `\n${JSON.stringify(name)}: ${text}`).join(",");
+    return `{${lines.replaceAll("\n", "\n  ")}${lines && "\n"}}`;
+  };
+  const text = (name, value) => (name === "custom" ? object(Object.entries(custom)) : JSON.stringify(value, null, 2));
+  return object(Object.entries(rules).map(([name, value]) => [name, text(name, value)]));
+}
+
 function listEdit({ action, list, values }) {
   const lines = values.value.split("\n").map((line) => line.trim());
   const odd = lines.findIndex((line) => NOT_BARE.test(line));
@@ -47,7 +58,7 @@ export function draftEpoch(order, { edits, inForce, replaying, clock }) {
   const report = (text) => fill(byId("draft-error"), text);
   byId("draft-whole").hidden = byId("draft-whole").disabled = edits;
   byId("draft-edit").hidden = byId("draft-edit").disabled = !edits;
-  rules.value = JSON.stringify(inForce.rules, null, 2);
+  rules.value = asText(inForce);
   values.value = note.value = notice.value = "";
   form.elements.action.value = "add";
   from.value = edits || replaying ? "" : asInput(clock() - DEFAULT_REACH_MS);

@@ -10,8 +10,8 @@ const VERBS = { added: "+ ", removed: "− ", replaced: "" };
 const NOTHING = { rules: {}, definition: null };
 
 /** Each custom rule is a setting of its own. */
-function settingsOf({ rules: { custom, ...rules }, definition }) {
-  const named = Object.entries(custom ?? {}).map(([name, value]) => [`custom rule ${name}`, JSON.stringify(value)]);
+function settingsOf({ rules: { custom: _, ...rules }, custom_json: custom, definition }) {
+  const named = Object.entries(custom ?? {}).map(([name, text]) => [`custom rule ${name}`, text]);
   return new Map([...Object.entries(rules), ...named, ["definition", definition]]);
 }
 
