@@ -1,5 +1,11 @@
-"""`--make-ids` counts a row again if its time was edited and it has moved."""
+"""`--make-ids` counts a row again if it has moved and has another time, or if two machines import it at once."""
 
+import asyncio
+import os
+import subprocess
+
+from kestrel.loading.loader import Loader
+from tests.cluster import KESTREL
 from tests.known_bugs.expecting import known_bug, require
 from tests.loading.test_lookalikes import importer  # noqa: F401
 
@@ -10,3 +16,17 @@ def test_a_row_whose_time_was_edited_and_that_moved_counts_once(importer):  # no
     assert not importer.run(rows)
     importer.run([*rows[:2], *rows[3:], rows[2].replace("002,u2", "222,u2")], "--lookalikes", "skip")
     require(importer.counted == len(rows), "it counts twice")
+
+
+@known_bug("imports take turns only on one machine")
+def test_two_versions_that_two_machines_import_at_once_count_once(importer, monkeypatch):  # noqa: F811
+    async def load(loader, *rest, real=Loader.load):
+        """Another folder for locks stands for the other machine."""
+        command = [*KESTREL, "send", importer.file(importer.rows[1:]), *importer.flags]
+        elsewhere = {**os.environ, "TMPDIR": str(importer.folder)}
+        await asyncio.to_thread(subprocess.run, command, env=elsewhere, timeout=120)
+        await real(loader, *rest)
+
+    monkeypatch.setattr(Loader, "load", load)
+    importer.run(importer.rows)
+    require(importer.counted <= len(importer.rows), "the rows count twice")

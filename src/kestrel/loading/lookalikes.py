@@ -162,7 +162,8 @@ def refusal(found: Lookalikes, names: Sequence[str]) -> Invalid | None:
             )
         else:
             continue
-        or_send = "" if len(taken) else " If it was imported and has at most grown since, pass --lookalikes send."
+        grown = " If it was imported whole with these flags, and has at most grown since, pass --lookalikes send."
+        or_send = "" if len(taken) else grown
         return Invalid(
             f"{name}, {cause}. Nothing was sent. Rows in doubt: {len(taken) + len(moved):,}. "
             "If no version of this file was ever imported, import it alone with --id-salt NAME, and keep that name "
