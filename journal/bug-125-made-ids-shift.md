@@ -28,7 +28,8 @@ guess about their events.
 Two cases remain:
 
 - A row whose time was edited, and that has also moved. The same two files result if one event is deleted and the same user has
-  another, so no rule can tell. Nor can one if all times change, as under `--shift`: that is also the next day's report.
+  another, so no rule can tell. Nor can one if all times change, as under `--shift`: that is also the next day's report. A
+  campaign that is renamed throughout is another campaign's report.
 - Imports that run at once on different machines. That needs a lock in the cluster, with a lease that fences a paused importer's
   sends. It was not built.
 

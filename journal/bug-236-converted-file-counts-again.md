@@ -20,11 +20,15 @@ without the row's number. Likeness that the file's saved rows show too is anothe
 
 ## Test
 
-The changes from "type edited" on, and the two tests of conversions, in `tests/loading/test_lookalikes.py`. The test of two
-campaigns with the same times expected both to count unasked. That is the same input as a renamed campaign, so it now expects a
-refusal, and that a salt, `send` or one run counts both.
+The changes from "type edited" on, and the two tests of conversions, in `tests/loading/test_lookalikes.py`. A renamed
+campaign is open, under bug 125.
 
 ## Options and wrong guesses
+
+The rule first took equal times alone as a likeness. That caught a renamed campaign, but refused a second campaign's report, which
+is the same input and far more common, and which 0.3.0 counted rightly. The test for that had been changed to expect the refusal.
+The reviewer put the test back, and times now count only against events that have other fields filled in. The figures below are
+from before that.
 
 Doubting every row whose time another event has would refuse nearly all logs of several servers. The rule errs too. Of 100 pairs
 of independent random logs, with times in seconds, it doubted 16 at 10 rows each, 4 at 100 rows, and at most 1 at 2,000. Pairing
@@ -33,5 +37,4 @@ fits nothing made that 1.
 
 ## Cost
 
-Three more marks for each row. Reports with the same times, such as two campaigns', need a salt each, unless they are imported
-in one run.
+Four more marks for each row. Reports with the same times and different fields need a salt each, unless they are imported in one run.

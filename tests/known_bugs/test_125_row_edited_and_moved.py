@@ -18,6 +18,13 @@ def test_a_row_whose_time_was_edited_and_that_moved_counts_once(importer):  # no
     require(importer.counted == len(rows), "it counts twice")
 
 
+@known_bug("that is also another campaign's file")
+def test_a_file_whose_campaign_was_renamed_counts_once(importer):  # noqa: F811
+    assert not importer.run(importer.rows)
+    importer.run([row.replace("spring", "summer") for row in importer.rows], "--lookalikes", "skip")
+    require(importer.counted == len(importer.rows), "it counts twice")
+
+
 @known_bug("imports take turns only on one machine")
 def test_two_versions_that_two_machines_import_at_once_count_once(importer, monkeypatch):  # noqa: F811
     async def load(loader, *rest, real=Loader.load):

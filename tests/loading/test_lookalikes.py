@@ -72,7 +72,6 @@ CHANGES = {
     "last times edited": lambda rows: [row.replace("008,", "888,").replace("009,", "999,") for row in rows],
     "type edited": lambda rows: [*rows[:4], rows[4].replace("click", "impression"), *rows[5:]],
     "edited and moved": lambda rows: [*rows[:2], *rows[3:], rows[2].replace("u2", "other")],
-    "campaign renamed": lambda rows: [row.replace("spring", "summer") for row in rows],
     "a field added": lambda rows: HEADER.replace("\n", ",publisher\n") + "".join(rows).replace("\n", ",x\n"),
     "a field removed, and sorted": lambda rows: [row.rpartition(",")[0] + ",\n" for row in rows[::-1]],
     "a column added, and edited": lambda rows: CHANGES["a column added"](CHANGES["edited"](rows)),
@@ -187,14 +186,10 @@ def test_a_file_grows_and_is_mended_beside_another_servers(importer):
     assert importer.counted == 20
 
 
-@pytest.mark.parametrize("flags", [("--id-salt", "summer"), ("--lookalikes", "send"), None])
-def test_files_of_two_campaigns_with_the_same_times_both_count(importer, flags):
-    """Alone, the second can't be told from the first with its campaign renamed."""
-    one, other = importer.rows, [row.replace("spring", "summer") for row in importer.rows]
-    assert not importer.run(one[:7])
-    assert "may count twice" in importer.run(other[:7])
-    assert not importer.run(other[:7], *flags or [importer.file(one[:7])])
-    assert not importer.run(one) and not importer.run(other, *flags if flags and "summer" in flags else ())
+@pytest.mark.parametrize("other", [("spring", "summer"), (",u", ",v")], ids=["campaigns", "servers"])
+def test_two_files_with_the_same_times_both_count(importer, other):
+    for rows in importer.rows, [row.replace(*other) for row in importer.rows]:
+        assert not importer.run(rows[:7]) and not importer.run(rows)
     assert importer.counted == 20
 
 

@@ -37,6 +37,8 @@ class Mark(IntEnum):
     TIME = 8
     PLACE = 9
     """The number and time, whatever the type."""
+    TIME_AND_SHAPE = 10
+    """The shape is which of the known fields it has."""
 
 
 def with_made_ids(events: pa.Table) -> pa.Table:
@@ -56,7 +58,8 @@ def marks_of(events: pa.Table) -> Marks:
     known = [column[name] for name in _REST if name != "extra"]
     fields = pc.binary_join_element_wise(*known, "\x1f", null_handling="replace")
     covered += [salt, number, time, fields], [salt, time, fields], [salt, time]
-    covered = *([column["type"], *own] for own in covered), [salt, number, time]
+    shape = pa.array(sum(np.asarray(each.is_valid(), np.int64) << at for at, each in enumerate(known)))
+    covered = *([column["type"], *own] for own in covered), [salt, number, time], [column["type"], salt, time, shape]
     marks = [
         hash_keys(*map(Text.from_arrow, [pa.repeat(str(kind), len(events)), column["advertiser"], *own]))
         for kind, own in enumerate(covered)

@@ -18,6 +18,8 @@ _LIKENESSES = (
 def paired(rows: Marks, is_saved: Mask, known: Mask, events: Marks, content: Mark) -> Mask:
     """`known` and the rows that pair with one of `events`, whose ids no row has. Each event serves one row."""
     known, unpaired = known.copy(), np.ones(len(events), np.bool_)
+    # Equal times show a conversion only if it added or removed a field. Other values mean another file.
+    is_reshaped = ~np.isin(events[:, Mark.TIME_AND_SHAPE], rows[:, Mark.TIME_AND_SHAPE])
 
     def pair(kind: Mark, free: Mask | bool = True) -> None:
         left, right = np.flatnonzero(free & ~known), np.flatnonzero(unpaired)
@@ -27,7 +29,8 @@ def paired(rows: Marks, is_saved: Mask, known: Mask, events: Marks, content: Mar
         known[left[of_left]], unpaired[right[of_right]] = True, False
 
     def resemble(which: Mask, kind: Mark, unit: Mark) -> bool:
-        return _resemble(rows[which, kind], rows[which, unit], events[unpaired, kind], unit == Mark.FIELDS)
+        others = unpaired if unit == Mark.FIELDS else unpaired & is_reshaped
+        return _resemble(rows[which, kind], rows[which, unit], events[others, kind], unit == Mark.FIELDS)
 
     pair(Mark.ROW)
     pair(content)
