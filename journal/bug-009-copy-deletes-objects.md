@@ -19,10 +19,16 @@ Otherwise it raises an alarm. The first leader to find no list writes one.
 **Cost.** One read at each takeover, and one write when a replica's folder changes. A cluster whose folders or addresses all
 change at once looks like a copy, and deletes nothing until the list is removed.
 
-**What can't be fixed.** The original deletes objects that a *stopped* copy needs. Copying folders changes neither them nor
+**A copy that stops while it fetches its objects.** The original saw only its running signature, so two minutes of downtime let it
+delete merged objects that the copy still needed. The copy now leaves a mark with the newest version that it needs, and the original
+keeps those objects until its retention passes them (`files/loans.py`). The copy removes the mark when it has all. One that a former
+leader left costs only storage. The original lists the marks every 30 s while it has something to delete.
+
+**What can't be fixed.** The original deletes objects that a copy needs which has not yet run with another `--archive`. Copying folders changes neither them nor
 the bucket, so the original can't tell whether a copy exists, and it must delete for retention. A clone with the same host
-name, path and inodes is not told apart either. If a copy was made before 0.4.0, whichever runs first becomes the owner.
+name, path and inodes is not told apart either. Copies from before 0.4.0 are [bug 260](bug-260-old-copy-claims-the-bucket.md).
 
 **Tests.** `test_a_copy_deletes_nothing_of_a_stopped_original_until_it_is_given_the_objects` and
-`test_a_cluster_whose_disks_were_all_replaced_still_deletes` in `tests/bucket/test_archive.py`.
+`test_a_cluster_whose_disks_were_all_replaced_still_deletes` in `tests/bucket/test_archive.py`, and
+`tests/bucket/test_copies_of_clusters.py`.
 The half that remains is in `tests/known_bugs/test_009_original_deletes_copys_objects.py`, expected to fail.

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from kestrel.errors import NotFound, Unavailable
-from kestrel.files import objects
+from kestrel.files import loans, objects
 from kestrel.files.objects import GRACE_ROUNDS, SIGN_EVERY_ROUNDS, Objects
 from kestrel.timeline.files import FileRef
 
@@ -28,6 +28,9 @@ class Bucket:
         await asyncio.sleep(0)
         self.content[name] = content
 
+    async def sizes(self, folder):
+        return {}
+
     async def delete(self, names):
         self.deleted += names
 
@@ -36,6 +39,7 @@ class Bucket:
 def bucket(monkeypatch):
     bucket = Bucket()
     monkeypatch.setattr(objects, "Bucket", lambda url: bucket)
+    monkeypatch.setattr(loans, "Bucket", lambda url: bucket)
     monkeypatch.setattr(objects.offloading, "deletable", lambda *_: [DROPPED])
     return bucket
 

@@ -51,6 +51,27 @@ def test_a_gateway_exposes_the_loss_of_what_it_acknowledged(start_cluster, tmp_p
             wait_until(lambda: "has lost events that this gateway" in str(cluster.status()["problems"]), "an alarm")
 
 
+def test_its_disk_exposes_the_loss_if_the_gateway_went_down_too(start_cluster, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        cluster = start_cluster("--partitions", "1", "--etcd", etcd.location)
+        gateway = cluster.add_node("--roles", "gateway")
+        cluster.wait_healthy()
+        etcd.kill(0)
+        wait_until(lambda: b"kestrel_metadata_usable 0" in cluster.get("/metrics", node=gateway).body, "the outage")
+        copy_disks(cluster, tmp_path / "old")
+        wait_until(lambda: cluster.send([event("lost")], node=gateway).status == 200, "an event")
+        wait_until((kept := cluster.node_dir(gateway) / "acknowledged").exists, "the gateway's note")
+        cluster.kill(0, 1, 2, gateway)
+        etcd.start(0)
+        put_back(cluster, tmp_path / "old")
+        wait_until(lambda: cluster.send([event("next")], node=0).status == 200, "a takeover")
+        cluster.restart(gateway)
+        wait_until(lambda: "has lost events that this gateway" in str(cluster.status()["problems"]), "an alarm")
+        wait_until(lambda: not kept.exists(), "the note to go")
+        cluster.restart(gateway)
+        wait_until(lambda: cluster.status()["state"] == "healthy", "the alarm to end")
+
+
 @pytest.mark.parametrize(("end", "ordered", "alarms"), [(99, False, 1), (100, False, 0), (99, True, 0)])
 @pytest.mark.parametrize("saved_since", [False, True])
 def test_neither_a_plain_power_cut_nor_an_accepted_loss_raises_the_alarm(end, ordered, alarms, saved_since):

@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel.cluster import changes
+from kestrel.cluster import changes, copied
 from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.records import CLUSTER, Cluster
 from kestrel.counting.epoch import NEWEST
@@ -113,6 +113,8 @@ def claim_folder(config: NodeConfig, cluster: Cluster) -> None:
             f"{config.dir} holds the data of node {found.node} of cluster {found.cluster}, "
             f"but this is node {mine.node} of cluster {mine.cluster}; use another folder, or correct the name or store"
         )
+    if found and found.format == 1:
+        copied.note(usable_path(config.dir, FILE_NAME))
     if found != mine:
         config.dir.mkdir(parents=True, exist_ok=True)
         label = f"{mine.node} (which needs Kestrel 0.4.0 or newer)"

@@ -6,6 +6,7 @@ import logging
 import random
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
+from pathlib import Path
 
 import xxhash
 
@@ -43,6 +44,7 @@ class ClusterView:
     settings: Settings
     me: Member
     membership: Membership
+    folder: Path
 
     def __init__(self, meta: MetaStore) -> None:
         self._store = meta
@@ -213,6 +215,7 @@ class ClusterView:
         self.cluster = await identity.find_or_create(self._store, config.secrets, config.settings, {}, choose)
         self.settings = self.cluster.settings
         await asyncio.to_thread(identity.claim_folder, config, self.cluster)
+        self.folder = config.dir
         await self.meta.attach(config.dir, seen)
         self.me = await register(self.meta, config)
         self.membership = Membership(self.cluster.id, self.me, self.directory, self.meta)

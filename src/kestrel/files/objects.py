@@ -17,6 +17,7 @@ from typing import Protocol
 from kestrel.cluster.reports import Offload
 from kestrel.errors import Damaged, KestrelError, NotFound, Unavailable
 from kestrel.files import offloading
+from kestrel.files.loans import Loans
 from kestrel.files.slices import in_slices, summaries
 from kestrel.files.strays import Strays
 from kestrel.files.verified import Verified
@@ -103,6 +104,7 @@ class Objects:
         self._partition, self._upload, self._pace = partition, upload, pace
         self._ownership, self._verified = ownership, Verified(Bucket(url), partition.number)
         self._strays = Strays(Bucket(url), partition.number)
+        self._loans, self._borrowed = Loans(partition.number), 0
         self._earlier: set[str] = set()
         """The other buckets that still hold objects: an earlier --archive, perhaps that of this cluster's original."""
         self._versioned = False
@@ -214,7 +216,10 @@ class Objects:
     async def _sign_earlier(self) -> None:
         """The original then takes this cluster for a rival, and deletes nothing until the copying has ended."""
         for url in self._earlier:
+            if self._loans.lacks(url):
+                await self._loans.take(url, [ref for ref in await self._held() if ref.bucket == url])
             await Bucket(url).set(self._signature_name, self._signature)
+        await self._loans.end_all_but(self._earlier)
 
     async def _upload_all(self, refs: list[FileRef]) -> Unavailable | None:
         """Returns the last failure. One of the bucket's ends the attempt."""
@@ -291,7 +296,9 @@ class Objects:
             )
         if not ((self._partition.timeline.unheld or strays) and self._ownership.owned):
             return
-        dropped = offloading.deletable(self._partition.timeline, self.lost | self.unread.keys(), _DELETES_IN_ROUND)
+        dropped = offloading.deletable(
+            self._partition.timeline, self.lost | self.unread.keys(), _DELETES_IN_ROUND, self._borrowed
+        )
         self._rounds = {name: self._rounds.get(name, 0) + 1 for name in (*(ref.name for ref in dropped), *strays)}
         if due := [ref for ref in dropped if self._rounds[ref.name] > GRACE_ROUNDS]:
             # Only here: an object elsewhere may belong to this cluster's original, and may have been copied here.
@@ -314,6 +321,8 @@ class Objects:
         if found != self._signature:
             self._rounds.clear()
         self._versioned = bool(await bucket.set(self._signature_name, self._signature))
+        if self._partition.timeline.unheld:
+            self._borrowed = await self._loans.newest_in(self.url)
         self._found_rival.append(found != self._signature)
         self._rounds_to_sign = SIGN_EVERY_ROUNDS
 

@@ -58,11 +58,12 @@ def unannounced(timeline: Timeline, names: Iterable[str], url: str) -> tuple[str
     return tuple(name for name in names if name not in timeline.unheld or timeline.unheld[name].bucket != url)
 
 
-def deletable(timeline: Timeline, lost: Collection[str], most: int) -> list[FileRef]:
+def deletable(timeline: Timeline, lost: Collection[str], most: int, borrowed: int = 0) -> list[FileRef]:
     """Objects that the log has dropped.
 
     One that was merged stays until the bucket holds the result instead. One whose loss was accepted stays until
-    retention passes it: if it exists after all, it is the last copy.
+    retention passes it: if it exists after all, it is the last copy. So does one whose version is at most `borrowed`,
+    which a copy of the cluster has yet to fetch.
     """
     unsafe = defaultdict(list)
     doubted = (timeline.files[name] for name in (*lost, *timeline.absent) if name in timeline.files)
@@ -71,7 +72,8 @@ def deletable(timeline: Timeline, lost: Collection[str], most: int) -> list[File
             for day in _days(ref):
                 unsafe[day].append(ref)
     unlisted = (ref for ref in timeline.unheld.values() if ref.name not in timeline.files)
-    dropped = islice((ref for ref in unlisted if ref.name not in timeline.absent), most)
+    free = (ref for ref in unlisted if not 0 < ref.version <= borrowed or ref.end <= timeline.floor)
+    dropped = islice((ref for ref in free if ref.name not in timeline.absent), most)
     return [ref for ref in dropped if not any(_may_succeed(new, ref) for day in _days(ref) for new in unsafe[day])]
 
 

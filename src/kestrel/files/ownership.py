@@ -1,18 +1,20 @@
 """Which cluster may delete a partition's objects. A copy of a cluster's folders has the same id, log and objects.
 
 Only the folders themselves differ, so the bucket lists those of the owner's replicas. A leader owns the objects if one
-of those folders is a running node's in its own cluster, and then keeps the list current as replicas move.
+of those folders is a running node's in its own cluster, and then keeps the list current as replicas move. Where there
+is no list yet, the first leader writes one, unless its cluster's folders were copied from an earlier release's.
 """
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 import xxhash
 from msgspec import Struct
 
+from kestrel.cluster import copied
 from kestrel.cluster.config import NodeConfig
 from kestrel.errors import KestrelError, NotFound, Unavailable
 from kestrel.log.route import Voter
@@ -23,11 +25,17 @@ from kestrel.storage.bucket import Bucket
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
 
+T = TypeVar("T")
+
 _ASK_S = 2.0
 
 
 class AskFolder(Struct, frozen=True):
     """Answered with the node's `fingerprint`."""
+
+
+class AskCopied(Struct, frozen=True):
+    """Answered with `copied.since`."""
 
 
 class _Owners(Struct, frozen=True):
@@ -44,6 +52,7 @@ def fingerprint(config: NodeConfig) -> str:
 
 def install(network: Network, config: NodeConfig) -> None:
     network.handle(AskFolder, lambda _: asyncio.to_thread(fingerprint, config))
+    network.handle(AskCopied, lambda _: asyncio.to_thread(copied.since, config.dir))
 
 
 class Ownership:
@@ -64,7 +73,7 @@ class Ownership:
             return
         if not self.owned:
             await self._check_claim()
-        answered = await self._ask(route.nodes)
+        answered = await self._ask(route.nodes, AskFolder(), str)
         folders = {name: self._listed[name] for name in route.nodes if name in self._listed} | answered
         if folders != self._listed:
             await self._partition.confirm()
@@ -78,22 +87,38 @@ class Ownership:
         try:
             content, _ = await Bucket(self._url).get(self._name)
         except NotFound:
-            self._listed = {}
-            return
-        self._listed = codec.decode(content, _Owners, where).folders
-        if self._listed.items().isdisjoint((await self._ask(tuple(self._listed))).items()):
+            content = b""
+            await self._require_original(where)
+        self._listed = codec.decode(content, _Owners, where).folders if content else {}
+        if content and self._listed.items().isdisjoint(
+            (await self._ask(tuple(self._listed), AskFolder(), str)).items()
+        ):
             raise Unavailable(
                 f"this seems to be a copy of the cluster that owns {self._url}, so it deletes nothing there; give it "
                 f"another --archive. If it was only moved, and no original is left, delete the object {where}"
             )
 
-    async def _ask(self, names: tuple[str, ...]) -> dict[str, str]:
+    async def _require_original(self, where: str) -> None:
+        """One folder may have moved to a larger disk, so two of the replicas decide."""
+        answers = (await self._ask(self._partition.replica.route.nodes, AskCopied(), float)).values()
+        if sum(not since for since in answers) >= 2:
+            return
+        if not any(answers):
+            raise Unavailable("too few replicas have answered")
+        listed = await Bucket(self._url).listing(str(self._partition.number))
+        if any(each.written < max(answers) for each in listed.values()):
+            raise Unavailable(
+                f"this cluster's folders were copied or changed just before its upgrade, so it deletes nothing in "
+                f"{self._url}. If it is a copy, give it another --archive. If not, put an empty object at {where}"
+            )
+
+    async def _ask(self, names: tuple[str, ...], question: Struct, kind: type[T]) -> dict[str, T]:
         """Only nodes of this very cluster can answer."""
         found = {}
 
         async def ask(name: str) -> None:
             with contextlib.suppress(KestrelError):
-                found[name] = await self._network.call(name, AskFolder(), str, _ASK_S)
+                found[name] = await self._network.call(name, question, kind, _ASK_S)
 
         await asyncio.gather(*map(ask, names))
         return found
