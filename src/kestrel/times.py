@@ -1,9 +1,11 @@
 """Times and durations as users write them. Inside Kestrel both are whole milliseconds."""
 
+import math
 import re
 import time
 from datetime import UTC, datetime, timedelta
 from functools import lru_cache
+from typing import NamedTuple
 
 from kestrel.errors import Invalid
 
@@ -28,6 +30,21 @@ def now_ms() -> int:
 def uptime() -> float:
     """In seconds, for measuring how old an answer is. `time.monotonic` stands still while the machine is suspended."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class ClockBounds(NamedTuple):
+    """The right time lies between so many seconds after this machine's `uptime`."""
+
+    least_s: float
+    most_s: float
+
+    def now_ms(self) -> int:
+        """This machine's clock, unless it is outside them."""
+        since_s = uptime()
+        return int(min(max(now_ms(), 1000 * (since_s + self.least_s)), 1000 * (since_s + self.most_s)))
+
+
+ANY_TIME = ClockBounds(-math.inf, math.inf)
 
 
 def until_next(every_s: float, offset_s: float = 0.0, wall_s: float | None = None) -> float:

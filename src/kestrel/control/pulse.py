@@ -11,10 +11,11 @@ from xxhash import xxh3_64_intdigest
 from kestrel.cluster.config import Role
 from kestrel.cluster.records import Member
 from kestrel.cluster.view import ClusterView
+from kestrel.control.peer_clocks import PeerClocks
 from kestrel.control.slowness import TICK_S, Comparison, Ping, Pong, Resource, Tick
 from kestrel.net.rpc import Network
 from kestrel.python import ChildrenTime
-from kestrel.times import until_tick
+from kestrel.times import ANY_TIME, now_ms, until_tick, uptime
 
 log = logging.getLogger(__name__)
 
@@ -39,9 +40,10 @@ class Pulse:
     def __init__(self, view: ClusterView, network: Network, sync_s: Callable[[], float | None]) -> None:
         self._view, self._network, self._sync_s = view, network, sync_s
         self._comparison = comparison = Comparison()
+        self._clocks, self.clock_bounds = PeerClocks(), ANY_TIME
         self._callbacks: list[Callable[[], None]] = []
-        network.listen(Ping, lambda sender, ping: network.send(sender, comparison.answer(ping)))
-        network.listen(Pong, lambda sender, pong: comparison.answered(sender, pong, time.monotonic()))
+        network.listen(Ping, lambda sender, ping: network.send(sender, comparison.answer(ping, now_ms())))
+        network.listen(Pong, self._hear)
 
     @property
     def slow(self) -> Resource | None:
@@ -70,7 +72,12 @@ class Pulse:
             now, computed_s = time.monotonic(), time.process_time() - computed + children.since_last()
             self._tick(Tick(now, max(0.0, now - began - pause_s), computed_s, self._sync_s(), pause_s))
 
+    def _hear(self, sender: str, pong: Pong) -> None:
+        self._comparison.answered(sender, pong, now := time.monotonic())
+        self._clocks.hear(sender, pong.wall_ms, now - pong.sent, uptime())
+
     def _tick(self, tick: Tick) -> None:
+        self.clock_bounds = self._clocks.bounds(uptime())
         was_slow, was_cut_off = self.slow, self.cut_off
         for name in self._comparison.tick(tick):
             self._network.send(name, Ping(tick.now))

@@ -66,6 +66,7 @@ class Pong(Struct, frozen=True, array_like=True):
     late_s: float
     """The longest that its event loop has lately kept a message waiting."""
     slow: bool
+    wall_ms: int = 0
 
 
 class Tick(NamedTuple):
@@ -110,12 +111,12 @@ class Comparison:
     def compare_with(self, names: Iterable[str]) -> None:
         self._peers = {name: self._peers.get(name) or _Peer() for name in names}
 
-    def answer(self, ping: Ping) -> Pong:
+    def answer(self, ping: Ping, wall_ms: int = 0) -> Pong:
         worst: Waits = {}
         for waits in self._waits:
             for resource, wait_s in waits.items():
                 worst[resource] = max(wait_s, worst.get(resource, 0.0))
-        return Pong(ping.sent, worst, max(self._lates), self.slow is not None)
+        return Pong(ping.sent, worst, max(self._lates), self.slow is not None, wall_ms)
 
     def answered(self, name: str, pong: Pong, now: float) -> None:
         if peer := self._peers.get(name):

@@ -14,6 +14,7 @@ from kestrel.log.route import Route
 from kestrel.net.admission import Origin
 from kestrel.overload import Level
 from kestrel.settings import Settings
+from kestrel.times import ANY_TIME, ClockBounds
 
 T = TypeVar("T")
 
@@ -51,6 +52,7 @@ class Briefing(Struct, frozen=True):
     overload: Level = Level.NONE
     takes_polls: bool = True
     """If not, connections that poll return to the node, which knows where they belong."""
+    clock_bounds: ClockBounds = ANY_TIME
     with_metrics: bool = False
 
 

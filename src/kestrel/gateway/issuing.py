@@ -69,7 +69,9 @@ async def _revoke_with_offspring(token_id: str, caller: Token | None, view: Clus
     return [each for each in await _descendants(token_id, view) if not each.token.is_among(before)]
 
 
-async def _with_list(answer: dict[str, Any], key: str, tokens: list[Issued], view: ClusterView) -> AsyncIterator[bytes]:
+async def _with_list(
+    answer: dict[str, Any], key: str, tokens: list[Issued], view: ClusterView, now_ms: int
+) -> AsyncIterator[bytes]:
     """The answer with the tokens under one more key, oldest first. A long list is written in several turns."""
 
     def describe(each: Issued) -> dict[str, Any]:
@@ -77,7 +79,7 @@ async def _with_list(answer: dict[str, Any], key: str, tokens: list[Issued], vie
         state = {"secret": each.token.secret, "state": _state(each.token, view, now_ms), "cut_short": each.cut_short}
         return _claims(each.token) | issue | state
 
-    now_ms, tokens = times.now_ms(), sorted(tokens, key=attrgetter("at"))
+    tokens = sorted(tokens, key=attrgetter("at"))
     yield msgspec.json.encode(answer | {key: []}).removesuffix(b"]}")
     for at in range(0, len(tokens), TOKENS_IN_TURN):
         yield b"," * bool(at) + msgspec.json.encode([*map(describe, tokens[at : at + TOKENS_IN_TURN])])[1:-1]
@@ -97,7 +99,7 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
     register = Register(view)
 
     async def issue(request: Request) -> Response:
-        order, issuer, now_ms = request.json(TokenRequest), request.token or Token("", Kind.ADMIN), times.now_ms()
+        order, issuer, now_ms = request.json(TokenRequest), request.token or Token("", Kind.ADMIN), api.now_ms()
         origin, between = issuer.origin_of_offspring(view.cluster.id), issuer.between_of_offspring(view.cluster.id)
         asked = _asked_expiry(order, now_ms)
         expires = min(filter(None, (asked, issuer.expires)), default=None)  # No token outlives its issuer.
@@ -109,7 +111,7 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
         return json_response(answer, 201)
 
     async def list_all(request: Request) -> Download:
-        return Download(_with_list({}, "tokens", [each async for each in issued(view)], view), JSON)
+        return Download(_with_list({}, "tokens", [each async for each in issued(view)], view, api.now_ms()), JSON)
 
     async def describe(request: Request) -> Response:
         return json_response(request.token and _claims(request.token))
@@ -123,10 +125,10 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
         if request.flag("keep_issued"):
             await view.revoke(token_id)
             found = await _descendants(token_id, view)
-            found = [each for each in found if _state(each.token, view, times.now_ms()) == "valid"]
+            found = [each for each in found if _state(each.token, view, api.now_ms()) == "valid"]
         else:
             found = await _revoke_with_offspring(token_id, request.token, view)
-        return Download(_with_list({"id": token_id, "revoked": True}, "issued", found, view), JSON)
+        return Download(_with_list({"id": token_id, "revoked": True}, "issued", found, view, api.now_ms()), JSON)
 
     api.route("POST", "/v1/tokens", issue, body_bytes=16 * limits.KIB)
     api.route("GET", "/v1/tokens", list_all)

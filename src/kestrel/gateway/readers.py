@@ -116,7 +116,7 @@ class Readers:
         members = [*filter(None, map(view.directory.known, view.voting())), view.me]
         addresses = {member.name: member.address for member in members}
         takes_polls = process in (self._polling.processes or self._streaming.processes)
-        advice = self._server.avoided, self._node.overload.level, takes_polls
+        advice = self._server.avoided, self._node.overload.level, takes_polls, self._node.pulse.clock_bounds
         return Briefing(view.settings, list(view.routes.values()), addresses, secrets, view.revoked, *advice)
 
     def _blank_briefing(self, _: Supervisor) -> Briefing:

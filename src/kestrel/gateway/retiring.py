@@ -4,7 +4,7 @@ from collections.abc import Awaitable, Callable
 
 from msgspec import Struct
 
-from kestrel import limits, times
+from kestrel import limits
 from kestrel.cluster import identity, rotation
 from kestrel.cluster.issued import issued
 from kestrel.cluster.records import CLUSTER
@@ -35,7 +35,7 @@ def install(api: Api, keyring: Keyring, view: ClusterView, status_of_all: Callab
                 )
             return json_response({"secret": kept, "retired": None, "tokens": []})
         _require_everywhere(kept, await status_of_all())
-        now_ms = times.now_ms()
+        now_ms = api.now_ms()
         ending = [
             each.token.id
             async for each in issued(view)

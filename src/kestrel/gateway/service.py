@@ -61,7 +61,7 @@ class Front:
             return
         view = node.view
         api.tokens, api.revoked = Tokens(node.keyring), lambda: view.revoked
-        api.grants = GRANTS
+        api.grants, api.clock_bounds = GRANTS, lambda: node.pulse.clock_bounds
         view.on_change(self.server.enforce_revocations)
         node.keyring.on_change(self.server.review_tokens)
         issuing.install(api, api.tokens, view)

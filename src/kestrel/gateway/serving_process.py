@@ -47,7 +47,7 @@ class BriefedView:
         self.follow(first)
 
     def follow(self, briefing: Briefing) -> None:
-        self.settings = briefing.settings
+        self.settings, self.clock_bounds = briefing.settings, briefing.clock_bounds
         self.keyring.replace(briefing.secrets)
         self._addresses |= briefing.addresses
         self.revoked = self.revoked if briefing.revoked is None else briefing.revoked
@@ -77,7 +77,7 @@ class ServingProcess:
             lambda: self.view.revoked,
             setup.query_names,
         )
-        api.grants = GRANTS
+        api.grants, api.clock_bounds = GRANTS, lambda: self.view.clock_bounds
         self._reads, self._server = Reads(self, _CACHE_BYTES), Server(api)
         self._reads.install(api)
         self._handover = Handover(end, self._server.adopt)

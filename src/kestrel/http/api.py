@@ -145,6 +145,7 @@ class Api:
         self.endpoints: list[Endpoint] = []
         self.tokens: Tokens | None = None
         self.revoked: Callable[[], Collection[str]] = frozenset
+        self.clock_bounds: Callable[[], times.ClockBounds] = lambda: times.ANY_TIME
         self.grants: Mapping[Kind, tuple[str, ...]] = {}
         """For kinds of token that serve a job: how the operations that they may call begin, as in `GET /v1/counts`."""
         self.next_expiry = math.inf
@@ -215,13 +216,17 @@ class Api:
                 caller = caller._replace(token=error.token)
             endpoint.direct.failed(caller, error)
 
+    def now_ms(self) -> int:
+        """The time by which tokens expire."""
+        return self.clock_bounds().now_ms()
+
     def check(self, token: Token) -> None:
         """Raises unless a token whose signature was right is still valid."""
         if token.is_among(self.revoked()):
             raise Unauthorized(f"token {token.id} was revoked; ask an admin for a new one")
         if self.tokens is not None and token.secret not in self.tokens.keyring.secrets:
             raise Unauthorized(f"the secret that signed token {token.id} was retired; ask an admin for a new one")
-        if token.expires is not None and token.has_expired(times.now_ms()):
+        if token.expires is not None and token.has_expired(self.now_ms()):
             raise Unauthorized(f"token {token.id} expired at {times.format_time(token.expires)}; ask for a new one")
         self.next_expiry = min(self.next_expiry, token.expires or math.inf)
 

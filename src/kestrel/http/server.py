@@ -10,7 +10,7 @@ from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
 from typing import Any
 
-from kestrel import limits, metrics, times
+from kestrel import limits, metrics
 from kestrel.errors import Overloaded
 from kestrel.http.api import Api, Polls
 from kestrel.http.arrivals import Share, arrivals_on_running_loop, client_of
@@ -146,7 +146,7 @@ class Server:
 
     def enforce_expiry(self) -> None:
         """Call before taking requests, since a repeated head is not checked again."""
-        if self.api.next_expiry < math.inf and self.api.next_expiry <= times.now_ms():
+        if self.api.next_expiry < math.inf and self.api.next_expiry <= self.api.now_ms():
             self.review_tokens()
 
     def enforce_revocations(self) -> None:

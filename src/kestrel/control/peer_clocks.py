@@ -1,0 +1,25 @@
+"""Bounds on the time, from other machines' clocks, so that one wrong clock ends and prolongs no token. Pure."""
+
+import math
+
+from kestrel.times import ANY_TIME, ClockBounds
+
+LONGEST_TRIP_S = 1.0
+KEPT_S = 10.0
+
+
+class PeerClocks:
+    def __init__(self) -> None:
+        self._heard: dict[str, tuple[float, float]] = {}
+        """By peer: this machine's uptime at its last answer, and how far its clock was ahead of that."""
+
+    def hear(self, name: str, wall_ms: int, trip_s: float, uptime_s: float) -> None:
+        if trip_s <= LONGEST_TRIP_S:
+            self._heard[name] = uptime_s, wall_ms / 1000 - uptime_s
+
+    def bounds(self, uptime_s: float) -> ClockBounds:
+        """Of two peers one is right, so a right clock always lies within them."""
+        self._heard = {name: each for name, each in self._heard.items() if each[0] >= uptime_s - KEPT_S}
+        if len(ahead := [each for _, each in self._heard.values()]) < 2:
+            return ANY_TIME
+        return ClockBounds(math.floor(min(ahead) - 0.5), math.ceil(max(ahead) + LONGEST_TRIP_S))

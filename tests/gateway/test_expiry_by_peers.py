@@ -1,0 +1,42 @@
+"""One wrong clock neither ends a token nor prolongs one."""
+
+import time
+
+from kestrel.control.peer_clocks import KEPT_S, PeerClocks
+from kestrel.times import ANY_TIME, now_ms, parse_time, uptime
+from tests.backup.story import HOUR
+from tests.cluster import wait_until
+from tests.node.test_wrong_clocks import Clock
+from tests.serving.reading import MINUTE, this_minute
+
+
+def test_a_gateway_with_a_wrong_clock_goes_by_its_peers(start_cluster, tmp_path):
+    cluster, clock = start_cluster("--partitions", "1"), Clock(tmp_path / "clock")
+    cluster.restart(0, env=clock.env)
+    cluster.wait_healthy()
+
+    def issue(node, life):
+        return cluster.post("/v1/tokens", {"kind": "analyst", "expires_in": life}, node=node).json()
+
+    def statuses(issued):
+        """Of the node, and of a serving process."""
+        query = {"advertiser": "a1", "from": this_minute(), "to": this_minute() + MINUTE}
+        asks = ("/v1/token", None), ("/v1/counts", query)
+        return {cluster.get(*ask, token=issued["token"], node=0).status for ask in asks}
+
+    clock.set(-2 * HOUR)
+    brief, lasting = issue(1, "1s"), issue(1, "1h")
+    wait_until(lambda: statuses(brief) == {401}, "the token to expire")
+    clock.set(2 * HOUR)
+    wait_until(lambda: statuses(lasting) == {200}, "the token to hold")
+    assert parse_time(issue(0, "1s")["expires"]) < 1000 * time.time() + MINUTE
+
+
+def test_a_right_clock_stands_whatever_one_peer_says():
+    clocks = PeerClocks()
+    clocks.hear("wrong", now_ms() + HOUR, 0.0, uptime())
+    clocks.hear("slow to answer", now_ms() + HOUR, 5.0, uptime())
+    assert clocks.bounds(uptime()) == ANY_TIME
+    clocks.hear("right", now_ms(), 0.0, uptime())
+    assert now_ms() <= clocks.bounds(uptime()).now_ms() <= now_ms()
+    assert clocks.bounds(uptime() + KEPT_S + 1) == ANY_TIME
