@@ -10,7 +10,7 @@
 - **Test:** `tests/docs/test_shippers.py`, in the real programs. `tests/loading/test_w3c_encoding.py`.
 - **Options and cost:** nginx has no way to replace every `+`, so a pixel's spaces must be `%20`. Other W3C columns stay
   as written, since another name or id would count again.
-- **The lists of 0.2.0:** while orders of that release are left, the first partition's leader looks over each epoch in force, and
+- **The lists of 0.2.0:** if that release took any order, the first partition's leader looks over each epoch in force, and
   status names the values that look like whole lines until what they meant is listed too (`epochs/old_lists.py`,
   `tests/compatibility/test_old_orders.py`). Matching them by their cleaned form would change the counts of epochs that invoices
   name, and `Channel #5` may be meant as it stands. The earlier test ordered such values under this release, where they are

@@ -9,8 +9,9 @@ from kestrel.meta import codec
 from kestrel.meta.sqlite import SqliteStore
 from tests.backup import story
 from tests.cluster import wait_until
-from tests.known_bugs.clusters import QUICK, order
-from tests.serving.reading import ok
+from tests.known_bugs.clusters import QUICK, order, polls
+from tests.node.test_wrong_clocks import Clock
+from tests.serving.reading import ok, this_minute
 
 
 async def as_of_0_2(cluster, number):
@@ -47,3 +48,19 @@ async def test_status_names_the_lines_of_an_old_list_until_it_is_added_again(sta
     wait_until(lambda: is_named(1), "one to be left")
     order(cluster, add={"block_publishers": ["worse.example"]})
     wait_until(lambda: "quotes" not in str(cluster.status()["problems"]), "the warning to go")
+
+
+async def test_the_warning_outlasts_the_orders_of_0_2(start_cluster, tmp_path):
+    cluster = start_cluster(*QUICK, "--retention", "1d")
+    first = order(cluster, rules={"block_publishers": ["bad.example  # since March"]})
+    await as_of_0_2(cluster, first)
+    for name in "pq":
+        wait_until(lambda: cluster.get("/v1/epochs").status == 200, "the cluster")
+        order(cluster, add={"block_publishers": [name]})
+    (clock := Clock(tmp_path / "clock")).set(3 * story.DAY)
+    cluster.restart(0, 1, 2, env=clock.env)
+    wait_until(lambda: ok(polls(cluster, this_minute()))["windows"][0]["kind"] == "exact", "the gap", 120)
+    assert cluster.cli("cluster", "set", "--retention", "23h", "--yes").returncode == 0
+    wait_until(lambda: cluster.get(f"/v1/epochs/{first}").status == 410, "the order to expire", 120)
+    order(cluster, add={"block_publishers": ['"worse.example"']})
+    wait_until(lambda: "has 2 values with a comment" in str(cluster.status()["problems"]), "the warning")

@@ -131,3 +131,36 @@ def test_waiting_for_a_thread_that_waits_for_a_core_is_no_hang(try_rule, monkeyp
         hog.stdout.readline()
         assert try_rule("starve", "starve") == []
         hog.kill()
+
+
+_loaded = []
+
+
+@rule("loading", fields={"user_agent": str})
+def loading(events, seconds):
+    if not _loaded:
+        time.sleep(seconds)
+        _loaded.append(True)
+    return [False] * len(events)
+
+
+@rule("broken", fields={"user_agent": str})
+def broken(events):
+    raise OSError("its data is gone")
+
+
+def _screen_once(monkeypatch, custom):
+    monkeypatch.setattr(screening, "_sandbox", box := sandbox.Sandbox())
+    try:
+        return screening.screen(Epoch(2, Rules(custom=custom)), columns_of([event(), event()]), 0, END_OF_TIME, 40)
+    finally:
+        box._end_child()
+
+
+def test_a_rule_that_has_come_to_load_slowly_is_loaded_once(monkeypatch):
+    monkeypatch.setitem(globals(), "_loaded", [])
+    assert _screen_once(monkeypatch, {"loading": {"seconds": 1.5 * sandbox.CONTROL_S}}) == []
+
+
+def test_a_rule_that_has_come_to_raise_on_the_bare_event_reports_its_rows(monkeypatch):
+    assert _screen_once(monkeypatch, {"broken": {}}) == [("broken", [0, 1], 0)]

@@ -154,3 +154,28 @@ def test_no_result_of_a_definition_crashes_a_node(start_cluster, tmp_path, monke
         counts = client.counts("a1", minute, minute + MINUTE)["windows"][0]["campaigns"]["c1"]
     assert (counts["clicks"], counts["invalid_clicks"]) == (3, 2)
     assert bool(ok(cluster.get(f"/v1/epochs/{number}/exemptions"))["exemptions"]) != is_usable
+
+
+NEEDS_A_CAP = """
+from kestrel.counting.as_logged import AsLogged
+from kestrel.counting.versions import version
+
+@version(2)
+class Doubled(AsLogged):
+    def __init__(self, rules):
+        super().__init__(rules)
+        self.click_cap *= 2
+"""
+
+
+def test_a_definition_may_need_the_cap_of_its_order(start_cluster, tmp_path, monkeypatch):
+    (tmp_path / "doubled.py").write_text(NEEDS_A_CAP)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    monkeypatch.setenv("KESTREL_PLUGINS", "doubled")
+    cluster, minute = start_cluster("--partitions", "1"), this_minute()
+    order(cluster, definition=2, rules={"max_clicks_per_user": 1, "block_publishers": ["bad"]})
+    order(cluster, add={"block_servers": ["bad"]})
+    with Client(cluster.gateways, cluster.admin_token, timeout=60) as client:
+        client.send([event(f"e{n}", type="click", time=minute, user="u") for n in range(5)])
+        counts = client.counts("a1", minute, minute + MINUTE)["windows"][0]["campaigns"]["c1"]
+    assert (counts["clicks"], counts["invalid_clicks"]) == (2, 3)

@@ -48,7 +48,10 @@ def check(epoch: Epoch) -> None:
         except Exception as error:
             if is_shortage(error):
                 raise Unavailable(f"this node lacks memory, threads or descriptors for its rules: {error!r}") from error
-            raise Invalid(f"definition version {piece.definition} fails on these rules: {error!r}") from error
+            raise Invalid(
+                f"definition version {piece.definition} fails on these rules: {error!r}. "
+                "Its constructor must also take them with empty lists"
+            ) from error
 
 
 def supports(epoch: Epoch) -> bool:

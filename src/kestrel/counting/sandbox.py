@@ -127,6 +127,11 @@ class Sandbox:
     def _require_sound_child(self, call: _Call, idle_s: float) -> None:
         control = call._replace(table=None)
         fault = self._run(control, CONTROL_S).fault
+        if fault is Fault.HUNG and not self._run(control, FIRST_CALL_S).fault:
+            # It is slow only to load its data. New children inherit that from here.
+            self._end_child()
+            _call(*control)
+            fault = self._run(control, CONTROL_S).fault
         if not fault and idle_s:
             time.sleep(idle_s)
             fault = self._run(control, CONTROL_S).fault

@@ -7,8 +7,16 @@ from functools import partial
 from msgspec import Struct
 
 from kestrel.epochs.host import Host
-from kestrel.errors import Conflict
+from kestrel.epochs.orders import Order
+from kestrel.errors import Conflict, Unavailable
+from kestrel.serving.source import confirmed
 from kestrel.timeline.records import AcceptUnjudged
+
+
+class AskReplaying(Struct):
+    partition: int
+    epoch: int
+    replays: bool
 
 
 class Accept(Struct):
@@ -17,14 +25,27 @@ class Accept(Struct):
 
 
 def install(node: Host) -> None:
+    node.network.handle(AskReplaying, partial(_is_replaying, node))
     node.network.handle(Accept, partial(_accept, node))
 
 
-async def accept_everywhere(node: Host, number: int) -> None:
-    await node.leaders.each(partial(Accept, epoch=number), bool)
+async def accept_everywhere(node: Host, order: Order) -> None:
+    """An acceptance can't be taken back, so every partition is asked first."""
+    number, replays = order.epoch.number, order.replay_from is not None and not order.ended
+    if any(await node.leaders.each(partial(AskReplaying, epoch=number, replays=replays), bool)):
+        raise Conflict(f"epoch {number} is still replaying, and may meet more such events; let it finish")
+    try:
+        if not all(await node.leaders.each(partial(Accept, epoch=number), bool)):
+            raise Unavailable(f"epoch {number} has begun to recount the windows that closed during its activation")
+    except Unavailable as error:
+        raise Unavailable(f"some partitions may have accepted, and not all; repeat the request: {error}") from error
+
+
+async def _is_replaying(node: Host, request: AskReplaying) -> bool:
+    timeline = (await confirmed(node, request.partition)).timeline
+    is_due = request.replays and request.epoch > timeline.last_replay
+    return is_due or (timeline.replay is not None and timeline.replay.epoch.number == request.epoch)
 
 
 async def _accept(node: Host, request: Accept) -> bool:
-    if not await node.leading(request.partition).propose(AcceptUnjudged(request.epoch)):
-        raise Conflict(f"epoch {request.epoch} is still replaying, and may meet more such events; let it finish")
-    return True
+    return await node.leading(request.partition).propose(AcceptUnjudged(request.epoch))

@@ -74,9 +74,10 @@ def edit(store: FileStore, body: Any, in_force: Epoch, history: Sequence[Epoch] 
         )
 
     epoch = replace(in_force, rules=in_force.rules if new.rules is None else new.rules)
-    checked = Epoch(0, Rules(), in_force.definition if new.definition is None else new.definition)
+    cap = Rules(max_clicks_per_user=epoch.rules.max_clicks_per_user)
+    checked = Epoch(0, cap, in_force.definition if new.definition is None else new.definition)
     if new.undo is None:
-        check(replace(checked, rules=Rules(max_clicks_per_user=epoch.rules.max_clicks_per_user)))
+        check(checked)
     editors = [
         _Editor(store, rule, wanted.get(rule), new.add.get(rule, ()), new.remove.get(rule, ())) for rule in touched
     ]

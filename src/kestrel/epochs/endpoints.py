@@ -115,7 +115,7 @@ async def _accept(node: Host, request: Request) -> Response:
     request.require_version(revision, f"epoch {order.epoch.number}")
     if not (order.activated or order.expired):
         raise Conflict(f"epoch {order.epoch.number} is not activated, so no invoice waits for it")
-    await accepting.accept_everywhere(node, order.epoch.number)
+    await accepting.accept_everywhere(node, order)
     return json_response(await _described(node, request, order))
 
 

@@ -53,9 +53,9 @@ class OrderExpirer:
             replays = [order for order in await all_orders(node.view) if order.replay_from is not None]
             await describe(node, [order for order in replays if not order.ended])  # That records their end.
             for number in expirable(await all_orders(node.view), history):
-                _, revision = await find_order(node.view, str(number))
+                order, revision = await find_order(node.view, str(number))
                 if not await node.view.write(
-                    orders.key_of(number), msgspec.json.encode(orders.expired(number)), revision
+                    orders.key_of(number), msgspec.json.encode(orders.expired(order)), revision
                 ):
                     return False
             self._floor = floor

@@ -31,14 +31,14 @@ def find_lines(store: FileStore, epoch: Epoch) -> str:
 
 
 class OldListCheck:
-    """One leadership's, in the first partition. It looks at each epoch in force, while orders of 0.2.0 are left."""
+    """One leadership's, in the first partition. It looks at each epoch in force, if 0.2.0 took any order."""
 
     def __init__(self) -> None:
         self._checked, self._found = 1, ""
 
     async def work(self, node: Host, partition: Partition) -> bool:
         if (epoch := partition.timeline.in_force).number != self._checked:
-            first = next(orders.after(node.view, 1), None)
+            first = orders.known(node.view, 2)
             is_old = first is not None and first.based_on is None
             self._found = await node.workers.run("lists", find_lines, epoch) if is_old else ""
             self._checked = epoch.number

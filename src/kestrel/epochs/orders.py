@@ -78,7 +78,7 @@ class Order(Struct, frozen=True, gc=False):
     abandoned: bool = False
     """It was activated, but lost a list, and an operator has cancelled what was left of its replay."""
     expired: bool = False
-    """Only its number is left. It reads as cancelled."""
+    """Only its number and `based_on` are left. It reads as cancelled."""
 
     @property
     def ended(self) -> bool:
@@ -127,8 +127,8 @@ def cancelled(order: Order) -> Order:
     return replace(order, epoch=replace(order.epoch, rules=Rules(), lists={}), rules_dropped=True)
 
 
-def expired(number: int) -> Order:
-    return Order(Epoch(number), cancelled=True, format=4, expired=True)
+def expired(order: Order) -> Order:
+    return Order(Epoch(order.epoch.number), cancelled=True, format=4, based_on=order.based_on, expired=True)
 
 
 def check_parameters(value: Any, where: str = "custom", depth: int = 0) -> None:
