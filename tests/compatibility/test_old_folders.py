@@ -11,7 +11,7 @@ from tests.changes.test_gone_windows import follow
 from tests.cluster import Cluster, wait_until
 from tests.compatibility.write_folder import FOLDERS, answers
 from tests.known_bugs.clusters import give_up_all_files
-from tests.serving.reading import ok, save
+from tests.serving.reading import ok, save, this_minute
 
 ARCHIVES = sorted(FOLDERS.glob("*.tar.xz"))
 
@@ -62,7 +62,7 @@ def test_the_feed_sends_a_loss_for_advertisers_that_only_old_blocks_name(expecte
     assert {name for name, _ in held} == set(story.ADVERTISERS)
     record = encode_record(Named(tuple(story.ADVERTISERS), is_last=False))
     wait_until(lambda: any(record in path.read_bytes() for path in cluster.dir.glob("n0/log/*.wal")), "their names")
-    give_up_all_files(cluster, expected["start"])
+    give_up_all_files(cluster, expected["start"], this_minute())
 
     def has_all():
         rows = follow(cluster, tmp_path / "state")[0]

@@ -86,8 +86,9 @@ def secure(cluster, folder, env=None):
     return context
 
 
-def give_up_all_files(cluster, minute):
-    """Loses every copy of the archives and blocks, and accepts that. Returns once the minute can be read again."""
+def give_up_all_files(cluster, minute, end=None):
+    """Loses every copy of the archives and blocks, and accepts that. Returns once the minute, and any
+    others before `end`, can be read again."""
     cluster.stop()
     paths = [path for path in cluster.dir.glob("n*/files/0/*") if path.suffix not in (".run", ".books")]
     assert paths
@@ -96,7 +97,7 @@ def give_up_all_files(cluster, minute):
     cluster.start()
 
     def is_given_up():
-        if polls(cluster, minute).status == 200:
+        if polls(cluster, minute, to=end or minute + MINUTE, step="total").status == 200:
             return True
         for name in {f"0/{path.name}" for path in paths}:
             cluster.cli("cluster", "accept-loss", name)
