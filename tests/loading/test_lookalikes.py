@@ -286,3 +286,11 @@ def test_a_row_that_was_rejected_does_not_hide_a_conversion(importer):
     assert "may count twice" in importer.run(converted)
     assert not importer.run(converted, "--lookalikes", "skip")
     assert importer.counted == len(rows)
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["oldest first", "newest first"])
+def test_overlapping_reports_count_each_row_once(importer, order):
+    rows = [f"click,spring,{importer.start + 1000 * n},\n" for n in range(30)]
+    for end in range(5, 31, 5):
+        assert not importer.run(rows[max(0, end - 15) : end][::order], "--lookalikes", "skip")
+        assert importer.counted == end

@@ -17,7 +17,7 @@ _LIKENESSES = (
 
 def paired(rows: Marks, is_saved: Mask, known: Mask, events: Marks, content: Mark) -> Mask:
     """`known` and the rows that pair with one of `events`, whose ids no row has. Each event serves one row."""
-    known, unpaired = known.copy(), np.ones(len(events), np.bool_)
+    known, in_place, unpaired = known.copy(), known.copy(), np.ones(len(events), np.bool_)
     # Equal times show a conversion only if it added or removed a field. Other values mean another file.
     is_reshaped = ~np.isin(events[:, Mark.TIME_AND_SHAPE], rows[:, Mark.TIME_AND_SHAPE])
 
@@ -26,7 +26,8 @@ def paired(rows: Marks, is_saved: Mask, known: Mask, events: Marks, content: Mar
         left = left[np.isin(rows[left, kind], events[right, kind])]
         numbered = _numbered(rows[left, kind]), _numbered(events[right, kind])
         _, of_left, of_right = np.intersect1d(*numbered, return_indices=True)
-        known[left[of_left]], unpaired[right[of_right]] = True, False
+        left, right = left[of_left], right[of_right]
+        known[left], in_place[left], unpaired[right] = True, rows[left, Mark.PLACE] == events[right, Mark.PLACE], False
 
     def resemble(which: Mask, kind: Mark, unit: Mark) -> bool:
         others = unpaired if unit == Mark.FIELDS else unpaired & is_reshaped
@@ -45,8 +46,15 @@ def paired(rows: Marks, is_saved: Mask, known: Mask, events: Marks, content: Mar
             if not np.isin(rows[witnesses, kind], events[unpaired, kind]).any():
                 # Past the last known row, the first that fits no event was appended, and so were all after it.
                 fits = inside | known | np.isin(rows[:, kind], events[unpaired, kind])
-                pair(kind, np.logical_and.accumulate(fits))
+                pair(kind, np.logical_and.accumulate(fits) & (kind != Mark.NUMBER_AND_REST or _beside(known, in_place)))
     return known
+
+
+def _beside(known: Mask, in_place: Mask) -> Mask:
+    """The rows next to a known one that has kept its number. Elsewhere an equal number says nothing."""
+    at = np.flatnonzero(known)
+    after = np.searchsorted(at, np.arange(len(known)))
+    return in_place[at.take(after - 1, mode="clip")] | in_place[at.take(after, mode="clip")]
 
 
 def versions(fields: Marks, source: Integers, sources: int) -> Integers:
