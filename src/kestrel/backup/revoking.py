@@ -13,7 +13,7 @@ from kestrel.backup.host import Host
 from kestrel.backup.wire import Begin
 from kestrel.cluster import identity, lineage, revocations
 from kestrel.cluster.issued import issued
-from kestrel.cluster.records import RESTORED_TO, REVOKED
+from kestrel.cluster.records import OUTDATED, RESTORED_TO, REVOKED
 from kestrel.cluster.view import ClusterView
 from kestrel.errors import Damaged, Invalid, Unavailable
 from kestrel.files.slices import in_slices
@@ -99,7 +99,11 @@ async def _still_on_record(node: Host, begin: Begin) -> _OnRecord:
                 record.is_all = False
                 continue
             record.lineage |= await lineage.read(store)
-            record.revoked += [each for item in await store.list(REVOKED) for each in revocations.ids_in(item)]
+            record.revoked += (ids := [each for item in await store.list(REVOKED) for each in revocations.ids_in(item)])
+            lacks_some = cluster == begin.cluster and not set(begin.revoked).issubset(ids)
+            if lacks_some or await store.get(OUTDATED) or await store.was_put_back():
+                log.warning("the namespace %s has gone back, and may lack revocations", namespace)
+                record.is_all = False
             for item in await store.list(RESTORED_TO):
                 clusters[item.key.removeprefix(RESTORED_TO)] = codec.unwrap(item.value, item.key).decode()
             if cluster == begin.cluster:  # So that another restore of its backups finds this cluster's too.

@@ -70,7 +70,8 @@ def rebuild(versions: Mapping[str, Version], terms: Terms) -> Rebuilt:
         values[f"{ROUTES}{number}"], reached[number] = codec.encode(route), route.term
         key = f"{PLANS}{number}"
         plan = codec.decode(values[key], Plan, key) if key in values else Plan(number, route.nodes)
-        values[key] = codec.encode(replace(plan, trust_disks_in_term=route.term if lacking else 0))
+        order, awaited = (route.term, tuple(node for node in route.nodes if node in held)) if lacking else (0, ())
+        values[key] = codec.encode(replace(plan, trust_disks_in_term=order, awaited=awaited))
         if lacking:
             absent[number] = lacking
     values |= {MEMBERS + key.removeprefix(PEERS): value for key, value in values.items() if key.startswith(PEERS)}

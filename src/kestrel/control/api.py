@@ -172,7 +172,9 @@ async def _trust_disks(node: "Host", request: Request) -> Response:
     key = f"{PLANS}{found.partition}"
     while item := await node.view.fetch(key):
         plan = codec.decode(item.value, Plan, key)
-        order = replace(plan, trust_disks_in_term=max(found.term, plan.trust_disks_in_term))
+        left = tuple(replica.node for replica in found.replicas if replica.position)
+        is_outdated = plan.trust_disks_in_term > found.term
+        order = plan if is_outdated else replace(plan, trust_disks_in_term=found.term, awaited=left)
         if await node.view.commit({key: item.revision}, {key: codec.encode(order)}):
             break
     return json_response({"partition": found.partition, "term": found.term}, 202)

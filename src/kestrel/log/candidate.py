@@ -86,6 +86,8 @@ class Candidate:
         self._enter(phase, now)
 
     def waiting(self) -> str:
+        if self.phase is Phase.FENCE and (awaited := self._awaited()):
+            return f"a loss was accepted, but not of what {' and '.join(awaited)} held, and no answer comes from there"
         if self._is_outdated():
             return (
                 f"the disks are outdated: their log ends at position {self._longest()[1].last}, "
@@ -175,8 +177,13 @@ class Candidate:
     def _may_seal(self, now: Now) -> bool:
         if self._is_whole():
             return True
-        ordered = self.replica.plan.trust_disks_in_term == self.replica.route.term
+        ordered = self.replica.plan.trust_disks_in_term == self.replica.route.term and not self._awaited()
         return ordered and now.monotonic - self._progress > timing.STALL and self._worth_trusting()
+
+    def _awaited(self) -> list[str]:
+        plan, route = self.replica.plan, self.replica.route
+        left = plan.awaited if plan.trust_disks_in_term == route.term else ()
+        return [node for node in left if node in route.nodes and node not in self._replies]
 
     def _worth_trusting(self) -> bool:
         """Empty disks never outvote a replica that is merely slow to answer: the partition would begin again."""

@@ -82,3 +82,5 @@ class Plan(Struct, frozen=True):
     """Three nodes: the preferred leader, the preferred standby, and one more."""
     trust_disks_in_term: int = 0
     """An operator's order to take this term over from the replicas that are left, even if that may lose records."""
+    awaited: tuple[str, ...] = ()
+    """The replicas that were left when that order was given. They must answer, as it gives up nothing of theirs."""
