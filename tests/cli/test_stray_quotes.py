@@ -24,3 +24,9 @@ def test_joined_rows_are_refused_and_a_remark_of_two_lines_is_not(tmp_path, name
         with pytest.raises(Invalid, match=r"line \d: quotes may have joined"):
             names(path, rows)
     assert names(path, 'a,1,"agreed in May,\nby phone"\nb,2,"x, y, z"\n') == ["a", "b"]
+
+
+def test_rows_that_leave_out_their_last_cell_are_not_joined_either(tmp_path):
+    (path := tmp_path / "list.csv").write_text('publisher,note,added\np1,"farm\np2,banner 5"\n')
+    with pytest.raises(Invalid, match="quotes may have joined"):
+        read_list("block_publishers", path)

@@ -49,3 +49,20 @@ async def test_a_message_that_lay_in_buffers_is_not_called_fresh(monkeypatch):
             assert (await anext(stream))["age_ms"] == 1005
             clock = 20
             assert (await anext(stream))["cursor"] == 20
+
+
+async def test_a_first_message_that_waited_for_a_busy_program_is_not_called_fresh(monkeypatch):
+    clock, cursors = [0], [1, 2]
+
+    async def slow(request):
+        clock[0] = 5
+        fields = {"cursor": cursors.pop(0), "stale": False, "age_ms": 5, "as_of": "2027-01-01T00:00:00Z"}
+        return web.Response(text=f"data: {json.dumps(fields)}\n\n")
+
+    monkeypatch.setattr("kestrel.client.reader.uptime", lambda: clock[0])
+    async with (
+        RawTestServer(slow) as server,
+        AsyncClient(f"http://127.0.0.1:{server.port}", "t") as client,
+        contextlib.aclosing(client.reader("a1").stream()) as stream,
+    ):
+        assert (await anext(stream))["cursor"] == 2

@@ -99,3 +99,11 @@ def test_patience_grows_under_overload_and_not_for_one_late_answer():
     for _ in range(50):
         patience.note(2)
     assert patience.seconds > 4
+
+
+def test_waits_for_a_missing_leader_buy_a_silent_gateway_no_time():
+    patience = Patience()
+    least = patience.seconds
+    for status in [429, 503] * 20:
+        patience.note(2.5, status)
+    assert patience.seconds == least

@@ -14,6 +14,7 @@ from kestrel.client.backoff import Backoff
 from kestrel.client.errors import error_for
 from kestrel.client.transport import ANSWER_S, Request, Transport
 from kestrel.errors import Expired, Invalid, Overloaded, Unavailable, Unconfirmed
+from kestrel.http.preconditions import Stalls
 from kestrel.limits import STALE_AFTER_MS, WINDOWS_IN_ANSWER
 from kestrel.times import format_minute, parse_time, uptime
 
@@ -32,11 +33,20 @@ class _Ageing:
 
     def __init__(self) -> None:
         self._least_ms = math.inf
+        self._stalls = Stalls(uptime)
+        self._stalls.total_s()
+        self._watching = asyncio.create_task(self._stalls.run())
+
+    def close(self) -> None:
+        self._watching.cancel()
 
     def is_too_old(self, message: Counts) -> bool:
         if message["stale"] or (age := message.get("age_ms")) is None:
             return False
         since_sent = uptime() * 1000 - parse_time(message["as_of"]) - age
+        if self._least_ms == math.inf:  # The first may have waited for as long as this program has stood still.
+            self._least_ms = since_sent - self._stalls.total_s() * 1000
+            self.close()
         self._least_ms = min(self._least_ms, since_sent)
         message["age_ms"] = age = age + round(since_sent - self._least_ms)
         return age > STALE_AFTER_MS
@@ -133,6 +143,8 @@ class AsyncReader:
                     yield {**last, "cursor": self.cursor or 0, "stale": True, "age_ms": None, "windows": []}
                 if not await self._transport.pause(error, backoff):
                     raise
+            finally:
+                ageing.close()
 
     async def _caught_up(self, message: Counts, messages: AsyncGenerator[Any], ageing: _Ageing) -> Counts | None:
         """Joins the message with as many later ones as bring it up to the cursor. None if the stream must begin again.

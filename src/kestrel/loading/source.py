@@ -33,6 +33,7 @@ from kestrel.loading.rowids import RowIds
 from kestrel.loading.rows import Events, Rows
 from kestrel.loading.streams import Blocking, Concatenated
 from kestrel.loading.text import Text, misencoded
+from kestrel.loading.writers import is_being_written
 
 FORMATS = ("ndjson", "json", "csv", "tsv", "w3c", "parquet")
 _ENCODING_ADVICE = "name the file's --encoding, or pass --replace-bad-bytes"
@@ -40,6 +41,7 @@ _UNENDED = (
     "has no line end, so it may be half written, and would get another id once it is whole; "
     "if it is whole, add a line end and run this again"
 )
+_GROWING = "has no line end, and the file is still being written; run this again once it is whole"
 _UNPACKERS: dict[bytes, Callable[[Any], Any]] = {
     b"\x1f\x8b": gzip.open,
     b"BZh": partial(Concatenated, bz2.BZ2Decompressor),
@@ -143,9 +145,12 @@ class Source:
 
     def _convert(self, batch: Rows | Events) -> Events:
         events = self._mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, self._mapping)
-        if isinstance(batch, Rows) and batch.ids is not None and self._text and self._text.unended_line:
-            unended = np.flatnonzero(events.lines == self._text.unended_line)
-            events = events.without(dict.fromkeys(unended.tolist(), _UNENDED))
+        if isinstance(batch, Rows) and self._text and self._text.unended_line:
+            unended = np.flatnonzero(events.lines == self._text.unended_line).tolist()
+            if batch.ids is not None:
+                events = events.without(dict.fromkeys(unended, _UNENDED))
+            elif unended and self.size is not None and is_being_written(self._path, self.size):
+                events = events.without(dict.fromkeys(unended, _GROWING))
         if self._bad_line is None:
             return events
         if isinstance(batch, Events) or self._parquet:
