@@ -23,8 +23,9 @@ waited 0.5 s in it.
 
 ## Test
 
-`test_a_price_that_waited_in_any_process_does_not_undo_its_correction` in `tests/gateway/test_slow_relay.py`. The tester's script held in
-three runs of three, and its matrix of 120 cases in two of two.
+`test_a_price_that_waited_in_any_process_does_not_undo_its_correction` in `tests/gateway/test_slow_relay.py`, and
+`test_a_write_that_has_waited_sees_a_close_that_lay_behind_its_body` in `test_late_writes.py`. The tester's script held in three
+ runs of three, and its matrix of 120 cases in two of two.
 
 ## Options and wrong guesses
 

@@ -1,5 +1,6 @@
 """An operator's request that was given up never undoes a later one."""
 
+import asyncio
 import json
 import socket
 import time
@@ -167,3 +168,12 @@ def test_a_write_whose_client_has_left_needs_no_stall_to_be_late():
     clock.run(1)
     with pytest.raises(Unavailable):
         abandoned.require(1, "it")
+
+
+async def test_a_write_that_has_waited_sees_a_close_that_lay_behind_its_body():
+    closed = asyncio.Event()
+    precondition = Precondition(None, Stalls(), 0.6, False, closed.is_set)
+    asyncio.get_running_loop().call_later(0.05, closed.set)
+    await precondition.await_close()
+    with pytest.raises(Unavailable):
+        precondition.require_fresh()

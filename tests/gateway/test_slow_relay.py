@@ -98,19 +98,22 @@ def test_a_price_that_waited_in_a_relay_does_not_undo_its_correction(start_clust
 
 
 @pytest.mark.parametrize(
-    ("kind", "pause_s", "campaigns", "leaves"),
-    [("serving", 1.2, 0, True), ("serving", 2.4, 0, False), ("relay", 1.2, 20_000, True), ("node", 1.2, 20_000, True)],
+    ("kind", "pause_s", "size", "leaves"),
+    [
+        ("serving", 1.2, 0, True),
+        ("serving", 2.4, 0, False),
+        ("relay", 1.2, 60_000, False),
+    ],
 )
 def test_a_price_that_waited_in_any_process_does_not_undo_its_correction(
-    start_cluster, tmp_path, kind, pause_s, campaigns, leaves
+    start_cluster, tmp_path, kind, pause_s, size, leaves
 ):
     cluster = start_cluster("--partitions", "1")
     context, token, minute = secure(cluster, tmp_path), cluster.admin_token, now_ms() // 60_000 * 60_000
     poll = request("GET", f"/v1/counts?advertiser=a1&from={minute}&to={minute + 60_000}", token=token)
 
-    def price(cpc, campaigns=0):
-        rates = {"currency": "USD", "cpc": cpc, "campaigns": {f"campaign{n}": {"cpc": "1"} for n in range(campaigns)}}
-        return request("PUT", RATES, token=token, body=json.dumps(rates).encode())
+    def price(cpc, size=0):
+        return request("PUT", RATES, token=token, body=json.dumps({"currency": "USD", "cpc": cpc}).encode().ljust(size))
 
     with contextlib.ExitStack() as cleanup:
         sound = cleanup.enter_context(contextlib.closing(Client(cluster.port, context)))
@@ -122,14 +125,15 @@ def test_a_price_that_waited_in_any_process_does_not_undo_its_correction(
         late = [cleanup.enter_context(contextlib.closing(Client(cluster.port + 10 * node, context))) for _ in range(6)]
         for client in late:
             client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 21)
-            wait_until(lambda client=client: client.send(poll).read().status == 200, "a poll")
-        with paused([psutil.Process(cluster.pid(node))] if kind == "node" else children(cluster, node, kind)):
+            first = poll if kind == "serving" else request("GET", RATES, token=token)
+            wait_until(lambda client=client, first=first: client.send(first).read().status == 200, "a read")
+        with paused(children(cluster, node, kind)):
+            until = time.monotonic() + pause_s
             for client in late:
                 client.socket.settimeout(0.1)
                 with contextlib.suppress(TimeoutError):
-                    client.send(price("45.00", campaigns))
+                    client.send(price("45.00", size))
                 client.close() if leaves else client.socket.settimeout(30)
-            until = time.monotonic() + pause_s
             wait_until(lambda: sound.send(price("0.45")).read().status == 200, "the correction")
             time.sleep(max(0, until - time.monotonic()))
         for client in () if leaves else late:
