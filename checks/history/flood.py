@@ -24,6 +24,8 @@ from .senders import connect
 _LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
 _LAST_DATA = struct.Struct("44xI4xI")
 """`tcpi_last_data_sent` and `tcpi_last_data_recv` of Linux's `tcp_info`: milliseconds ago."""
+_RETRANSMITS = struct.Struct("100xI")
+"""Its `tcpi_total_retrans`."""
 _RESET = struct.pack("ii", 1, 0)
 Link = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -73,14 +75,25 @@ class Flooder:
 
     async def _connect(self, url: str) -> Link:
         """Under TLS a refusal costs as much as a handshake, so only a plain gateway owes every attempt an answer."""
-        began = now()
-        try:
-            async with asyncio.timeout(self._order.patience_s):
-                return await connect(urlsplit(url))
-        except TimeoutError:
-            if url.startswith("http:"):
-                self.shots.append(Shot(next(self._numbers), began, NOT_SENT, waited_ms=int(now() - began)))
-            raise
+        began, address = now(), urlsplit(url)
+        async with asyncio.timeout(self._order.patience_s):
+            if address.scheme == "https":
+                return await connect(address)
+            link = socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_TCP)
+            link.setblocking(False)
+            try:
+                await asyncio.get_running_loop().sock_connect(link, (address.hostname, address.port))
+            except BaseException:
+                with link:
+                    self._note_if_ignored(link, began)
+                raise
+            self._note_if_ignored(link, began)
+            return await asyncio.open_connection(sock=link)
+
+    def _note_if_ignored(self, link: socket.socket, began: float) -> None:
+        """The kernel repeats an attempt after a second's silence. This process may be too busy to see an answer."""
+        if _RETRANSMITS.unpack(link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RETRANSMITS.size))[0]:
+            self.shots.append(Shot(next(self._numbers), began, NOT_SENT, waited_ms=int(now() - began)))
 
     def _next(self, sending: bool) -> tuple[Shot, bytes]:
         shot = Shot(next(self._numbers), now(), NOT_SENT)
