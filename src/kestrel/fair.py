@@ -1,10 +1,12 @@
 """A queue that serves its lightest clients first. Pure: the caller supplies the time."""
 
+import bisect
 import heapq
 import math
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator
 from itertools import count
+from operator import itemgetter
 from typing import Any, Generic, TypeVar
 
 T = TypeVar("T")
@@ -12,6 +14,7 @@ T = TypeVar("T")
 HALF_LIFE_S = 1.0
 """Of a client's usage."""
 _RANK, _ARRIVED, _ITEM = 0, 2, 3
+_ARRIVAL = itemgetter(_ARRIVED)
 
 
 class FairQueue(Generic[T]):
@@ -23,6 +26,8 @@ class FairQueue(Generic[T]):
 
     def __init__(self) -> None:
         self._usage: dict[Hashable, float] = {}
+        self._latest: dict[Hashable, float] = {}
+        """Each client's last arrival."""
         self._halved_at = -math.inf
         self._numbers = count()
         self._waiting = 0
@@ -34,15 +39,19 @@ class FairQueue(Generic[T]):
         return self._waiting
 
     def add(self, item: T, cost: float, now: float, client: Hashable, group: Hashable = None) -> None:
-        """`cost` is at least 1. Clients and groups must have different names."""
+        """`cost` is at least 1. Clients and groups must have different names. Items may come out of order of time."""
         if now >= self._halved_at + HALF_LIFE_S:
             self._decay(now)
         usage = self._usage
+        now = self._latest[client] = max(now, self._latest.get(client, now))
         own = usage[client] = usage.get(client, 0.0) + cost
         shared = usage[group] = usage.get(group, 0.0) + cost
         entry = [own if group is None else own * shared, next(self._numbers), now, item, group is not None]
         heapq.heappush(self._by_rank, entry)
-        self._by_age.append(entry)
+        if self._by_age and now < self._by_age[-1][_ARRIVED]:
+            bisect.insort(self._by_age, entry, key=_ARRIVAL)
+        else:
+            self._by_age.append(entry)
         self._waiting += 1
 
     def peek(self) -> T:
@@ -83,6 +92,7 @@ class FairQueue(Generic[T]):
         factor = 0.5 ** min(64, (now - self._halved_at) / HALF_LIFE_S)
         self._halved_at = now
         self._usage = {name: used * factor for name, used in self._usage.items() if used * factor >= 1 / 16}
+        self._latest = {name: at for name, at in self._latest.items() if name in self._usage}
         self._by_rank = [entry for entry in self._by_rank if entry[_ITEM] is not None]
         for entry in self._by_rank:
             entry[_RANK] *= factor * factor if entry[-1] else factor

@@ -107,6 +107,17 @@ def test_only_a_heavy_clients_bulk_is_refused_unparsed_while_parsed_events_wait(
     assert max(loop.refused.values()) < 1
 
 
+def test_a_heavy_clients_small_requests_are_refused_too_while_the_node_is_swamped(loop):
+    loop.arrivals.is_swamped = lambda: True
+    for number in range(400):
+        loop.add(number, client="heavy")
+    for number in range(400, 420):
+        loop.add(number, client="light")
+    loop.run(other_work_s=0.02)
+    assert set(range(400, 420)) < set(loop.served) and len(loop.refused) > 350
+    assert max(loop.refused.values()) < 1
+
+
 def test_refusals_keep_their_deadline_in_a_busy_loop(loop):
     for number in range(2000):
         loop.add(number)

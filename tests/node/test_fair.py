@@ -5,7 +5,7 @@ import pytest
 
 from kestrel import limits
 from kestrel.errors import Overloaded
-from kestrel.workers.fair import FEW_JOBS, FairQueue
+from kestrel.workers.fair import FEW_JOBS, FairQueue, Haste
 
 
 class Worker:
@@ -17,7 +17,7 @@ class Worker:
 
     def ask(self, client, seconds=1.0, prompt=False):
         async def job():
-            async with self.queue.turn(client, prompt):
+            async with self.queue.turn(client, Haste() if prompt is True else prompt or None):
                 self.served.append(client)
                 await self.open.wait()
                 await asyncio.sleep(0)
@@ -81,6 +81,24 @@ async def test_prompt_jobs_that_would_wait_long_are_refused_once_the_first_has_s
     outcomes = await worker.finish(jobs)
     assert worker.now <= limits.READ_WAIT_S + 1 and worker.served.count("light") == FEW_JOBS
     assert sum(isinstance(each, Overloaded) for each in outcomes) == len(jobs) - len(worker.served)
+
+
+async def test_a_job_that_is_too_old_for_a_timely_refusal_is_served():
+    worker = Worker()
+    jobs = [worker.ask("a", 0.001 if n == 0 else 1, prompt=True) for n in range(8)]
+    await asyncio.sleep(0.01)
+    worker.now += 0.6
+    assert await worker.finish(jobs) == [None] * 8
+    assert worker.now > 2 * limits.READ_WAIT_S
+
+
+async def test_a_heavy_clients_first_job_is_refused_at_once_unless_it_is_overdue():
+    worker = Worker()
+    await worker.finish([worker.ask("a", 1)])
+    worker.open.clear()
+    hastes = Haste(), Haste(is_heavy=True), Haste(), Haste(overdue_s=1)
+    outcomes = await worker.finish([worker.ask(f"a{n}", 1, haste) for n, haste in enumerate(hastes)])
+    assert [type(each) is Overloaded for each in outcomes] == [False, True, False, False]
 
 
 async def test_many_short_prompt_jobs_all_run():

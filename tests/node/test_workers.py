@@ -329,3 +329,16 @@ async def test_a_group_of_one_client_gets_every_second_turn_beside_a_crowd(pool)
 
     await asyncio.gather(*(work("exports", str(number)) for number in range(40)), work("tops", "one"))
     assert order.index("tops") <= 1
+
+
+async def test_short_jobs_get_their_groups_half_of_the_time_and_are_not_judged_by_their_wait_for_an_export(pool):
+    order = []
+
+    async def work(group, client, seconds):
+        async with pool.turn_in_group("scan", group, client):
+            order.append(group)
+            await asyncio.sleep(seconds)
+
+    exports = [asyncio.create_task(work("exports", f"exporter{number}", 1)) for number in range(3)]
+    await asyncio.gather(*(work("tops", "dashboards", 0) for _ in range(12)), *exports)
+    assert order.count("tops") == 12 and order[-1] == "exports"

@@ -44,7 +44,7 @@ class Leader:
     def age_ms(self) -> int:
         return 0
 
-    def turn(self, lane: str, client: str, **__: object) -> nullcontext[None]:
+    def turn(self, *_: object) -> nullcontext[None]:
         return nullcontext()
 
     async def read(self, _: str, job: Callable[..., Any], *arguments: Any) -> Any:

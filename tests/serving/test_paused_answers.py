@@ -54,7 +54,8 @@ class Pauses:
             is_in_child = path.startswith("/v1/counts")
             # The node would end its serving process as hung.
             with paused([node]) if is_in_child else contextlib.nullcontext():
-                client.recv(1, socket.MSG_PEEK)
+                awaited = b"data: " if "/stream" in path else b"HTTP"
+                wait_until(lambda: awaited in client.recv(4096, socket.MSG_PEEK), "the answer to be written")
             with http.client.HTTPResponse(client) as reply:
                 reply.begin()
                 assert reply.status == 200

@@ -262,13 +262,13 @@ class Background:
     async def read(self, *job):
         return await self.run(*job)
 
-    def turn(self, lane, client, prompt=False):
+    def turn(self, lane, client, prompt=None):
         return contextlib.nullcontext()
 
     def reads_have_stalled(self):
         return False
 
-    def turn_in_group(self, lane, group, client):
+    def turn_in_group(self, lane, group, client, haste=None):
         return contextlib.nullcontext()
 
     async def fetch(self, refs):

@@ -23,7 +23,19 @@ from tests.simulator.clients import ADVERTISERS, HISTORY_MINUTES, Reader
 from tests.simulator.oracle import SLACK_MS, require
 from tests.simulator.process import Background, Process, call
 
-SERVING = ("channel", "counts", "poll", "reads", "render", "rounds", "source", "stream", "streaming", "tops")
+SERVING = (
+    "channel",
+    "counts",
+    "poll",
+    "reads",
+    "render",
+    "rounds",
+    "source",
+    "stream",
+    "streaming",
+    "throttle",
+    "tops",
+)
 TIMED = ("cluster.leaders", *(f"serving.{name}" for name in SERVING))
 
 

@@ -77,6 +77,7 @@ class Front:
             is_relayed=bool(server.relay),
         )
         server.is_backed_up = self._ingest.is_backed_up
+        server.arrivals.is_swamped = self._ingest.is_swamped
         api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
         api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)
         api.route("GET", "/v1/dedup-window", self._dedup_window, Access.INGEST)

@@ -95,6 +95,8 @@ class Arrivals:
         self._share, self._planned, self._count = Share(), False, 0
         self.is_backed_up: Callable[[], bool] = lambda: False
         """Whether requests wait again once they are parsed. Reading a heavy client's bulk would then be wasted."""
+        self.is_swamped: Callable[[], bool] = lambda: False
+        """Whether parsed requests are answered late for lack of CPU. Any more of a heavy client's would add to that."""
 
     def __len__(self) -> int:
         return self._count
@@ -118,11 +120,12 @@ class Arrivals:
         """Takes a slice of time for the newest. Once in each iteration, it takes others for the overdue."""
         if not self:
             return
-        clock, is_held = self._clock, bool(self._bulk.heavy) and self.is_backed_up()
+        clock, is_swamped = self._clock, bool(self._small.heavy or self._bulk.heavy) and self.is_swamped()
+        is_held = is_swamped or (bool(self._bulk.heavy) and self.is_backed_up())
         slice_s, only_light, has_more = self._share.slice_s(began := clock()), is_held and not is_planned, True
         while has_more:
-            has_more = self._take(self._small.pop_newest()) | self._take(self._patient.pop_newest())
-            has_more |= self._take(self._bulk.pop_newest(only_light))
+            has_more = self._take(self._small.pop_newest(is_swamped and only_light))
+            has_more |= self._take(self._patient.pop_newest()) | self._take(self._bulk.pop_newest(only_light))
             only_light = is_held
             if clock() >= began + slice_s:
                 break
@@ -136,9 +139,10 @@ class Arrivals:
             self._plan(0 if has_more else _LONGEST_SLICE_S)
 
     def _take_overdue(self, lines: list[Line], slice_s: float, refusing: bool) -> None:
-        until = self._clock() + slice_s
+        """A read needs the rest of its time to be refused by its handler."""
+        until, patience_s = self._clock() + slice_s, REFUSE_AFTER_S if refusing else REFUSE_AFTER_S / 2
         while lines and (now := self._clock()) < until:
-            lines = [line for line in lines if self._take(line.pop_older(now - REFUSE_AFTER_S), refusing)]
+            lines = [line for line in lines if self._take(line.pop_older(now - patience_s), refusing)]
 
     def _take(self, arrival: Arrival | None, refusing: bool = False) -> bool:
         if arrival is not None:

@@ -78,7 +78,9 @@ class Connection(Socket):
         """Its first request has had its turn among the arrivals."""
         self._server, self._number, self.out = server, next(_numbers), Responder(server, self)
         self._unread = bytearray()
-        self._unread_since = 0.0
+        self._unread_since = self._read_at = 0.0
+        self.queued_s = 0.0
+        """How long the current request waited for the parser."""
         self.held_s, self._held_bytes = 0.0, 0
         """For how long another process may have held up the input in hand, and how much of that is yet to come."""
         self._ended = self._refusing = False
@@ -118,6 +120,10 @@ class Connection(Socket):
             self.held_s, self._held_bytes = held_s, len(first) + unread_bytes(self.raw)
         self.on_input(first) if first else self.settle()
 
+    def in_hand_s(self) -> float:
+        """Since any of the gateway's processes read the last input from a relay."""
+        return time.monotonic() - self._read_at + self.held_s
+
     # What the socket reports
 
     def on_input(self, data: bytes | None) -> None:
@@ -133,7 +139,7 @@ class Connection(Socket):
             self.out.abort("internal_error")
 
     def _take_input(self, data: bytes | None) -> None:
-        self.waiting, mover = False, self._server.mover
+        self.waiting, self._read_at, mover = False, time.monotonic(), self._server.mover
         if self._held_bytes > 0:
             self._held_bytes -= len(data or b"")
         elif self.held_s and self.idle and not self._unread:
@@ -263,7 +269,7 @@ class Connection(Socket):
 
     def _take_arrival(self, data: bytes, refusing: bool) -> None:
         if not self.closed:
-            self._refusing = refusing
+            self._refusing, self.queued_s = refusing, time.monotonic() - self._read_at
             self._parse(data)
             self._refusing = False
 
@@ -332,7 +338,7 @@ class Connection(Socket):
                 self._refuse(ended, head.request.method == "HEAD")
             elif not (keep_alive and self._accept_poll(head)):
                 self.out.take(head, body, keep_alive)
-        self._whole = b""
+        self._whole, self.queued_s = b"", 0.0
         self._drop_body()
         self._fields.clear()  # trailers
         self._replaced.clear()

@@ -36,6 +36,8 @@ log = logging.getLogger(__name__)
 _LINGER_S = 5.0
 """Closing a socket that has unread input resets it, and the client may lose the answer. So input is drained first."""
 
+_RELAYED_S = 0.15
+"""Assumed for a read's wait in a TLS relay, which is unknown."""
 _PROBE_AFTER_S = 2.0
 _PATIENT_STEPS = 3
 """TCP shows a slow reader's progress in uneven steps. It may take this many times as long as for its slowest so far."""
@@ -92,11 +94,12 @@ class Turn:
 class DirectTurn(Turn):
     """The `Exchange` of a direct request that came through the parser."""
 
-    __slots__ = ("form", "head", "is_pipelined")
+    __slots__ = ("_queued_s", "form", "head", "is_pipelined")
 
     def __init__(self, responder: Responder, keep_alive: bool, head: Head) -> None:
         super().__init__(responder, keep_alive)
         self.head, self.form, self.is_pipelined = head, head.form, not responder.idle
+        self._queued_s = responder.socket.queued_s
 
     def pause_reading(self) -> None:
         if self._responder.phase is not Phase.GONE:
@@ -104,7 +107,8 @@ class DirectTurn(Turn):
             self._responder.socket.settle()
 
     def waited_s(self) -> float:
-        return self._responder.socket.waited_s()
+        """The kernel can't tell for a relay's socket."""
+        return max(self._responder.socket.waited_s(), self._queued_s)
 
 
 class Responder:
@@ -246,7 +250,7 @@ class Responder:
         return self._server.wire.whole(response, turn.keep_alive, turn.head_only, turn.public)
 
     async def _run(self, turn: Turn, endpoint: Endpoint, request: Request, body: bytes) -> None:
-        request.waited_s = self.socket.waited_s() if endpoint.only_reads else 0.0
+        request.waited_s = self._waited_s() if endpoint.only_reads else 0.0
         started = time.monotonic() - request.waited_s
         try:
             for ahead_s in _SPOOLING_S:
@@ -271,6 +275,9 @@ class Responder:
         except Exception:
             log.exception("the handler of %s %s failed", endpoint.method, endpoint.path)
             turn.respond(problem(KestrelError("the gateway met a bug; its log has the details")))
+
+    def _waited_s(self) -> float:
+        return self.socket.waited_s() if self._server.half_closes else self.socket.in_hand_s() + _RELAYED_S
 
     async def _handle(self, endpoint: Endpoint, request: Request, body: bytes) -> Reply:
         if endpoint.handler is None:

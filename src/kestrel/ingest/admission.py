@@ -3,9 +3,11 @@
 See `journal/front-overload.md`.
 """
 
+import bisect
 import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterator
+from operator import itemgetter
 
 from kestrel import limits
 from kestrel.fair import FairQueue
@@ -88,8 +90,12 @@ class Admission:
         self._waiting_bytes += len(arrival[1])
 
     def _put_off(self, arrival: Arrival, arrived: float) -> None:
-        self._overdue.append((arrival, arrived))
-        self._overdue_by_connection[arrival[0].head.sender.connection] += 1
+        """In order of arrival, or an old request's refusal would wait for that of a newer one."""
+        if (connection := arrival[0].head.sender.connection) in self._overdue_by_connection:
+            self._overdue.append((arrival, max(arrived, self._overdue[-1][1])))
+        else:
+            bisect.insort(self._overdue, (arrival, arrived), key=itemgetter(1))
+        self._overdue_by_connection[connection] += 1
 
     def _take_overdue(self) -> Arrival:
         arrival, _ = self._overdue.popleft()

@@ -4,6 +4,7 @@ This is the shell that gives `Linger`, `Window`, `Admission` and `Dispatcher` th
 """
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Callable
@@ -37,6 +38,7 @@ _SMALL_ZIPPED_BYTES = 256 * limits.KIB
 _HARMLESS_BYTES = 16 * limits.KIB
 """However many invalid events such a body has, listing them takes a few milliseconds at most."""
 _REVIEW_S = TICK_S / 2
+_SWAMPED_S = 0.4
 _AWAITED_TURNS = 4.5
 _LINES = Form.LINES
 
@@ -107,6 +109,12 @@ class Ingest:
 
     def is_backed_up(self) -> bool:
         return self._admission.is_backed_up(self._clock())
+
+    def is_swamped(self) -> bool:
+        """Whether admitted events take long to save while the node is short of CPU."""
+        if self._overload.level is not Level.EVENTS or not self._overload.standing:
+            return False
+        return any(self._groups.get(group, math.inf) < self._clock() - _SWAMPED_S for group in self._inflight)
 
     def form_of(self, request: Request) -> Form:
         return bodies.form_of(request)

@@ -57,7 +57,7 @@ class Admission:
     def offer(self, read: Read, now: float) -> bool:
         """Returns whether it has begun. If not, it waits for a round."""
         if self._room <= 0:
-            self._waiting.add(read, read.cost, now, read.advertiser)
+            self._waiting.add(read, read.cost, now if read.arrived == -math.inf else read.arrived, read.advertiser)
             return False
         self._room -= read.cost
         read.begin()

@@ -21,6 +21,7 @@ from kestrel.serving.render import Watermark
 from kestrel.serving.rendered import Tag, takes_gzip
 from kestrel.serving.windows import Query, Top
 from kestrel.times import format_time, uptime
+from kestrel.workers.fair import PROMPT, Haste
 
 FEW_WINDOWS = 200
 """A range with more is cut into its windows by a worker."""
@@ -31,6 +32,7 @@ _GZIP_WBITS = 31
 class ReadCounts(source.Read, frozen=True):
     query: Query
     csv: bool
+    haste: Haste = PROMPT
 
 
 class Rest(Struct, frozen=True):
@@ -160,10 +162,12 @@ class _Answer:
         return packer.compress(text) + packer.flush(zlib.Z_FINISH if is_last else zlib.Z_SYNC_FLUSH)
 
 
-async def get(node: Asker, request: Request, after: int | None, is_poll: bool) -> Response | Download:
+async def get(
+    node: Asker, request: Request, after: int | None, is_poll: bool, haste: Haste = PROMPT
+) -> Response | Download:
     advertiser, form = request.advertiser, request.choice("format", "json", "csv")
     read = ReadCounts(
-        query_of(request), form == "csv", partition=partition_of(advertiser, node.view.settings.partitions)
+        query_of(request), form == "csv", haste, partition=partition_of(advertiser, node.view.settings.partitions)
     )
 
     counts, began = await source.ask(node, read, Counts, after)

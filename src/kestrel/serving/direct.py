@@ -63,14 +63,14 @@ class DirectReads:
                 layout, known = self._look_up(partition, read)
                 if all(known) and _is_tiny(read, live, cast(list[Exact], known)):
                     return await self._small(partition, read, began, layout, known)
-                async with self._node.workers.turn("read", query.advertiser, prompt=True):
+                async with self._node.workers.turn("read", query.advertiser, read.haste):
                     return await with_new_snapshots(
                         lambda: self._small(partition, read, began, *self._look_up(partition, read))
                     )
         is_top = query.top is not None and query.top.count <= SMALL_ROWS
         if not is_top:  # Also now, since a refusal that has waited is too late.
             self._held.check_room(query.advertiser)
-        async with self._node.workers.turn_in_group("scan", TOPS if is_top else EXPORTS, query.advertiser):
+        async with self._node.workers.turn_in_group("scan", TOPS if is_top else EXPORTS, query.advertiser, read.haste):
             if not is_top:
                 self._held.check_room(query.advertiser)
             return await with_new_snapshots(lambda: self._large(partition, read, began))

@@ -5,9 +5,8 @@ from __future__ import annotations
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from functools import lru_cache, partial
-from typing import TypeVar
 
 from msgspec import Struct
 
@@ -18,26 +17,24 @@ from kestrel.http.messages import Feed, Reply, Request, Response, problem
 from kestrel.names import partition_of
 from kestrel.overload import REFUSE_AFTER_S, Level
 from kestrel.serving import counts, source
-from kestrel.serving.admission import LAST_REFUSAL_S, LONG_READ, SHEDDING_PER_S, Admission, Read
+from kestrel.serving.admission import LONG_READ, SHEDDING_PER_S, Admission, Read
 from kestrel.serving.calendar import check_range
 from kestrel.serving.channel import Memory
 from kestrel.serving.host import Asker
-from kestrel.serving.messages import Selection, Subject
+from kestrel.serving.messages import Selection, Subject, selection_of
 from kestrel.serving.poll import MOST_WINDOWS, Poll, Question
 from kestrel.serving.polling import PollChannel
 from kestrel.serving.rounds import Rounds
 from kestrel.serving.stream import LAST_HOUR, Stream
 from kestrel.serving.streaming import StreamChannel
+from kestrel.serving.throttle import Throttle
 from kestrel.serving.tops import LARGEST_TOP, Tops
 from kestrel.serving.windows import Top
 from kestrel.settings import MINUTE_MS
 from kestrel.times import now_ms
 
-T = TypeVar("T")
-
 COUNTS, STREAM = "/v1/counts", "/v1/counts/stream"
 FEW_STREAMS = 16
-_TIMER_ERROR_S = 0.005
 _CACHED = {"advertiser", "from", "to", "campaign", "after"}
 _CACHED_IF = {"step": "minute", "format": "json", "tz": "UTC"}
 _shared_range = lru_cache(maxsize=256)(range)
@@ -75,6 +72,7 @@ class Reads:
         self._streams: dict[tuple[int, bool], StreamChannel] = {}
         """By partition, and whether it stands by for readers with a cursor while the usual one is stalled."""
         self._memory, self._admission, self._tops = Memory(cache_bytes), Admission(shedding_per_s), Tops(host)
+        self._throttle = Throttle()
         self.rounds = rounds = Rounds(host)
         rounds.before.append(self._admit_waiting)
         rounds.overload.watch(self._admission.wait_s)
@@ -115,7 +113,9 @@ class Reads:
 
     async def long_read(self, request: Request, after: int | None, arrived: float) -> Reply:
         is_poll = _is_plain(request) and request.minute("to") - request.minute("from") <= MOST_WINDOWS
-        return await _in_time(partial(counts.get, self._host, request, after, is_poll), arrived)
+        read = partial(counts.get, self._host, request, after, is_poll)
+        kind = "top" in request.query, counts.query_of(request).steps is None  # These choose its queue at the leader.
+        return await self._throttle.run(request.advertiser, kind, read, arrived)
 
     async def stream(self, request: Request) -> Feed:
         start = LAST_HOUR
@@ -162,7 +162,8 @@ class Reads:
 
     async def _open_top(self, stream: Stream, channel: StreamChannel, count: int, arrived: float) -> None:
         try:
-            await _in_time(partial(self._tops.add, stream, channel.partition, count, channel.redirect), arrived)
+            add = partial(self._tops.add, stream, channel.partition, count, channel.redirect)
+            await self._throttle.run(selection_of(stream.subject).advertiser, STREAM, lambda _: add(), arrived)
             channel.add(stream)
         except KestrelError as error:
             stream.fail(error)
@@ -192,22 +193,6 @@ class Reads:
             self._streams[partition, standby] = channel
             self.rounds.channels.append(channel)
         return channel
-
-
-async def _in_time(read: Callable[[], Awaitable[T]], arrived: float) -> T:
-    """If a replica's refusal comes too late to be passed on, the read is tried again for a while.
-
-    `arrived` is minus infinity for a reader that would rather wait than ever be refused.
-    """
-    while True:
-        try:
-            return await read()
-        except Overloaded:
-            await asyncio.sleep(max(0.0, arrived + REFUSE_AFTER_S + _TIMER_ERROR_S - time.monotonic()))
-            waited_s = time.monotonic() - arrived
-            if waited_s < LAST_REFUSAL_S or limits.READ_WAIT_S < waited_s < math.inf:
-                raise
-        await asyncio.sleep(REFUSE_AFTER_S)
 
 
 def _is_plain(request: Request) -> bool:

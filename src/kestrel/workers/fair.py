@@ -1,19 +1,39 @@
 """Shares a worker among its clients by the time that they use, whatever the number or size of their jobs."""
 
 import asyncio
+import math
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from kestrel import limits
 from kestrel.errors import Overloaded
 from kestrel.overload import REFUSE_AFTER_S
 
 FEW_JOBS = 3
-"""A client's first waiting jobs are refused only once they have waited too long, and its very first never."""
+"""A client's first waiting jobs are refused only as the last resort, and its very first never."""
+LAST_RESORT_S = 8.5
+"""A job that is too old for a timely refusal is served, unless it has had to wait this long."""
+_UNTRIED_S = 0.15
+"""A client without a turn so far is judged by the others' turns, up to this length."""
+_HEAVY_WAIT_S = 0.5
+_REVIEW_S = REFUSE_AFTER_S / 2
 _REFUSAL = "too many long reads are waiting, and this one's advertiser has the most; try again shortly"
+
+
+class Haste(NamedTuple):
+    """Of a job that had better be refused than wait long."""
+
+    is_heavy: bool = False
+    """Its client has a crowd, or has just been refused. Even its first job may then expect to wait half a second."""
+    overdue_s: float = 0.0
+    """The age of a request that can no longer be refused in time."""
+
+
+PROMPT = Haste()
 
 
 @dataclass(slots=True, eq=False)
@@ -24,8 +44,8 @@ class _Share:
     turn_s: float = 0.0
     """How long its recent turns took. Another client's say nothing about its jobs."""
     waiting: deque[asyncio.Future[None]] = field(default_factory=deque)
-    prompt: dict[asyncio.Future[None], float] = field(default_factory=dict)
-    """When each of the waiting jobs came that had better be refused than wait long."""
+    prompt: dict[asyncio.Future[None], tuple[float, bool]] = field(default_factory=dict)
+    """Of each job with haste: when it came, and whether it is heavy."""
 
 
 class FairQueue:
@@ -37,12 +57,16 @@ class FairQueue:
         self._now = 0.0
         self._running: dict[asyncio.Future[None], tuple[_Share, float]] = {}
         """Whose each turn is, and when it began."""
-        self._slots = slots
+        self._slots, self._turn_s = slots, 0.0
         self.waiting = 0
+        self.waking: set[asyncio.Future[None]] = set()
+        """The turns that are granted, and whose jobs have yet to notice."""
 
     @asynccontextmanager
-    async def turn(self, client: str, prompt: bool = False) -> AsyncIterator[None]:
-        """A `prompt` job is refused if it would wait long."""
+    async def turn(
+        self, client: str, prompt: Haste | None = None, ready: Callable[[], Awaitable[object]] | None = None
+    ) -> AsyncIterator[None]:
+        """A `prompt` job is refused if it would wait long. Its turn begins by awaiting `ready`, which is not timed."""
         share = self._shares.get(client) or _Share(self._now)
         self._make_room(share)
         self._shares[client] = share
@@ -54,15 +78,19 @@ class FairQueue:
         self._grant()
         began = review = None
         if prompt and not granted.done():
-            share.prompt[granted] = self._clock()
+            share.prompt[granted] = self._clock() - prompt.overdue_s, prompt.is_heavy
             self._shed(share)
             # By then the running job may have shown itself to be long.
-            review = asyncio.get_running_loop().call_later(REFUSE_AFTER_S / 2, self._shed, share)
+            review = asyncio.get_running_loop().call_later(_REVIEW_S, self._shed, share)
         try:
             await asyncio.shield(granted)
+            self.waking.discard(granted)
+            if ready is not None:
+                await ready()
             self._running[granted] = share, (began := self._clock())
             yield
         finally:
+            self.waking.discard(granted)
             share.prompt.pop(granted, None)
             if review:
                 review.cancel()
@@ -70,6 +98,7 @@ class FairQueue:
                 del self._running[granted]
                 took_s = self._clock() - began
                 share.turn_s += (took_s - share.turn_s) / 4 if share.turn_s else took_s
+                self._turn_s += (took_s - self._turn_s) / 4 if self._turn_s else took_s
             if not granted.done():
                 share.waiting.remove(granted)
                 self.waiting -= 1
@@ -83,17 +112,30 @@ class FairQueue:
                     self._shed(each)
 
     def _shed(self, share: _Share) -> None:
-        """Refuses the client's newest jobs if they would wait too long. Past a timely 429, they may wait twice that."""
-        now = self._clock()
-        turn_s = max([share.turn_s, *(now - began for whose, began in self._running.values() if whose is share)])
-        lengths = [len(each.waiting) for each in self._shares.values()] if len(share.waiting) > FEW_JOBS else []
-        while (own := len(share.waiting)) > 1 and (came := share.prompt.get(share.waiting[-1])) is not None:
+        """Refuses the client's newest jobs if they would wait too long, while they can still be told so in time."""
+        now, running = self._clock(), self._running.values()
+        anyones_s = max([self._turn_s, *(now - began for _, began in running)])
+        own_s = max(
+            [share.turn_s or min(anyones_s, _UNTRIED_S), *(now - at for whose, at in running if whose is share)]
+        )
+        lengths = [len(each.waiting) for each in self._shares.values()]
+
+        def is_too_long(own: int, is_heavy: bool) -> bool:
+            if own <= FEW_JOBS and not is_heavy:
+                return False
             rounds = max(own / self._slots_each, sum(min(length, own) for length in lengths) / self._slots)
-            rounds *= own > FEW_JOBS
-            if now - came + rounds * turn_s <= limits.READ_WAIT_S * (1 if now < came + REFUSE_AFTER_S else 2):
-                return
-            share.waiting.pop().set_exception(Overloaded(_REFUSAL))
-            self.waiting -= 1
+            return (
+                rounds * max(own_s, self._turn_s) > _HEAVY_WAIT_S if is_heavy else rounds * own_s > limits.READ_WAIT_S
+            )
+
+        for job in [*reversed(share.waiting)]:
+            came, is_heavy = share.prompt.get(job, (math.nan, False))
+            if (now < came + REFUSE_AFTER_S and is_too_long(len(share.waiting), is_heavy)) or (
+                now > came + LAST_RESORT_S and job is not share.waiting[0]
+            ):
+                share.waiting.remove(job)
+                job.set_exception(Overloaded(_REFUSAL))
+                self.waiting -= 1
 
     def _make_room(self, share: _Share) -> None:
         """When the queue is full, the client with the most jobs in it loses its newest."""
@@ -118,7 +160,8 @@ class FairQueue:
             self._free -= 1
             self.waiting -= 1
             share.running += 1
-            share.waiting.popleft().set_result(None)
+            self.waking.add(granted := share.waiting.popleft())
+            granted.set_result(None)
         if len(self._shares) > 2 * limits.WAITING_READS:
             self._forget_idle()
 

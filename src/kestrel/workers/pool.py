@@ -17,7 +17,7 @@ from kestrel.partition.screen import may_screen
 from kestrel.resources import memory_file
 from kestrel.storage.store import with_files
 from kestrel.workers import wire
-from kestrel.workers.fair import FairQueue
+from kestrel.workers.fair import PROMPT, FairQueue, Haste
 from kestrel.workers.forking import Child, ForkServer
 from kestrel.workers.host import Host
 from kestrel.workers.liveness import signs_of_life
@@ -248,15 +248,19 @@ class Workers:
         job = wire.pack((function, arguments))
         return cast(T, await with_files(self.node.files, lambda: self._lanes[lane].run(job)))
 
-    def turn(self, lane: Lane, client: str, prompt: bool = False) -> AbstractAsyncContextManager[None]:
+    def turn(self, lane: Lane, client: str, prompt: Haste | None = None) -> AbstractAsyncContextManager[None]:
         """A client's fair turn at the lane. Take a job's snapshot inside it, so that waiting costs no memory."""
         return self._lanes[lane].clients.turn(client, prompt)
 
     @contextlib.asynccontextmanager
-    async def turn_in_group(self, lane: Lane, group: str, client: str) -> AsyncIterator[None]:
-        """Groups share the lane equally, however many clients each has. For `prompt` jobs, one at a time."""
-        async with self._lanes[lane].groups[group].turn(client, True), self.turn(lane, group):
-            yield
+    async def turn_in_group(self, lane: Lane, group: str, client: str, haste: Haste = PROMPT) -> AsyncIterator[None]:
+        """Groups share the lane equally, however many clients each has. Their jobs run one at a time."""
+        queue = self._lanes[lane].groups[group]
+        async with contextlib.AsyncExitStack() as lanes_turn:
+            async with queue.turn(client, haste, lambda: lanes_turn.enter_async_context(self.turn(lane, group))):
+                yield
+            while queue.waking:  # Unless the group's next job has asked for the lane, groups would alternate by job.
+                await asyncio.sleep(0)
 
     async def read(self, lane: Lane, function: Callable[..., T], *arguments: Any) -> T:
         """`run`, for a job that changes nothing. If the caller is cancelled, a long one is stopped in its process."""

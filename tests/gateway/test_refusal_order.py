@@ -1,0 +1,38 @@
+"""Requests reach the queue of events out of order of arrival, since the parser takes the newest first."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from kestrel.ingest.admission import Admission
+from kestrel.ingest.window import Room
+from kestrel.overload import REFUSE_AFTER_S, Level
+
+
+def arrival(connection, waited_s, body):
+    sender = type("Sender", (tuple,), {"connection": connection})(("address", connection))
+    return SimpleNamespace(head=SimpleNamespace(sender=sender), waited_s=lambda: waited_s), body
+
+
+def refusals(arrivals, level):
+    """Each turn has room for one light request, which comes with it."""
+    admission, times = Admission(lambda *_: 0), {}
+    for step in range(30):
+        now, light = step / 20, arrival(100 + step, 0, b"")
+        _, refused = admission.turn(iter([light, *arrivals.get(step, [])]), Room(1, 0), level, True, now)
+        times |= {body[:1]: now for _, body in refused}
+    return times
+
+
+@pytest.mark.parametrize("level", [Level.NONE, Level.EVENTS])
+@pytest.mark.parametrize("step", [0, 3])
+def test_an_old_requests_refusal_does_not_wait_for_a_newer_ones(level, step):
+    arrivals = {0: [arrival(1, 0, b"n" * 9000)]}
+    arrivals.setdefault(step, []).append(arrival(2, 0.45 + step / 20, b"o" * 9000))
+    times = refusals(arrivals, level)
+    assert times[b"o"] <= step / 20 + 0.1 and times[b"n"] >= REFUSE_AFTER_S
+
+
+def test_a_connections_requests_keep_their_order_whatever_their_ages():
+    arrivals = {0: [arrival(1, 0.1, b"1" * 9000), arrival(1, 0.4, b"2" * 9000)]}
+    assert list(refusals(arrivals, Level.EVENTS)) == [b"1", b"2"]
