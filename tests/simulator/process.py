@@ -164,7 +164,7 @@ class View:
 
     def __init__(self, world, process):
         self.world, self.process = world, process
-        self.settings, self.cluster = world.settings, Cluster("", world.settings, "")
+        self.settings, self.cluster = world.settings, Cluster("", world.settings, "", id_salt=b"a simulated salt")
         self.routes, self.plans, self.documents = {}, {}, {}
         self._callbacks = []
         self.refresh()

@@ -5,7 +5,7 @@ import hmac
 import os
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from secrets import token_hex
+from secrets import token_bytes, token_hex
 
 import msgspec
 from msgspec import Struct
@@ -61,7 +61,7 @@ async def find_or_create(
         cluster_id, own = token_hex(8), settings or Settings()
         if choose_partitions:
             own = replace(own, partitions=await choose_partitions())
-        created = Cluster(cluster_id, own, proof(secrets[0], cluster_id), NEWEST)
+        created = Cluster(cluster_id, own, proof(secrets[0], cluster_id), NEWEST, id_salt=token_bytes(16))
         await meta.commit({CLUSTER: ABSENT}, {CLUSTER: codec.encode(created), **along})
     if settings and choose_partitions:
         settings = replace(settings, partitions=cluster.settings.partitions)

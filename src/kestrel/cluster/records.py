@@ -4,7 +4,8 @@ Every node watches `shared/`, whose size follows the number of partitions. Only 
 whose size follows the number of nodes.
 """
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import replace
 
 from kestrel.cluster.config import Role
 from kestrel.settings import Settings
@@ -51,6 +52,11 @@ class Cluster(Struct, frozen=True):
     """The version of the counting definition that epoch 1 names, and that later epochs keep unless they name one."""
     retired: tuple[str, ...] = ()
     """The fingerprints of its former secrets."""
+    id_salt: bytes | UnsetType = UNSET
+    """Clusters that were created before release 0.4.0 have none."""
+
+    def of_new_timeline(self) -> Settings:
+        return replace(self.settings, id_salt=self.id_salt)
 
 
 class Recoveries(Struct, frozen=True):
