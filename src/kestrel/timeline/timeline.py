@@ -38,7 +38,10 @@ class Timeline(Prefix):
             raise Damaged(f"checkpoint format {timeline.format} is unknown to this release; upgrade the node")
         if timeline.format == 1:
             timeline.last_replay = timeline.last_epoch
-        timeline.unnamed |= timeline.format < 4
+        if timeline.format < 4:
+            timeline.unnamed = True
+            given_up = (each for each in timeline.absent.values() if each.frozen and each.held)
+            timeline.incomplete = joined([*timeline.incomplete, *((each.start, each.end) for each in given_up)])
         timeline.format, timeline.files = FORMAT, FileTable(timeline.files)
         return timeline
 
