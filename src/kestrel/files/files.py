@@ -108,6 +108,18 @@ class Files:
             withheld = [failure for failure in failures.values() if isinstance(failure, Withheld)]
             raise (Withheld if withheld else Unfetchable)(str((*withheld, *failures.values())[0]), tuple(failures))
 
+    async def search(self, refs: Iterable[FileRef]) -> None:
+        """`fetch`, but a leader also asks the nodes that are no holders, and on which a copy may have been put back."""
+        for ref in refs:
+            try:
+                await self.fetch([ref])
+            except Withheld:
+                raise
+            except Unfetchable:
+                if not (replicator := self.replicators.get(partition_of_file(ref.name))):
+                    raise Unavailable(f"the leader has yet to look for {ref.name}; try again") from None
+                await self.transfers.download(replace(ref, holders=replicator.finders(ref), bucket=""), Urgency.NOW)
+
     async def replace(self, error: UnreadableFile) -> None:
         """A reader could not read the local copy. Puts a verified one in its place, or raises the error again."""
         partition = self._node.partitions.get(partition_of_file(error.name))

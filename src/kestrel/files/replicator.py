@@ -100,7 +100,7 @@ class FileReplicator:
         """Those whose last attempt failed."""
         self._calling: set[str] = set()
         self._finders: dict[str, set[str]] = {}
-        """For each lost object, the nodes that have asked whether they need their copy."""
+        """For each lost file, the nodes that have asked whether they need their copy."""
         archive = node.config.archive and f"{node.config.archive}/{node.view.cluster.id}"
         pace = partial(node.files.transfers.pace, Urgency.REPAIR)
         self.objects = Objects(partition, archive, self._upload, pace, Ownership(partition, node.network, archive))
@@ -139,6 +139,11 @@ class FileReplicator:
             if name in timeline.files and is_draft(timeline, timeline.files[name])
         ]
 
+    def finders(self, ref: FileRef) -> tuple[str, ...]:
+        """The running nodes beside its holders that may have been given a copy of a lost file."""
+        nodes = {*self._partition.replica.route.nodes, *self._finders.get(ref.name, ())}
+        return tuple(sorted(nodes.difference(ref.holders, self._down, self._gone)))
+
     def may_place_on(self, name: str) -> bool:
         """Whether it may yet give the node a file: a copy is under way, or it hasn't heard that the node is leaving."""
         is_home = any(name in homes for homes in self._homes.values())
@@ -151,8 +156,9 @@ class FileReplicator:
         loss = self._partition.replica.route.loss
         floor, files = self._partition.timeline.floor, self._partition.timeline.files
         verdicts = Verdicts([], [], [], loss.accepted_term if loss else 0, floor)
-        self._finders = {name: nodes for name, nodes in self._finders.items() if name in self.objects.lost}
-        for name in self.objects.lost.intersection(names):
+        lost = {*self.objects.lost, *self.shortfall.lost_names, *self._partition.timeline.absent}
+        self._finders = {name: nodes for name, nodes in self._finders.items() if name in lost}
+        for name in lost.intersection(names) if holder else ():
             self._finders.setdefault(name, set()).add(holder)
         runs = {run.file.name for run in self._partition.timeline.runs}
         last_traces = {name + DAMAGED for name in (*self.shortfall.lost_names, *self._partition.timeline.absent)}

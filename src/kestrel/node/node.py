@@ -115,7 +115,9 @@ class Node:
         self.pulse.on_change(self.replication.poll_all)
         self.rejections = Rejections(config.dir / "rejections.json")
         self.api = Api() if Role.GATEWAY in config.roles else None
-        loss_api.install(self.network, self.api, self.leaders, view.settings.partitions, self.leading, self.files.fetch)
+        loss_api.install(
+            self.network, self.api, self.leaders, view.settings.partitions, self.leading, self.files.search
+        )
         self._spot_checks = SpotChecks(self.name, self.partitions, partial(self.workers.run, "audit"))
         for area in source, direct, publish, rawlog, audit, advertisers, books, configure, configuring:
             area.install(self)
@@ -240,6 +242,7 @@ class Node:
             self.full, now = self._shortage(), time.monotonic()
             if self.full or self.wal.sync_seconds > SLOW_SYNC_S:
                 self._ailing_until = now + RECOVERY_S
+            self.wal.delete_remains()
             await asyncio.sleep(until_tick(0.25))
 
     def _shortage(self) -> str:

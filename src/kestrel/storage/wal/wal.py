@@ -33,7 +33,7 @@ class Wal:
         self._syncing_ends: list[tuple[PartitionLog, int, int]] = []
         """The run and last position of each log that the commit under way advances."""
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._flush_again = False
+        self._flush_again = self._emptied = False
         self._closed = False
         disk.make_directory(self.directory)
         if (lock := disk.lock(self.directory)) is None:
@@ -101,12 +101,18 @@ class Wal:
         """A blank head stays behind, to hide the partition's frames in files that others still need."""
         if partition in self._logs:
             self._logs[partition].reset(dropped=True)
+            self._emptied = not self.partitions()
+
+    def delete_remains(self) -> None:
+        """Old files hold users' addresses, and without logs nothing else asks for the commit that deletes them."""
+        if self._emptied or self._has_remains():
+            self.flush()
 
     def flush(self) -> None:
         """Start a group commit of all changes so far, or, if one is under way, another right after it."""
         if self._syncing_since is not None:
             self._flush_again = True
-        elif self._tail.batch.size and not self._closed:
+        elif (self._tail.batch.size or self._has_remains()) and not self._closed:
             self._loop = self._loop or asyncio.get_running_loop()
             batch = self._take_batch()
             self._syncing_ends = [(log, log.run, log.last) for log in self._logs.values() if log.synced != log.last]
@@ -123,6 +129,11 @@ class Wal:
         self._writer.close()
         self._space.close()
         os.close(self._lock)
+
+    def _has_remains(self) -> bool:
+        """Whether it has no log, but still an old file."""
+        is_idle = all(log.head.dropped for log in self._logs.values()) and not self.found_damage
+        return is_idle and any(not segment.entries for segment in self._segments)
 
     def _wake_loop(self, batch: GroupCommit, seconds: float) -> None:
         if self._loop:
@@ -157,7 +168,8 @@ class Wal:
         segment = batch.segment
         # Small files give their space back sooner.
         file_bytes = min(self._file_bytes, MIB) if self.full else self._file_bytes
-        if segment.size >= file_bytes or segment is self._writer.lost:
+        if segment.size >= file_bytes or segment is self._writer.lost or self._emptied:
+            self._emptied = False
             self._segments.append(segment)
             segment = Segment.new(segment.number + 1)
         return self._tail.take(segment)
