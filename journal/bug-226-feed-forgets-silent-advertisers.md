@@ -35,7 +35,7 @@ whose only events the earlier release had archived in a window that was still op
 Telling followers only a range of minutes would need them to know each advertiser's partition.
 
 A block that was lost before the upgrade can't be listed. If it alone named an advertiser without rates, and is then given up,
-nothing in the cluster has that name.
+nothing in the cluster has that name (bug 280).
 
 ## Cost
 

@@ -176,3 +176,16 @@ def test_an_advertiser_whose_counts_were_all_given_up_is_still_exported(followed
     give_up_all_files(cluster, minute)
     result = cluster.cli("export", "--all", "--from", str(minute), "--to", str(minute + MINUTE_MS), "--json")
     assert [(row["advertiser"], row["incomplete"]) for row in json.loads(result.stdout)] == [("a1", True)]
+
+
+@pytest.mark.parametrize("unnamed", [True, False])
+def test_minutes_that_were_lost_with_their_advertisers_names_are_named_once(world, unnamed):
+    (follower := Follower(world)).check()
+    world.timeline.unnamed = unnamed
+    give_up_blocks(world)
+    follower.catch_up()
+    named = follower.place.expired
+    assert any(start <= OLD < end for start, end in named) == unnamed
+    follower.catch_up()
+    (newcomer := Follower(world)).catch_up()
+    assert (follower.place.expired, newcomer.place.expired) == (named, ())

@@ -56,7 +56,7 @@ class Place(Struct, frozen=True, array_like=True):
     seen_minute: Minute = 0
     """The log time then."""
     expired: tuple[tuple[Minute, Minute], ...] = ()
-    """Ranges in which changes may have expired before they were sent. An answer takes them out, and names them."""
+    """Ranges in which changes may have expired or been lost unsent. An answer takes them out, and names them."""
 
 
 class Scope(Struct, frozen=True, array_like=True):

@@ -65,7 +65,9 @@ def next_slice(timeline: Timeline, scope: Scope, place: Place, start: int) -> Pl
         if extents := extents + (_erased(timeline, place, low, high) if is_whole else []):
             # Blocks are sorted by advertiser, so each slice that cuts one reads all of it. A busy day has its own.
             first, last = min(first for first, _ in extents), min(last for _, last in extents)
-            return replace(place, slice=Slice(scope.round_down(first), min(high, last + -last % DAY_MINUTES), is_whole))
+            part = Slice(scope.round_down(first), min(high, last + -last % DAY_MINUTES), is_whole)
+            nameless = inside(timeline.nameless, part.start, part.end) if is_whole and since else []
+            return replace(place, slice=part, expired=(*place.expired, *nameless))
     return replace(place, done=place.target, target=Mark(), slice=None)
 
 

@@ -190,7 +190,7 @@ async def _export_changes(args: argparse.Namespace) -> None:
             if args.output:
                 disk.sync_path(Path(args.output).absolute().parent)
             for span in dict.fromkeys(expired):
-                note(f"Changes from {span} EXPIRED before they could be sent, so your table may be out of date there.")
+                note(f"Changes from {span} EXPIRED or were lost unsent, so your table may be out of date there.")
             state.write(msgspec.json.encode(_State(cursor)) + b"\n")
     if args.output:
         note(f"Wrote {plural(table.rows, 'row')} to {args.output}.")

@@ -106,6 +106,8 @@ class Prefix(Struct):
     """Whose windows those may be."""
     unnamed: bool = False
     """A release that noted no advertisers has counted records, and `advertisers` may lack theirs."""
+    nameless: list[Range] = []
+    """The minutes that were erased meanwhile."""
     revisions: Revisions = []
     refolded: int = 0
     """The position of the last record that made every fold of the open windows outdated, by bringing back a file."""

@@ -291,7 +291,8 @@ class Timeline(Prefix):
         if absence is None or absence.end > self.exact_until or not self._rewrite(record):
             return False
         if absence.file.kind in ("block", "emptied"):
-            self.erased = joined([*self.erased, (absence.file.start, absence.file.end)])
+            self.erased = joined([*self.erased, minutes := (absence.file.start, absence.file.end)])
+            self.nameless = joined([*self.nameless, minutes]) if self.unnamed else self.nameless
         first = absence.start if absence.file.kind == "block" else absence.uncounted_from
         self.absent[record.removed[0]] = replace(absence, accepted=True, uncounted_from=first)
         if absence.held and absence.file.kind == "archive":  # Those events will never be counted.
@@ -514,7 +515,7 @@ class Timeline(Prefix):
         named = self.needed_lists() if any(file.kind == "list" for file in old) else ()
         self._drop([file for file in old if file.kind != "incoming" and file.name not in named])
         self.spans = [span for span in self.spans if span.end > floor]
-        self.erased = inside(self.erased, floor, END_OF_TIME)
+        self.erased, self.nameless = (inside(each, floor, END_OF_TIME) for each in (self.erased, self.nameless))
         self.absent = {name: each for name, each in self.absent.items() if each.end > floor or name in self.files}
         while len(self.schedule) > 1 and self.schedule[1][0] <= self.kept:
             self.schedule[:2] = [(0, self.schedule[1][1])]
