@@ -99,7 +99,7 @@ def write_step(store: FileStore, partition: int, source: EventSource, step: int,
     new = int(count * (1 - RESENT))
     events = source.draw(first_minute() * MINUTE_MS + step * STEP_MS + np.arange(new) * STEP_MS // new)
     order = np.sort(np.append(np.arange(new), source.rng.integers(0, new, count - new)))
-    packer, position = Packer(count), 1000 + step * count
+    packer, position = Packer(count, b""), 1000 + step * count
     for size, rows in rows_of(source, events.take(order)):
         packer.add(Columns.from_rows(rows), np.arange(position, position := position + size))
     records = packer.finish()

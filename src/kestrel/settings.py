@@ -17,6 +17,13 @@ class Settings(Struct, frozen=True):
     retention_ms: int = 100 * DAY_MINUTES * MINUTE_MS
     generations: tuple[tuple[int, int, int], ...] | UnsetType = UNSET
     """Once a new lateness has changed their length: (first minute, first generation, minutes in each), in order."""
+    id_salt: bytes | UnsetType = UNSET
+    """Only a timeline's settings have it: it stays with that timeline's indexes and runs, also in a restore."""
+
+    @property
+    def salt(self) -> bytes:
+        """For `id_keys`. It is empty if the timeline was begun before release 0.4.0."""
+        return self.id_salt or b""
 
     @property
     def dedup_minutes(self) -> int:

@@ -136,7 +136,7 @@ def _keys_of_namesakes(
     selection = Selection(Minutes(around.start, around.end), through=through, advertisers=advertisers)
     if not (parts := selection.parts(store, files)):
         return {}
-    seen = Sightings.join([Sightings.of(selection.open(part), identity) for part in parts])
+    seen = Sightings.join([Sightings.of(selection.open(part), b"", identity) for part in parts])
     alike = seen.take(np.isin(seen.keys[:, 0], seen.keys[np.isin(seen.position, own), 0]).nonzero()[0])
     return {position: key.tobytes() for position, key in zip(alike.position.tolist(), alike.keys, strict=True)}
 

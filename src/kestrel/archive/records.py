@@ -36,9 +36,9 @@ _NUMBERS: dict[str, DTypeLike] = {
 class Packer:
     """Takes records a batch at a time, while each batch is still in the processor's cache."""
 
-    def __init__(self, expected: int) -> None:
+    def __init__(self, expected: int, salt: bytes) -> None:
         """More records may come than are expected."""
-        self._count = 0
+        self._count, self._salt = 0, salt
         self._coders = {name: _kernels.Coder() for name in _CODED}
         self._numbers = _allocate(expected)
         self._texts: dict[str, dict[int, pa.Array]] = {name: {} for name in _TEXTS}
@@ -52,7 +52,7 @@ class Packer:
                 numbers[:start] = old[name][:start]
         room = {name: numbers[start : self._count] for name, numbers in self._numbers.items()}
         room["time"][:], room["click"][:], room["position"][:] = columns.time, columns.click, position
-        room["keys"][:], room["duplicate"][:] = id_keys(columns), False
+        room["keys"][:], room["duplicate"][:] = id_keys(columns, self._salt), False
         for name, coder in self._coders.items():
             coder.add(text := columns.text(name), room[name], text.values < text.records)
         for field, packing in schema.PACKED.items():

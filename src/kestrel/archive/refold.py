@@ -75,7 +75,7 @@ def _count(fold: Fold, selection: Selection, parts: Iterable[Part], schedule: Sc
 
 def _remember(fold: Fold, selection: Selection, parts: Iterable[Part], generation: int | None) -> None:
     for reading in filter(len, map(selection.open, parts)):
-        keys = id_keys(events := reading.events())
+        keys = id_keys(events := reading.events(), fold.settings.salt)
         for start in range(0, len(keys), SLICE_ROWS):
             some = slice(start, start + SLICE_ROWS)
             fold.ids.restore(keys[some], events.minute[some], None, generation)

@@ -30,9 +30,9 @@ class Sightings(NamedTuple):
     position: Integers
 
     @classmethod
-    def of(cls, reading: Reading, identity: Identity = BY_ID) -> "Sightings":
+    def of(cls, reading: Reading, salt: bytes, identity: Identity = BY_ID) -> "Sightings":
         columns = reading.events()
-        return cls(keys_under(identity, columns), columns.minute, reading.stored("position").to_numpy())
+        return cls(keys_under(identity, columns, salt), columns.minute, reading.stored("position").to_numpy())
 
     @classmethod
     def join(cls, pieces: Sequence["Sightings"]) -> "Sightings":
@@ -145,7 +145,7 @@ def _find(
         reading = nearby.open(part)
         if (room := room - max(part.group.size, _KEPT_BYTES // _KEPT_PARTS)) >= 0:
             kept[part] = reading
-        hashes.add(_fingerprints(reading) if identity == BY_ID else keys_under(identity, reading.events())[:, 0])
+        hashes.add(_fingerprints(reading) if identity == BY_ID else keys_under(identity, reading.events(), b"")[:, 0])
     repeated = hashes.repeated()
     del hashes
     rows, sightings = {}, []
@@ -153,7 +153,7 @@ def _find(
         if len(indexes):
             reading = kept.pop(part) if part in kept else nearby.open(part)
             rows[part] = reading.numbers(indexes - start)
-            sightings.append(Sightings.of(reading.take(indexes - start), identity))
+            sightings.append(Sightings.of(reading.take(indexes - start), settings.salt, identity))
     if not rows:
         return {}
     everyone = Sightings.join(sightings)

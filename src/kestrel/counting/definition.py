@@ -69,9 +69,20 @@ def supports_all(epochs: Iterable[Epoch]) -> bool:
     return all(supports(without_lists(piece)) for piece in kinds.values())
 
 
-def id_keys(columns: Columns) -> Keys:
-    """Each record's identity. Keys may be stored: they are the same in every process and every release."""
-    return hash_keys(columns.text("advertiser"), columns.text("id"), flag=columns.click)
+def id_keys(columns: Columns, salt: bytes = b"") -> Keys:
+    """Each record's identity. Keys may be stored: for one salt, they are the same in every process and release."""
+    return keys_of(columns, columns.text("id"), salt)
+
+
+def keys_of(columns: Columns, ids: Text, salt: bytes) -> Keys:
+    """The salt's 16 bytes shift each advertiser's keys by a secret amount, so no id can be aimed at another's."""
+    keys = hash_keys(advertiser := columns.text("advertiser"), ids, flag=columns.click)
+    if salt:
+        shift, factors = hash_keys(advertiser), np.frombuffer(salt, "<u8")
+        for word, factor in zip(shift.T, factors, strict=True):
+            word *= factor
+        keys += shift
+    return keys
 
 
 class Counter:

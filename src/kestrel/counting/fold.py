@@ -32,7 +32,7 @@ class Fold:
 
     def look_up(self, columns: Columns, closed_until: int) -> Lookup:
         """The part of `add` that may need the disk, for a caller that must not wait for it."""
-        return self.ids.look_up(id_keys(columns), columns.minute, closed_until)
+        return self.ids.look_up(id_keys(columns, self.ids.settings.salt), columns.minute, closed_until)
 
     def add(
         self, columns: Columns, closed_until: int, schedule: Schedule, lookup: Lookup | None = None

@@ -11,13 +11,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kestrel.counting.columns import Columns
-from kestrel.counting.definition import DUPLICATE, LATE, id_keys
+from kestrel.counting.definition import DUPLICATE, LATE, id_keys, keys_of
 from kestrel.counting.epoch import IDENTITY, Epoch, Schedule
 from kestrel.counting.guarded import as_text
 from kestrel.counting.ids import Ids
 from kestrel.counting.rules import Definition
 from kestrel.counting.schedule import epoch_ranges
-from kestrel.counting.text import Keys, Mask, Text, hash_keys
+from kestrel.counting.text import Keys, Mask, Text
 from kestrel.counting.versions import version_of
 from kestrel.settings import END_OF_TIME, Settings
 
@@ -72,21 +72,21 @@ def own_ranges(schedule: Schedule, start: int, end: int = END_OF_TIME) -> Ranges
     return [each for each in identity_ranges(schedule, start, end) if each[2] != BY_ID]
 
 
-def keys_under(identity: Identity, columns: Columns, near: Mask | None = None) -> Keys:
+def keys_under(identity: Identity, columns: Columns, salt: bytes, near: Mask | None = None) -> Keys:
     """A record that is exempt or not `near`, or for which the identity is absent, is known by its id."""
     if identity == BY_ID or not len(columns):
-        return id_keys(columns)
+        return id_keys(columns, salt)
     if identity.exempt:
         near = ~identity.exempts(columns.position()) & (True if near is None else near)
     if near is not None and not near.all():
-        keys = id_keys(columns)
-        keys[near] = keys_under(identity._replace(exempt=()), columns.take(near))
+        keys = id_keys(columns, salt)
+        keys[near] = keys_under(identity._replace(exempt=()), columns.take(near), salt)
         return keys
     text = as_text(identity.function(columns), columns, "identity")
-    keys = hash_keys(columns.text("advertiser"), text, flag=columns.click)
+    keys = keys_of(columns, text, salt)
     if (array := text.to_arrow()).null_count:
         absent = np.asarray(array.is_null())
-        keys[absent] = id_keys(columns.take(absent))
+        keys[absent] = id_keys(columns.take(absent), salt)
     return keys
 
 
@@ -116,7 +116,8 @@ class OwnIds:
                 continue
             ids.forget(self._settings.dedup_start(max(low, closed_until)))
             first, end = self._settings.dedup_reach(since, high)
-            own = ids.flags(keys_under(identity, columns, (minute >= first) & (minute < end)), minute, late)
+            keys = keys_under(identity, columns, self._settings.salt, (minute >= first) & (minute < end))
+            own = ids.flags(keys, minute, late)
             own[late] = own[late] & DUPLICATE | LATE
             judged = (minute >= low) & (minute < high)
             np.copyto(flags, own, where=judged & ~identity.exempts(columns.position()) if identity.exempt else judged)

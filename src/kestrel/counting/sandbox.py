@@ -205,7 +205,7 @@ def _bind(name: str, parameters: bytes) -> BoundRule:
 def _try_plugin(name: str, parameters: bytes, table: pa.Table) -> None:
     if name.endswith(IDENTITY):
         version = version_of(Epoch(0, definition=msgspec.json.decode(parameters)))
-        keys_under(Identity(version.identity, name), Columns.from_arrow(table))
+        keys_under(Identity(version.identity, name), Columns.from_arrow(table), b"")
     else:
         _try_definition(parameters, table)
 

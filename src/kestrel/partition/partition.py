@@ -71,7 +71,7 @@ class Partition:
             node.wal.drop(self.number)
             self.log = node.wal.log(self.number)
             self.replica = self._join(route)
-        self.state = State(node.view.settings, self.log.snapshot())
+        self.state = State(node.view.cluster.of_new_timeline(), self.log.snapshot())
         self.witness = Witnessing(self.replica, node.view)
         self.intake = Intake(node.replication.reply)
         self.observers: list[Callable[[Record], None]] = []

@@ -71,7 +71,7 @@ def count_the_rest(
     return write_blocks(store, partition, schedule, {"counts": rest}) if rest else ()
 
 
-def reindex(store: FileStore, archive: FileRef) -> tuple[FileRef, FileRef]:
+def reindex(store: FileStore, archive: FileRef, salt: bytes) -> tuple[FileRef, FileRef]:
     """A copy of the archive with a new index. The two share a name, and no name is used twice."""
     parts = Selection().parts(store, [archive])
     store.verify(archive)
@@ -82,6 +82,8 @@ def reindex(store: FileStore, archive: FileRef) -> tuple[FileRef, FileRef]:
             writeback.reach(copy.tell())
     store.verify(FileRef(name, "archive", archive.size, archive.checksum, archive.rows, archive.start, archive.end))
     with FrameWriter(store.path(index.index_name(name))) as file:
-        filters = [index.write_filter(file, p.group, id_keys(Reading(p).events()), index.RICH_BITS) for p in parts]
+        filters = [
+            index.write_filter(file, p.group, id_keys(Reading(p).events(), salt), index.RICH_BITS) for p in parts
+        ]
         index.finish_index(file, filters)
     return seal_archive(store, name, [part.group for part in parts], archive.level)

@@ -77,6 +77,8 @@ class Job(Struct, frozen=True):
     start: int
     end: int
     """Nothing outside these minutes will be read again."""
+    salt: bytes = b""
+    """Of the archives' keys."""
 
 
 def plan_compaction(timeline: Timeline) -> Job | None:
@@ -88,7 +90,8 @@ def plan_compaction(timeline: Timeline) -> Job | None:
 
     def with_indexes(archives: list[FileRef]) -> Job:
         indexes = [timeline.files[index.index_name(file.name)] for file in archives]
-        return Job((*archives, *indexes), timeline.settings.dedup_start(timeline.floor), END_OF_TIME)
+        start = timeline.settings.dedup_start(timeline.floor)
+        return Job((*archives, *indexes), start, END_OF_TIME, timeline.settings.salt)
 
     layers = layer_ranges(timeline.schedule, timeline.kept, END_OF_TIME)
 
@@ -226,7 +229,7 @@ def _merge_archives(store: FileStore, job: Job, partition: int, level: int) -> t
     large = rows >= SPLICE_ROWS * (QUIET_SPLICE_FACTOR if quiet else 1) * len(archives) or size > REWRITE_BYTES
     if large and not any(is_scattered(file, ARCHIVE_PERIOD) for file in archives):
         return splice(store, partition, archives, level)
-    packer, verdicts = Packer(rows), []
+    packer, verdicts = Packer(rows, job.salt), []
     for reading in map(retained.open, parts):
         packer.add(reading.events(), reading.stored("position").to_numpy())
         verdicts.append(reading.duplicate())

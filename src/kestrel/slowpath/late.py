@@ -74,15 +74,17 @@ class LateRecords:
 
     def _duplicate_under(self, schedule: Schedule) -> Mask:
         """The indexes know only ids, so for an identity of its own the advertisers' nearby records are all read."""
-        duplicate, minute = self.duplicate.copy(), self._own.minute
+        duplicate, minute, salt = self.duplicate.copy(), self._own.minute, self._settings.salt
         for start, end, identity in own_ranges(schedule, int(minute[0]), int(minute[-1]) + 1):
             if len(some := np.arange(*minute.searchsorted((start, end)))):
                 nearby = Selection(Minutes.of(minute[some]).widen(self._margin), advertisers=self._named(some))
-                keys = keys_under(identity, self._step.columns(), nearby.minutes.contains(self._step.minute))
+                keys = keys_under(identity, self._step.columns(), salt, nearby.minutes.contains(self._step.minute))
                 step = Sightings(keys, self._step.minute, self._step.position)
                 sieve = Sieve(step.keys.take(self.rows[some], axis=0))
                 readings = map(nearby.open, nearby.parts(self._store, self._files.values()))
-                everyone = Sightings.join([step, *(sieve.sift(Sightings.of(each, identity)) for each in readings)])
+                everyone = Sightings.join(
+                    [step, *(sieve.sift(Sightings.of(each, salt, identity)) for each in readings)]
+                )
                 judged = some[~identity.exempts(self._own.position[some])]
                 duplicate[judged] = everyone.duplicates(self._settings).take(self.rows[judged])
                 self._marked[some] = True
@@ -143,7 +145,8 @@ class LateRecords:
         parts = in_turn([(path, number, group) for path, (_, number, group, _) in zip(paths, hits, strict=True)])
         for part, (*_, some) in zip(parts, hits, strict=True):
             minutes = Minutes.of(self._own.minute.take(some)).widen(self._margin)
-            yield self._sieve.sift(Sightings.of(Selection(minutes, advertisers=self._named(some)).open(part)))
+            reading = Selection(minutes, advertisers=self._named(some)).open(part)
+            yield self._sieve.sift(Sightings.of(reading, self._settings.salt))
 
     def _probe(self, path: Source) -> Iterator[tuple[int, Group, Integers]]:
         """The row groups of one archive that may hold twins, each with the late records whose twins those may be."""

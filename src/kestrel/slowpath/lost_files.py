@@ -202,7 +202,7 @@ class Backfiller:
         removed = [file.name for file in lost]
         try:
             for archive in [f for f in files.values() if f.kind == "archive" and index.index_name(f.name) in removed]:
-                added += await self._run(reindex, archive)
+                added += await self._run(reindex, archive, self._partition.timeline.settings.salt)
                 removed.append(archive.name)
             for start, end in plan_tasks(files.values(), ranges, 0, through):
                 near = [file for file in files.values() if file.overlaps(*timeline.settings.dedup_reach(start, end))]

@@ -303,7 +303,7 @@ def _resume(store: FileStore, step: Step, state: _Rolling | None) -> _Rolling:
 def _fold_log(step: Step, state: _Rolling, deferred: Sequence[Part]) -> _Folded:
     """The deferred records and the step's own, and the position and log time that it reaches."""
     entries = (entry for entry in read_located(step.entries) if step.after < entry.position <= step.through)
-    packer = Packer(min(step.through - step.after, MOST_PACKED_BYTES // _USUAL_ROW_BYTES))
+    packer = Packer(min(step.through - step.after, MOST_PACKED_BYTES // _USUAL_ROW_BYTES), step.settings.salt)
     if deferred:
         fields = [*EVENT_FIELDS, "position"]
         table = pa.concat_tables(Selection().read(part, fields) for part in deferred).sort_by("position")

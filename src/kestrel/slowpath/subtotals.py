@@ -40,10 +40,12 @@ def subtotal_archive(
     return _subtotal((read_originals(selection, part, verdicts) for part in parts), schedule)
 
 
-def archived_keys(store: FileStore, files: Sequence[FileRef], identity: Identity, minute: int, through: int) -> Keys:
+def archived_keys(
+    store: FileStore, files: Sequence[FileRef], identity: Identity, salt: bytes, minute: int, through: int
+) -> Keys:
     """Those of one minute's records."""
     selection = Selection(Minutes(minute, minute + 1), through=through)
-    keys = [keys_under(identity, selection.open(part).events()) for part in selection.parts(store, files)]
+    keys = [keys_under(identity, selection.open(part).events(), salt) for part in selection.parts(store, files)]
     return np.concatenate([np.empty((0, 2), np.uint64), *keys])
 
 

@@ -78,9 +78,9 @@ class History:
         return np.concatenate(found)
 
     def _repeated(self, selection: Selection, identity: Identity) -> Integers:
-        margin = self.settings.dedup_minutes
+        margin, salt = self.settings.dedup_minutes, self.settings.salt
         pieces = [
-            Sightings(keys_under(identity, some), some.minute, some.position())
+            Sightings(keys_under(identity, some, salt), some.minute, some.position())
             for some in select_tail(self.tail, replace(selection, minutes=selection.minutes.widen(margin)))
         ]
         if not pieces:
@@ -93,6 +93,6 @@ class History:
             replace(selection, minutes=Minutes.of(tail.minute[asked]).widen(margin)),
         )
         readings = filter(len, map(nearby.open, nearby.parts(self.store, self.files)))
-        everyone = Sightings.join([tail, *(sieve.sift(Sightings.of(each, identity)) for each in readings)])
+        everyone = Sightings.join([tail, *(sieve.sift(Sightings.of(each, salt, identity)) for each in readings)])
         duplicate: Mask = everyone.duplicates(self.settings)[: len(asked)]
         return tail.position[duplicate & asked]
