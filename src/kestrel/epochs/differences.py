@@ -26,7 +26,7 @@ Changes = list[dict[str, Any]]
 
 
 class PastChanges:
-    """Only one replay awaits activation at a time, and nothing else can change its minutes' rules meanwhile."""
+    """Only one replay awaits activation at a time, and it can't be activated once its minutes' rules have changed."""
 
     def __init__(self, node: Host) -> None:
         self._node = node

@@ -111,6 +111,8 @@ class ReplayFollower:
             return await partition.propose(opening)
         for order in orders.after(node.view, max(self._passed, partition.timeline.last_replay)):
             if order.replay_from is not None and not order.abandoned:
+                if not order.activated and _is_taking_up_rules(node, partition):
+                    return False
                 return await partition.propose(await _opening(node, partition, order))
             self._passed = order.epoch.number
             if self._passed % orders.AT_ONCE == 0:
@@ -131,15 +133,22 @@ class ReplayFollower:
         return None
 
 
+def _is_taking_up_rules(node: Host, partition: Partition) -> bool:
+    """Those may then owe a recount, which would wait behind a staged replay for as long as that waits."""
+    is_stuck = partition.trouble.keys() & {RECOUNTING, ENFORCING}
+    return not is_stuck and bool(orders.to_enforce_after(node.view, partition.timeline.in_force.number))
+
+
 def missed_since(partition: Partition, order: Order) -> int | None:
     """The first of the windows that were open at the order's activation, if they closed before it was in force.
 
     None also if they can't be counted under it, since a later epoch may have replaced it for that very reason.
     """
     timeline, number = partition.timeline, order.epoch.number
-    if not (order.activated and order.open_from):
+    if not (order.activated and (order.open_from or order.activated_at)):
         return None
-    start = max(timeline.floor, order.open_from[partition.number % len(order.open_from)])
+    minutes = order.open_from or (timeline.settings.closed_until(order.activated_at),)
+    start = max(timeline.floor, minutes[partition.number % len(minutes)])
     if start >= timeline.began.get(number, 0) or start >= replay_end(timeline.schedule, number):
         return None
     epoch = order.epoch.in_partition(partition.number)

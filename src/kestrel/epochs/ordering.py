@@ -138,7 +138,7 @@ def in_force_among(everything: Sequence[Order]) -> Order:
 
 
 def activate(order: Order, everything: Sequence[Order], history_only: bool) -> Order:
-    number, in_force = order.epoch.number, in_force_among(everything).epoch.number
+    number = order.epoch.number
     if order.cancelled:
         raise Conflict(f"epoch {number} was cancelled; create a new one")
     newer = [each.epoch.number for each in everything[number:] if each.activated]
@@ -149,9 +149,11 @@ def activate(order: Order, everything: Sequence[Order], history_only: bool) -> O
             f"epoch {newer[-1]} is in force and newer, so epoch {number} would not reach live traffic; to correct only "
             f'the minutes before epoch {newer[0]} began, activate it with "history_only": true (--history-only)'
         )
-    if not newer and order.based_on not in (None, in_force):
+    # Only a newer epoch keeps its own minutes. Those of an older one that was activated since would be replayed too.
+    if order.based_on not in (None, before := in_force_among(everything[: number - 1]).epoch.number):
+        state = "was activated since" if newer else "is in force now"
         raise Conflict(
-            f"epoch {number} was made from the rules of epoch {order.based_on}, and epoch {in_force} is in force now, "
+            f"epoch {number} was made from the rules of epoch {order.based_on}, and epoch {before} {state}, "
             f"whose changes it would lift; cancel epoch {number}, and make your change again"
         )
     return replace(order, activated=True, history_only=bool(newer))

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from itertools import pairwise
 from typing import TYPE_CHECKING, Any, Literal
 
@@ -75,6 +75,8 @@ class Order(Struct, frozen=True, gc=False):
     activated_by: Author | None = None
     open_from: tuple[int, ...] = ()
     """The first minute that was open at its activation, in each partition or else in all, unless it replays that."""
+    activated_at: int = 0
+    """In place of `open_from`, if no leader answered: the gateway's time."""
     abandoned: bool = False
     """It was activated, but lost a list, and an operator has cancelled what was left of its replay."""
     expired: bool = False
@@ -129,6 +131,10 @@ def cancelled(order: Order) -> Order:
 
 def expired(order: Order) -> Order:
     return Order(Epoch(order.epoch.number), cancelled=True, format=4, based_on=order.based_on, expired=True)
+
+
+def with_open_from(order: Order, minutes: Sequence[int]) -> Order:
+    return replace(order, open_from=tuple(minutes[:1] if len(set(minutes)) == 1 else minutes))
 
 
 def check_parameters(value: Any, where: str = "custom", depth: int = 0) -> None:

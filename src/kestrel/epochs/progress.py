@@ -223,10 +223,13 @@ async def with_open_minutes(node: Host, order: Order) -> Order:
         return 0
 
     answers = await asyncio.gather(*map(ask, range(node.view.settings.partitions)))
-    minutes = tuple(each or max(answers) for each in answers if any(answers))
-    if order.replay_from is not None and order.replay_from <= min(minutes, default=END_OF_TIME):
+    if not any(answers):  # The order may be what frees the cluster. A slow clock must not take it into history.
+        logged = (partition.timeline.time for partition in node.partitions.values())
+        return replace(order, activated_at=max([node.api.now_ms() if node.api else 0, *logged]))
+    minutes = [each or max(answers) for each in answers]
+    if order.replay_from is not None and order.replay_from <= min(minutes):
         return order
-    return replace(order, open_from=minutes[:1] if len(set(minutes)) == 1 else minutes)
+    return orders.with_open_from(order, minutes)
 
 
 async def _listless_since(node: Host, request: AskListlessSince) -> int:

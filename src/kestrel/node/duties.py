@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 
 from kestrel.billing.advertisers import Census
 from kestrel.configure.leader import follow_settings
-from kestrel.epochs import expiring, old_lists
+from kestrel.epochs import expiring, old_lists, old_orders
 from kestrel.epochs.following import ENFORCING, ReplayFollower, follow_rules
 from kestrel.epochs.retention import awaited_by_cut
 from kestrel.epochs.staging import DUTY
@@ -52,6 +52,7 @@ async def lead(node: Node, partition: Partition) -> None:
                     _repeat(node, partition, expiring.DUTY, expiring.OrderExpirer().work, expiring.EVERY_S)
                 )
                 tasks.create_task(_repeat(node, partition, old_lists.DUTY, old_lists.OldListCheck().work, 2.0))
+                tasks.create_task(_repeat(node, partition, old_orders.DUTY, old_orders.OrderDater().work, 2.0))
             tasks.create_task(partition.trouble.keep_running(REPLICATING, lambda: replicate(node, partition)))
     finally:
         node.workers.notify("step", forget_partition, partition.number)
