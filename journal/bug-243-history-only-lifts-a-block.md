@@ -12,22 +12,23 @@ own change.
 
 ## Cause
 
-The check of `based_on` was skipped whenever a newer epoch had been activated.
+The check of `based_on` was skipped whenever a newer epoch had been activated, and the replay's difference from past rules was
+worked out only once.
 
 ## Fix
 
-`based_on` is compared with the last activated epoch before the replay's own number. Newer ones still don't count, since they keep
-their minutes.
+An order notes that it is to keep each minute's other rules. Such an order gets 409 if an epoch between its base and itself has
+been activated. A whole rule set may still be activated, and `past_changes` is worked out again to name what it lifts.
 
 ## Test
 
-The last test of `tests/node/test_ordering.py`.
+`tests/node/test_overtaken_edits.py`, and the last test of `tests/node/test_ordering.py`.
 
 ## Options and wrong guesses
 
-The contract exempts an overtaken replay from this check, so showing the difference and going on was weighed. But the exemption is
-for the epochs that overtook it, and an edit promises to keep each minute's other rules.
+The first fix refused every such replay. A test of 0.3.0 failed, and was right: the contract exempts an overtaken replay. Only an
+edit promises more. An edit that 0.3.0 staged can't be told from a whole set, and is treated as one.
 
 ## Cost
 
-Such a replay must be ordered again.
+Such an edit must be ordered again.

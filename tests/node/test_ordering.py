@@ -247,8 +247,8 @@ def test_a_rules_file_is_read_as_it_was_meant(tmp_path, text, read):
     assert read_rules(str(tmp_path / "r.json")) == read
 
 
-def test_an_overtaken_replay_lifts_no_older_block_that_was_activated_since():
-    staged = Order(Epoch(3), replay_from=100, based_on=1)
+def test_an_overtaken_edit_lifts_no_older_block_that_was_activated_since():
+    staged = Order(Epoch(3), replay_from=100, based_on=1, keeps_rules=True)
     first, newer = Order(Epoch(1), activated=True), Order(Epoch(4), activated=True)
     assert activate(staged, [first, Order(Epoch(2)), staged, newer], True).history_only
     with pytest.raises(Conflict, match="whose changes it would lift"):

@@ -10,13 +10,14 @@ from typing import Any
 import msgspec
 
 from kestrel.counting.epoch import LISTS, Epoch
-from kestrel.epochs import undo
+from kestrel.epochs import orders, undo
 from kestrel.epochs.describing import ASK_TIMEOUT_S, all_orders
 from kestrel.epochs.edits import BlockList
 from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order, Source, resolve
 from kestrel.epochs.progress import AskBeginnings
 from kestrel.errors import KestrelError
+from kestrel.files.slices import in_slices
 from kestrel.settings import END_OF_TIME
 
 NAMED = 200
@@ -26,24 +27,30 @@ Changes = list[dict[str, Any]]
 
 
 class PastChanges:
-    """Only one replay awaits activation at a time, and it can't be activated once its minutes' rules have changed."""
+    """Only one replay awaits activation at a time, and only an activation can change its minutes' rules."""
 
     def __init__(self, node: Host) -> None:
         self._node = node
-        self._known: dict[int, Changes] = {}
+        self._known: dict[tuple[int, int], Changes] = {}
 
     async def describe(self, order: Order) -> dict[str, Changes | None]:
         number = order.epoch.number
         if order.replay_from is None or order.activated or order.cancelled:
             return {}
-        if number not in self._known:
+        if (key := (number, await self._activations(order))) not in self._known:
             try:
                 history = await self._node.leaders.each(AskBeginnings, undo.Beginnings, ASK_TIMEOUT_S)
                 everything = await all_orders(self._node.view)
-                self._known = {number: await asyncio.to_thread(past_changes, order, everything, history)}
+                self._known = {key: await asyncio.to_thread(past_changes, order, everything, history)}
             except KestrelError:
                 return {"past_changes": None}
-        return {"past_changes": self._known[number]}
+        return {"past_changes": self._known[key]}
+
+    async def _activations(self, order: Order) -> int:
+        """Of the epochs between its base and itself."""
+        between = range((order.based_on or order.epoch.number) + 1, order.epoch.number)
+        found = [orders.known(self._node.view, n) async for some in in_slices(between, orders.AT_ONCE) for n in some]
+        return sum(each.activated for each in found if each)
 
 
 def past_changes(order: Order, everything: Sequence[Order], history: Sequence[undo.Beginnings]) -> Changes:

@@ -124,7 +124,7 @@ def draft(
     if new.undo is not None:
         order = _undoing(order, new.undo, earlier, history)
     elif new.rules is None and new.start is not None:
-        past = _present(new.start, earlier, history)
+        order, past = replace(order, keeps_rules=True), _present(new.start, earlier, history)
         if edit is None:
             _require_one_rule_set(_resolved(past, earlier), in_force)
         elif any(len(each.sources) > 1 for each in past):
@@ -150,7 +150,8 @@ def activate(order: Order, everything: Sequence[Order], history_only: bool) -> O
             f'the minutes before epoch {newer[0]} began, activate it with "history_only": true (--history-only)'
         )
     # Only a newer epoch keeps its own minutes. Those of an older one that was activated since would be replayed too.
-    if order.based_on not in (None, before := in_force_among(everything[: number - 1]).epoch.number):
+    before = in_force_among(everything[: number - 1]).epoch.number
+    if order.based_on not in (None, before) and (order.keeps_rules or not newer):
         state = "was activated since" if newer else "is in force now"
         raise Conflict(
             f"epoch {number} was made from the rules of epoch {order.based_on}, and epoch {before} {state}, "
