@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 import subprocess
 
 from kestrel.loading.loader import Loader
@@ -37,3 +38,11 @@ def test_two_versions_that_two_machines_import_at_once_count_once(importer, monk
     monkeypatch.setattr(Loader, "load", load)
     importer.run(importer.rows)
     require(importer.counted <= len(importer.rows), "the rows count twice")
+
+
+@known_bug("two servers' logs share as many rows by chance")
+def test_a_scattered_sample_of_rows_without_users_counts_once(importer):  # noqa: F811
+    draw = random.Random(1).randrange
+    rows = sorted(f"click,spring,{importer.start + 1000 * draw(40)},\n" for _ in range(200))
+    importer.run(rows, importer.file(rows[::2]), "--lookalikes", "skip")
+    require(importer.counted == len(rows), "the sample counts twice")

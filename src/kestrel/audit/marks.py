@@ -17,6 +17,7 @@ Marks = NDArray[np.uint64]
 MARK = np.dtype("<u8")
 _MADE_ID = r"^(?P<hash>[0-9a-f]{32})-(?P<number>[0-9]+)(?P<salt>(?:-[0-9a-f]{16})?)$"
 _REST = [name for name in SCHEMA.names if name not in ("id", "time")]
+_KNOWN = [name for name in _REST if name != "extra"]
 
 
 class Mark(IntEnum):
@@ -45,6 +46,12 @@ def with_made_ids(events: pa.Table) -> pa.Table:
     return events.filter(pc.match_substring_regex(events["id"], _MADE_ID))
 
 
+def known_fields(events: pa.Table) -> pa.Array:
+    """As one text, without the id and the time."""
+    known = (events[name].combine_chunks() for name in _KNOWN)
+    return pc.binary_join_element_wise(*known, "\x1f", null_handling="replace")
+
+
 def marks_of(events: pa.Table) -> Marks:
     """A row for each event, and a column for each `Mark`."""
     if not len(events):
@@ -55,8 +62,7 @@ def marks_of(events: pa.Table) -> Marks:
     time = column["time"]
     covered: tuple[list[pa.Array], ...]
     covered = [column["id"]], [rest, time], [salt, rest, time], [salt, row], [salt, number, time], [salt, number, rest]
-    known = [column[name] for name in _REST if name != "extra"]
-    fields = pc.binary_join_element_wise(*known, "\x1f", null_handling="replace")
+    known, fields = [column[name] for name in _KNOWN], known_fields(events)
     covered += [salt, number, time, fields], [salt, time, fields], [salt, time]
     shape = pa.array(sum(np.asarray(each.is_valid(), np.int64) << at for at, each in enumerate(known)))
     covered = *([column["type"], *own] for own in covered), [salt, number, time], [column["type"], salt, time, shape]

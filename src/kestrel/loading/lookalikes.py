@@ -14,6 +14,7 @@ import pyarrow as pa
 from kestrel.audit.marks import MARK, Mark, Marks, marks_of
 from kestrel.client.transport import Transport
 from kestrel.errors import Invalid
+from kestrel.loading.chance import Sample, occurrences, traits_of
 from kestrel.loading.pairing import Index, paired, versions
 from kestrel.loading.questions import Group, Questions
 from kestrel.loading.rows import Events, Integers, Mask
@@ -42,6 +43,7 @@ class Survey:
         self._content = Mark.SALTED_CONTENT if is_salted else Mark.CONTENT
         self._advertisers: dict[str, int] = {}
         self._marks = [np.zeros((0, len(Mark)), MARK)]
+        self._traits = [np.zeros((0, 4), MARK)]
         self._places = [np.zeros((0, 4), np.int64)]
         """Each event's source, line, advertiser and minute."""
 
@@ -54,6 +56,7 @@ class Survey:
         codes = [self._advertisers.setdefault(name, len(self._advertisers)) for name in names.dictionary.to_pylist()]
         advertisers, lines = np.array(codes)[names.indices.to_numpy()], events.lines[decoded.indexes]
         self._marks.append(marks_of(table))
+        self._traits.append(traits_of(table))
         self._places.append(np.stack([np.full(len(lines), source), lines, advertisers, decoded.columns.minute], axis=1))
 
     def subjects(self) -> list[str]:
@@ -64,7 +67,7 @@ class Survey:
 
     async def compare(self, transport: Transport, patience: float, window_ms: int, from_line: int) -> Lookalikes:
         marks, places = np.concatenate(self._marks), np.concatenate(self._places)
-        self._marks, self._places = [marks], [places]
+        self._marks, self._places, self._traits = [marks], [places], [np.concatenate(self._traits)]
         source, line, advertiser, minute = places.T
         reach = -(-window_ms // MINUTE_MS) + 1
         questions, order = Questions(transport, patience, marks, minute), np.lexsort((minute, advertiser))
@@ -92,7 +95,8 @@ class Survey:
         So what is accepted at first is accepted again, wherever the run was interrupted.
         """
         marks, source = self._marks[0], self._places[0][:, 0]
-        family = versions(marks[:, Mark.FIELDS], source, self._sources) if self._sources > 1 else np.zeros(1, np.int64)
+        files = [Sample(marks[rows], self._traits[0][rows]) for rows in of_source]
+        family = versions(files) if self._sources > 1 else np.zeros(1, np.int64)
         related = np.flatnonzero(np.bincount(family)[family[source]] > 1)
         strangers = saved[~np.isin(saved[:, Mark.ID], marks[:, Mark.ID])]
         among_strangers, among_related = Index(strangers, self._content), Index(marks[related], self._content)
@@ -108,7 +112,8 @@ class Survey:
             is_own = np.isin(events[:, Mark.ID], own[:, Mark.ID])
             is_copy = np.isin(own[:, Mark.ID], theirs[:, Mark.ID]) & ~known[rows]  # The cluster counts an id once.
             settled = is_saved[rows] | is_copy
-            found = paired(own, settled, known[rows] | is_copy, events[~is_own], self._content)
+            crowds = among_strangers.crowds(own) + occurrences(own[:, Mark.TIME], np.sort(theirs[:, Mark.TIME]))
+            found = paired(files[each], settled, known[rows] | is_copy, events[~is_own], crowds, self._content)
             known[rows] = found & ~is_copy
 
 

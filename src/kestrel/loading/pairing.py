@@ -1,11 +1,19 @@
 """Decides from marks alone which rows of a file stand for events that have other ids."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from kestrel.audit.marks import MARK, Mark, Marks
+from kestrel.loading.chance import Sample, occurrences
 from kestrel.loading.rows import Integers, Mask
 
 FEWEST_MATCHES = 3
+CROWD, NEARLY_ALL = 3, 0.8
+KNOWN_FOR_NEW = 8
+"""A file with more than one new row among so many known ones is another selection, and no edited copy."""
+CLOSEST_FILES = 4
+"""After so many files that share rows with it by chance, a file is not compared with those that share fewer."""
 _LIKENESSES = (
     (Mark.NUMBER_AND_FIELDS, Mark.FIELDS),
     (Mark.FIELDS, Mark.FIELDS),
@@ -15,8 +23,12 @@ _LIKENESSES = (
 """From the strongest: what rows must share with events, and what makes rows one piece of evidence."""
 
 
-def paired(rows: Marks, is_saved: Mask, known: Mask, events: Marks, content: Mark) -> Mask:
-    """`known` and the rows that pair with one of `events`, whose ids no row has. Each event serves one row."""
+def paired(file: Sample, is_saved: Mask, known: Mask, events: Marks, crowds: Integers, content: Mark) -> Mask:
+    """`known` and the rows that pair with one of `events`, whose ids no row has. Each event serves one row.
+
+    `crowds` is how many such events have each row's time, also those that `events` leaves out.
+    """
+    rows = file.marks
     known, in_place, unpaired = known.copy(), known.copy(), np.ones(len(events), np.bool_)
     # Equal times show a conversion only if it added or removed a field. Other values mean another file.
     is_reshaped = ~np.isin(events[:, Mark.TIME_AND_SHAPE], rows[:, Mark.TIME_AND_SHAPE])
@@ -31,7 +43,10 @@ def paired(rows: Marks, is_saved: Mask, known: Mask, events: Marks, content: Mar
 
     def resemble(which: Mask, kind: Mark, unit: Mark) -> bool:
         others = unpaired if unit == Mark.FIELDS else unpaired & is_reshaped
-        return _resemble(rows[which, kind], rows[which, unit], events[others, kind], unit == Mark.FIELDS)
+        return _resemble(file, which, events[others, kind], crowds, kind, unit) or (
+            kind == Mark.FIELDS
+            and file.is_unlikely(which & np.isin(rows[:, kind], events[others, kind]), kind, int(crowds[which].sum()))
+        )
 
     pair(Mark.ROW)
     pair(content)
@@ -40,14 +55,30 @@ def paired(rows: Marks, is_saved: Mask, known: Mask, events: Marks, content: Mar
         if resemble(~known, kind, unit) and not resemble(is_saved, kind, unit):
             pair(kind)
     if known.any():  # The file was imported, so single rows may have been edited.
-        inside = np.arange(len(rows)) <= np.flatnonzero(known)[-1]
         for kind in Mark.NUMBER_AND_TIME, Mark.PLACE, Mark.NUMBER_AND_REST, Mark.TIME:
-            witnesses = known if kind == Mark.TIME else is_saved
-            if not np.isin(rows[witnesses, kind], events[unpaired, kind]).any():
-                # Past the last known row, the first that fits no event was appended, and so were all after it.
-                fits = inside | known | np.isin(rows[:, kind], events[unpaired, kind])
-                pair(kind, np.logical_and.accumulate(fits) & (kind != Mark.NUMBER_AND_REST or _beside(known, in_place)))
+            fits = np.isin(rows[:, kind], events[unpaired, kind])
+            if kind != Mark.TIME:
+                if not fits[is_saved].any():
+                    pair(kind, _edited(known, fits, np.arange(len(rows))) & _beside(known, in_place))
+            elif not fits[known].any():
+                is_whole = bool(fits[~known].all() and 2 * np.count_nonzero(known) >= len(rows))
+                pair(kind, is_whole or _edited(known, fits, file.times) & _amid(known, file.times))
     return known
+
+
+def _amid(known: Mask, keys: Integers) -> Mask:
+    return (keys >= int(keys[known].min())) & (keys <= int(keys[known].max()))
+
+
+def _edited(known: Mask, fits: Mask, keys: Integers) -> Mask:
+    """The rows that may have been edited, if they fit an event. Where many new rows lie, some fit by chance."""
+    amid, new = _amid(known, keys), ~known & ~fits
+    if int((new & amid).sum()) > max(int(known.sum()) // KNOWN_FOR_NEW, 1):
+        return np.zeros(len(known), np.bool_)
+    # Beyond the known rows, the first that fits no event was added, and so were all further out.
+    added, first = keys[new & ~amid], keys[known].min()
+    low, high = int(added[added < first].max(initial=-1)), int(added[added > first].min(initial=keys.max() + 1))
+    return (keys > low) & (keys < high)
 
 
 def _beside(known: Mask, in_place: Mask) -> Mask:
@@ -57,32 +88,48 @@ def _beside(known: Mask, in_place: Mask) -> Mask:
     return in_place[at.take(after - 1, mode="clip")] | in_place[at.take(after, mode="clip")]
 
 
-def versions(fields: Marks, source: Integers, sources: int) -> Integers:
+def versions(files: Sequence[Sample]) -> Integers:
     """For each file of a run, the first of those that are versions of each other. It depends on the files alone."""
-    _, firsts, counts = np.unique(fields + source.astype(MARK), return_index=True, return_counts=True)
-    order = np.argsort(firsts)
-    owner, prints = source[firsts[order]], fields[firsts[order]] + counts[order].astype(MARK)
-    ranked = np.argsort(prints, kind="stable")
-    pairs, family = np.flatnonzero(np.diff(prints[ranked]) == 0), np.arange(sources)
-    for own, other in (ranked[pairs + 1], ranked[pairs]), (ranked[pairs], ranked[pairs + 1]):
-        partner = np.full(len(prints), -1)
-        partner[own] = owner[other]
-        for each, partners in enumerate(np.split(partner, np.searchsorted(owner, np.arange(1, sources)))):
-            if partners.max(initial=-1) >= 0:
-                closest = np.bincount(partners[partners >= 0]).argmax()
-                if _is_stretch(partners == closest, few_suffice=True):
-                    first, second = sorted((family[each], family[closest]))
-                    family[family == second] = first
+    family, distinct = np.arange(len(files)), [np.unique(each.marks[:, Mark.FIELDS]) for each in files]
+    owner = np.repeat(family, [len(each) for each in distinct])
+    ranked = np.argsort(fields := np.concatenate(distinct), kind="stable")
+    shared = np.flatnonzero(np.diff(fields[ranked]) == 0)
+    pairs, counts = np.unique(owner[ranked[shared]] * len(files) + owner[ranked[shared + 1]], return_counts=True)
+    misses = np.zeros(len(files), np.int64)
+    for pair in pairs[np.argsort(-counts, kind="stable")].tolist():
+        one, other = divmod(pair, len(files))
+        if family[one] != family[other] and min(misses[one], misses[other]) < CLOSEST_FILES:
+            if any(_shares(files[a], files[b].marks, len(pairs)) for a, b in ((one, other), (other, one))):
+                first, second = sorted((family[one], family[other]))
+                family[family == second] = first
+            else:
+                misses[[one, other]] += 1
     return family
 
 
-def _resemble(own: Marks, units: Marks, others: Marks, few_suffice: bool) -> bool:
-    """Whether, over a stretch of the file, marks occur just as often among the others as in it."""
-    values, which, counts = np.unique(own, return_inverse=True, return_counts=True)
-    others = np.sort(others)
-    differs = (np.searchsorted(others, values, "right") - np.searchsorted(others, values) != counts)[which]
-    matches = ~np.isin(units[np.sort(np.unique(units, return_index=True)[1])], units[differs])
-    return _is_stretch(matches, few_suffice)
+def _shares(file: Sample, others: Marks, tries: int) -> bool:
+    rows = file.marks
+    crowds, every = occurrences(rows[:, Mark.TIME], np.sort(others[:, Mark.TIME])), np.ones(len(rows), np.bool_)
+    return _resemble(file, every, others[:, Mark.FIELDS], crowds, Mark.FIELDS, Mark.FIELDS) or any(
+        file.is_unlikely(np.isin(rows[:, kind], others[:, kind]), kind, int(crowds.sum()), tries)
+        for kind in (Mark.FIELDS, Mark.CONTENT)
+    )
+
+
+def _resemble(file: Sample, which: Mask, others: Marks, crowds: Integers, kind: Mark, unit: Mark) -> bool:
+    """Whether, over a stretch of these rows, marks occur just as often among the others as in them."""
+    if not len(others):
+        return False
+    units, matches = file.marks[which, unit], which.copy()
+    values, at, counts = np.unique(file.marks[which, kind], return_inverse=True, return_counts=True)
+    matches[which] = ~np.isin(units, units[(occurrences(values, np.sort(others)) != counts)[at]])
+    firsts, times = matches[which][np.sort(np.unique(units, return_index=True)[1])], file.marks[:, Mark.TIME]
+    # Rows find their like by chance in a crowd, or in the second at which a log was cut. Then nearly all must match.
+    excess = crowds - CROWD * occurrences(times, np.sort(times))
+    is_crowded = max(excess[matches].sum(), excess[which].sum()) > 0
+    is_weak = is_crowded or len(np.unique(file.times[matches])) == 1
+    is_stretch = _is_stretch(firsts, unit == Mark.FIELDS) and (not is_weak or firsts.mean() >= NEARLY_ALL)
+    return is_stretch or file.has_run(which, matches, unit)
 
 
 def _is_stretch(matches: Mask, few_suffice: bool) -> bool:
@@ -108,6 +155,9 @@ class Index:
         kinds = Mark.ROW, content, Mark.FIELDS, Mark.TIME, Mark.PLACE, Mark.NUMBER_AND_REST  # The others imply PLACE.
         orders = {kind: np.argsort(events[:, kind]) for kind in kinds}
         self._sorted = {kind: (order, events[order, kind]) for kind, order in orders.items()}
+
+    def crowds(self, rows: Marks) -> Integers:
+        return occurrences(rows[:, Mark.TIME], self._sorted[Mark.TIME][1])
 
     def near(self, rows: Marks, spare: int) -> Integers:
         """For each mark, at most twice as many as the rows have, and `spare` more."""
