@@ -68,3 +68,22 @@ def test_a_padded_id_with_an_impossible_time_is_only_rejected(shared_cluster, tm
     log.write_text("".join(json.dumps(event(" e1", time=time)) + "\n" for time in (1_100_000_000_000, 9 * 10**12)))
     assert main(["send", str(log), "--rejects", str(rejects), "--dir", str(shared_cluster.dir)]) == 1
     assert len(rejects.read_text().splitlines()) == 2
+
+
+@pytest.mark.parametrize(("between", "too_old"), [(0, 0), (1, 0), (0, 1)])
+def test_padded_ids_of_many_minutes_take_few_requests(shared_cluster, tmp_path, monkeypatch, between, too_old):
+    def lines(transport, request, *rest, real=Transport.lines):
+        asked.append(request)
+        return real(transport, request, *rest)
+
+    log, name, start, asked = tmp_path / "events.ndjson", uuid4().hex, this_minute() - 130 * 60_000, []
+    events = [event(f"e{n} ", name, time=start + n * 120_000) for n in range(64)]
+    save(shared_cluster, events[::3] + [event(f"other{n}", name, time=start + 60_000) for n in range(7000 * between)])
+    old = [event("old ", name, time=1_100_000_000_000)] * too_old
+    log.write_text("".join(json.dumps(each) + "\n" for each in events + old))
+    monkeypatch.setattr(Transport, "lines", lines)
+    assert main(["send", str(log), "--rejects", str(tmp_path / "rejects"), "--dir", str(shared_cluster.dir)]) == too_old
+    assert len(asked) <= (13 if between or too_old else 1)
+    span = {"advertiser": name, "from": start, "to": this_minute()}
+    ids = {json.loads(line)["event"]["id"] for line in shared_cluster.get("/v1/log", span).body.splitlines()}
+    assert {each for each in ids if each[0] == "e"} == {f"e{n}" + " " * (n % 3 == 0) for n in range(64)}
