@@ -17,7 +17,7 @@ from tests.serving.reading import ok
 def test_tokens_end_if_etcd_lacks_a_revocation_that_the_backup_holds(start_cluster, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:
         old = start_cluster(*FLAGS, "--etcd", etcd.location)
-        first, leaked = issue(old, "admin"), issue(old, "admin")
+        first, leaked, kept = (issue(old, "admin") for _ in range(3))
         etcd.pause(0)
         shutil.copytree(tmp_path / "etcd/e0", tmp_path / "snapshot")
         etcd.resume(0)
@@ -31,6 +31,8 @@ def test_tokens_end_if_etcd_lacks_a_revocation_that_the_backup_holds(start_clust
         etcd.start(0)
         with restored(old, tmp_path / "new", "--etcd", etcd.location) as new:
             wait_until(lambda: statuses(new, first, leaked) == [401, 401], "the tokens to end")
+        with restored(old, tmp_path / "again", "--etcd", etcd.location, keep=["--keep-tokens"]) as again:
+            wait_until(lambda: statuses(again, first, kept) == [401, 200], "only revoked tokens to end")
 
 
 @pytest.mark.parametrize(("index", "was_put_back"), [("9", True), ("700", False), ("812", False)])

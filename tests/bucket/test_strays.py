@@ -43,11 +43,13 @@ async def test_only_unnamed_raw_records_expire_and_unreadable_ones_go_by_their_u
         s3.put(f"history/0/{name}", content)
     strays = Strays(Bucket(s3.url), 0)
 
-    async def expired(floor: int) -> set[str]:
+    async def expired(floor: int, retention_ms: int = 0) -> set[str]:
         timeline = SimpleNamespace(floor=floor, files={"0/held.parquet": None}, unheld={"0/due.parquet": None})
+        timeline.time, timeline.settings = floor * MINUTE_MS, SimpleNamespace(retention_ms=retention_ms)
         await strays.find(timeline)
         return {name.removeprefix("0/") for name in strays.expired(timeline)}
 
     assert await expired(now - 5000) == set()
+    assert await expired(now, retention_ms=60 * DAY) == set()  # The floor of a log that began again.
     assert await expired(now - 4999) == await expired(now) == {"stray.parquet", "stray.index"}
     assert await expired(now + 2 * DAY_MINUTES) == {"stray.parquet", "stray.index", *undated}

@@ -237,3 +237,11 @@ def test_other_partitions_senders_hold_up_a_leap_only_while_they_are_heard_of():
         trio.watches[0].senders.hear_of_others(trio.now(0))
         assert trio.run(1) == {Doubt.SENDERS_DIFFER}
     assert trio.run(10) == {Doubt.SENDERS_DIFFER, None}
+
+
+def test_an_event_from_beyond_the_wrong_clocks_overrules_nothing():
+    trio = Trio(3 * HOUR)
+    trio.run(1)
+    trio.watches[0].hear_store(trio.true - 2 * HOUR, trio.now(0))
+    trio.watches[0].senders.hear(trio.true + 5 * HOUR, trio.now(0))
+    assert trio.run(60) == {Doubt.STORE_DIFFERS}

@@ -1,9 +1,14 @@
 """Staged blocks that have one copy, on a real cluster."""
 
+import asyncio
 import time
 
 import pytest
 
+from kestrel.backup.folder import Folder
+from kestrel.backup.take import Backup
+from kestrel.client import AsyncClient
+from kestrel.errors import Unavailable
 from tests.backup import story
 from tests.cluster import event, wait_until
 from tests.node.test_epochs import create, first_minute, reach, save
@@ -62,3 +67,20 @@ def test_a_backup_goes_on_without_the_node_that_had_a_draft(staged, start_cluste
     new = start_cluster("--lateness", "1s", "--ahead", "1s", "--partitions", "1", "--restoring")
     story.run(new, "restore", tmp_path / "backup")
     assert wait_until(lambda: new.get("/v1/epochs/2/preview").json().get("total"), "a preview")["impressions"] == -1
+
+
+async def test_a_draft_that_was_away_early_in_a_long_round_is_asked_for_again(staged, tmp_path):
+    cluster, _, draft = staged
+    failed = []
+
+    class Slow(Backup):
+        async def _copy_file(self, ref, *patience):
+            if ref.name.endswith(draft) and not failed:
+                failed.append(ref)
+                raise Unavailable("a hiccup")
+            await asyncio.sleep(6 * (ref.kind == "archive"))
+            await super()._copy_file(ref, *patience)
+
+    with (folder := Folder(tmp_path / "backup")).writing():
+        async with AsyncClient(cluster.gateways, cluster.admin_token, timeout=5) as client:
+            assert not (await Slow(client, folder).take()).lacking and failed

@@ -99,7 +99,10 @@ async def _still_on_record(node: Host, begin: Begin) -> _OnRecord:
                 record.is_all = False
                 continue
             record.lineage |= await lineage.read(store)
-            record.revoked += (ids := [each for item in await store.list(REVOKED) for each in revocations.ids_in(item)])
+            ids = [each for item in await store.list(REVOKED) for each in revocations.ids_in(item)]
+            if begin.keep_tokens and cluster != begin.cluster:  # That an earlier restore ended tokens was only a guess.
+                ids = [each for each in ids if each != STRANGERS and not each.startswith(LAPSED)]
+            record.revoked += ids
             lacks_some = cluster == begin.cluster and not set(begin.revoked).issubset(ids)
             if lacks_some or await store.get(OUTDATED) or await store.was_put_back():
                 log.warning("the namespace %s has gone back, and may lack revocations", namespace)

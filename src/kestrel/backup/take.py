@@ -132,7 +132,8 @@ class Backup:
         failures: list[KestrelError] = []
         previous: set[str] = set()
         awaited: dict[str, float] = {}
-        """Since when each draft has been out of reach."""
+        """When the round ended in which each draft was first out of reach. That round may have taken hours."""
+        away: set[str] = set()
         fruitless = 0
 
         async def copy(ref: FileRef) -> None:
@@ -146,12 +147,13 @@ class Backup:
             except (Unavailable, Overloaded) as error:
                 if replaceable:
                     failures.append(error)
-                    awaited.setdefault(ref.name, time.monotonic())
+                    away.add(ref.name)
                 elif ref.name not in timeline.absent or isinstance(error, Overloaded):
                     raise
                 self.transferred.bytes_due -= ref.size
 
         while True:
+            began = time.monotonic()
             state = await self._get(f"/v1/backup/partitions/{partition}", {"through": position})
             timeline = Timeline.restore(Snapshot(0, 0, state))
             await asyncio.to_thread(self._compare, partition, timeline)
@@ -161,13 +163,14 @@ class Backup:
             await for_each(sorted(wanted, key=lambda ref: ref.size), copy, FILES_AT_ONCE)
             if not (lacking := timeline.files.keys() - have - timeline.absent.keys()):
                 break
+            awaited = {name: awaited.get(name, time.monotonic()) for name in lacking & away}
             fruitless = fruitless + 1 if (lacking - awaited.keys()) & previous else 0
-            waited_s = max((time.monotonic() - awaited[name] for name in lacking & awaited.keys()), default=0)
+            waited_s = began - min(awaited.values(), default=began)
             if fruitless >= FRUITLESS_ROUNDS or waited_s > self._client.timeout:
                 raise Unavailable(f"{failures[-1]}; see `kestrel status`. The last complete backup is unchanged")
             previous = lacking
             failures.clear()
-            await asyncio.sleep(max(fruitless, bool(waited_s)) * ROUND_PAUSE_S)
+            await asyncio.sleep(max(fruitless, bool(awaited)) * ROUND_PAUSE_S)
         saved = await self._add_timeline(partition, state, timeline.archived)
         self._timelines[partition] = saved
         self._progress.append(replace(timeline, files={}, books={}, spans=[], schedule=timeline.schedule[-1:]))

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from kestrel.cluster import changes
 from kestrel.cluster.reports import Shortfall
 from kestrel.errors import KestrelError, Unavailable
 from kestrel.files import placement
@@ -27,6 +28,7 @@ from kestrel.files.objects import Objects
 from kestrel.files.ownership import Ownership
 from kestrel.files.rereading import ANSWER_S, Reread
 from kestrel.files.slices import in_slices, summaries
+from kestrel.files.strays import expired_until
 from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
 from kestrel.log.route import Voter
@@ -154,7 +156,8 @@ class FileReplicator:
         """Which of these files `holder` need not keep, as of a moment after it asked."""
         await self._partition.confirm()
         loss = self._partition.replica.route.loss
-        floor, files = self._partition.timeline.floor, self._partition.timeline.files
+        floor = expired_until(self._partition.timeline, changes.in_force(self._node.view).retention_ms)
+        files = self._partition.timeline.files
         verdicts = Verdicts([], [], [], loss.accepted_term if loss else 0, floor)
         lost = {*self.objects.lost, *self.shortfall.lost_names, *self._partition.timeline.absent}
         self._finders = {name: nodes for name, nodes in self._finders.items() if name in lost}

@@ -8,6 +8,7 @@ from pathlib import PurePosixPath
 
 from kestrel.errors import Damaged, NotFound
 from kestrel.limits import MIB
+from kestrel.settings import MINUTE_MS
 from kestrel.storage import leftovers
 from kestrel.storage.bucket import Bucket, Listed
 from kestrel.timeline.files import FileRef
@@ -18,6 +19,11 @@ LIST_EVERY_MINUTES = 60
 _TRAILER_BYTES = 8
 """Parquet ends with its footer's length and a mark, of four bytes each."""
 _LONGEST_FOOTER = 64 * MIB
+
+
+def expired_until(timeline: Timeline, ordered_ms: int = 0) -> int:
+    """For files that the log doesn't name. One that began again has the floor of the cluster's first retention."""
+    return min(timeline.floor, (timeline.time - max(timeline.settings.retention_ms, ordered_ms)) // MINUTE_MS)
 
 
 class Strays:
@@ -46,7 +52,7 @@ class Strays:
         self._ends, self._listed_at = ends, floor
 
     def expired(self, timeline: Timeline) -> list[str]:
-        passed = (name for name, end in self._ends.items() if end <= timeline.floor)
+        passed = (name for name, end in self._ends.items() if end <= expired_until(timeline))
         return [name for name in passed if name not in timeline.files and name not in timeline.unheld]
 
     def forget(self, names: list[str]) -> None:

@@ -145,7 +145,7 @@ class Senders:
         self._kept_pace_at = self._others_differed_at = float("-inf")
 
     def hear(self, time_ms: int, now: Now) -> None:
-        if time_ms <= self._newest_ms:
+        if not self._newest_ms < time_ms <= now.wall_ms + LEAP_MS:  # A later one is misdated by any clock.
             return
         self._newest_ms, (first_ms, since) = time_ms, self._pace_since
         if abs(time_ms - first_ms - 1000 * (now.monotonic - since)) > 500 * SENDERS_WATCHED_S:
