@@ -25,7 +25,8 @@ Such files, in the bucket and in `salvage/`, now also stay until the retention i
 
 ## Options and wrong guesses
 
-Left to try: the first `Configure` of a log that began again lowers its floor, if nothing has expired from it. Each replica can't simply
+Left to try: the first `Configure` of a log that began again lowers its floor, if nothing has expired from it. Spans, books and readers
+all assume that a floor never falls. Each replica can't simply
 begin with the newest settings that it has heard of, since their floors would then differ.
 
 ## Cost
