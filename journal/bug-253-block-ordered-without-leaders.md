@@ -15,8 +15,8 @@ The fix of bug 54 noted the open windows only if some leader named them.
 
 ## Fix
 
-The order then notes the gateway's time, and each leader works out which windows were open at it. That time is bounded by the
-peers' clocks, and is no earlier than any log on that node, so a slow clock takes no block into history.
+The gateway then works the first open minute out from its clock, which its peers' bound. That minute is no earlier than in any log
+on that node, so a slow clock takes no block into history.
 
 ## Test
 
@@ -24,9 +24,9 @@ The first test of `tests/node/test_rules_through_outages.py`.
 
 ## Options and wrong guesses
 
-Answering 503 is simpler, but an order can be what frees a cluster that has no leaders. A gateway that has no replica and no peer
-in reach has only its own clock.
+Answering 503 is simpler, but an order can be what frees a cluster that has no leaders. Storing the time, for each leader to work
+out, gave bug 286. A gateway without a replica has only clocks and the present lateness to go by.
 
 ## Cost
 
-One more field in an order.
+None.

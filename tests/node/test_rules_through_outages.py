@@ -52,6 +52,12 @@ def test_a_block_that_no_leader_heard_of_reaches_the_windows_that_were_open(star
     cluster.resume(1, 2)
     story.reach(cluster, number, "active")
     wait_for_block(cluster, minute)
+    began = ok(cluster.get(f"/v1/epochs/{number}"))["from"]
+    assert cluster.cli("cluster", "set", "--lateness", "2h").returncode == 0
+    cluster.restart(0, 1, 2)
+    cluster.wait_healthy()
+    order(cluster, add={"block_users": ["u"]}, replay_from=minute)  # It begins only after any recount that is owed.
+    assert ok(cluster.get(f"/v1/epochs/{number}"))["from"] == began
     assert ok(polls(cluster, minute - 3 * MINUTE))["windows"][0]["epoch"] == 1
 
 

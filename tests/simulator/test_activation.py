@@ -6,11 +6,13 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from kestrel.cluster import changes
 from kestrel.counting.epoch import Epoch, Rules
 from kestrel.epochs import orders, progress
 from kestrel.epochs.restating import compare_totals
 from kestrel.epochs.staging import staged_view
 from kestrel.errors import Unavailable
+from kestrel.settings import MINUTE_MS, Change, Settings
 from kestrel.slowpath.replay import count_range, preview
 from kestrel.slowpath.subtotals import subtotal_archive, subtotal_tail
 from tests.simulator.run import simulate
@@ -76,6 +78,22 @@ async def test_an_order_notes_the_open_windows_that_it_does_not_replay(replay_fr
     node = SimpleNamespace(leaders=SimpleNamespace(call=call), view=view)
     order = await progress.with_open_minutes(node, orders.Order(Epoch(2), replay_from, activated=True))
     assert order.open_from == open_from
+
+
+@pytest.mark.parametrize(("raised", "closed", "first"), [(False, [], 990), (True, [985], 985), (True, [], 1000)])
+async def test_an_order_that_no_leader_answers_reaches_no_closed_window(raised, closed, first):
+    async def call(*_):
+        raise Unavailable("no leader")
+
+    change = Change(1, 120 * MINUTE_MS, 10_000 * MINUTE_MS, 0)
+    documents = {changes.KEY: msgspec.json.encode(change)} if raised else {}
+    node = SimpleNamespace(
+        leaders=SimpleNamespace(call=call),
+        view=SimpleNamespace(settings=Settings(1, lateness_ms=10 * MINUTE_MS), documents=documents),
+        api=SimpleNamespace(now_ms=lambda: 1000 * MINUTE_MS + 500),
+        partitions={each: SimpleNamespace(timeline=SimpleNamespace(closed_until=each)) for each in closed},
+    )
+    assert (await progress.with_open_minutes(node, orders.Order(Epoch(2), activated=True))).open_from == (first,)
 
 
 def test_orders_that_come_together_each_give_their_notice_to_their_own_advertisers():

@@ -145,10 +145,9 @@ def missed_since(partition: Partition, order: Order) -> int | None:
     None also if they can't be counted under it, since a later epoch may have replaced it for that very reason.
     """
     timeline, number = partition.timeline, order.epoch.number
-    if not (order.activated and (order.open_from or order.activated_at)):
+    if not (order.activated and order.open_from):
         return None
-    minutes = order.open_from or (timeline.settings.closed_until(order.activated_at),)
-    start = max(timeline.floor, minutes[partition.number % len(minutes)])
+    start = max(timeline.floor, order.open_from[partition.number % len(order.open_from)])
     if start >= timeline.began.get(number, 0) or start >= replay_end(timeline.schedule, number):
         return None
     epoch = order.epoch.in_partition(partition.number)

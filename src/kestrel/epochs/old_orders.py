@@ -17,7 +17,7 @@ DUTY = "dating old orders"
 
 
 def is_undated(order: Order) -> bool:
-    return order.activated and order.replay_from is None and not (order.open_from or order.activated_at)
+    return order.activated and order.replay_from is None and not order.open_from
 
 
 class OrderDater:

@@ -77,8 +77,6 @@ class Order(Struct, frozen=True, gc=False):
     activated_by: Author | None = None
     open_from: tuple[int, ...] = ()
     """The first minute that was open at its activation, in each partition or else in all, unless it replays that."""
-    activated_at: int = 0
-    """In place of `open_from`, if no leader answered: the gateway's time."""
     abandoned: bool = False
     """It was activated, but lost a list, and an operator has cancelled what was left of its replay."""
     expired: bool = False

@@ -10,9 +10,9 @@ from functools import partial
 from itertools import accumulate, chain
 
 from msgspec import Struct, json
-from msgspec.structs import replace
 
 from kestrel.archive.sharing import ARCHIVE_PERIOD
+from kestrel.cluster import changes
 from kestrel.counting.epoch import Exemption
 from kestrel.epochs import orders
 from kestrel.epochs.following import ENFORCING, ReplayFollower, missed_since
@@ -29,7 +29,7 @@ from kestrel.slowpath.loss_api import ASK_S
 from kestrel.timeline.epochs import Replay
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
-from kestrel.times import format_minute
+from kestrel.times import format_minute, now_ms
 from kestrel.troubles import DutyState
 
 
@@ -223,13 +223,21 @@ async def with_open_minutes(node: Host, order: Order) -> Order:
         return 0
 
     answers = await asyncio.gather(*map(ask, range(node.view.settings.partitions)))
-    if not any(answers):  # The order may be what frees the cluster. A slow clock must not take it into history.
-        logged = (partition.timeline.time for partition in node.partitions.values())
-        return replace(order, activated_at=max([node.api.now_ms() if node.api else 0, *logged]))
+    if not any(answers):  # The order may be what frees the cluster.
+        answers = [_first_open_by_clock(node)]
     minutes = [each or max(answers) for each in answers]
     if order.replay_from is not None and order.replay_from <= min(minutes):
         return order
     return orders.with_open_from(order, minutes)
+
+
+def _first_open_by_clock(node: Host) -> int:
+    """No window reopens when lateness is raised, so after a change only a log can say which have closed."""
+    now, settings = node.api.now_ms() if node.api else now_ms(), changes.in_force(node.view)
+    closed = [partition.timeline.closed_until for partition in node.partitions.values()]
+    if not closed and changes.newest(node.view.documents):
+        return now // MINUTE_MS
+    return max([settings.closed_until(now), *closed])
 
 
 async def _listless_since(node: Host, request: AskListlessSince) -> int:
