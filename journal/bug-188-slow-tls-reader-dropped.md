@@ -33,6 +33,16 @@ Only partly: a reader whose first step takes over 15 s is still dropped.
 Until its window opens, a slow reader sends exactly what a stopped one does. So no server can both keep every reader that reads
 and drop one that takes nothing for 15 s. A longer limit would only move the least speed.
 
+Smaller segments (`TCP_MAXSEG`) were tried, so that the window might open sooner. On loopback, once each, the server saw progress after:
+
+| Segment | Default receive buffer | One of 128 KiB |
+|---|---|---|
+| Default | 67 kB | 67 kB |
+| 1,400 bytes | 8 kB | 258 kB |
+| 536 bytes | 4 kB | 213 kB |
+
+So the reader's kernel decides, and some readers would be worse off. It was not kept.
+
 ## Cost
 
 A slow reader that stops is dropped after up to 45 s. One message in 5 s for each large answer.

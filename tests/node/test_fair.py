@@ -101,6 +101,14 @@ async def test_a_heavy_clients_first_job_is_refused_at_once_unless_it_is_overdue
     assert [type(each) is Overloaded for each in outcomes] == [False, True, False, False]
 
 
+async def test_the_first_jobs_of_a_crowd_are_judged_as_its_later_ones():
+    worker = Worker()
+    await worker.finish([worker.ask("a", 0.2)])
+    worker.open.clear()
+    await worker.finish([worker.ask("crowd", 0.2, Haste(is_heavy=number > 10)) for number in range(12)])
+    assert worker.served.count("crowd") == 3
+
+
 async def test_many_short_prompt_jobs_all_run():
     worker = Worker()
     assert await worker.finish([worker.ask("a", 0.01, prompt=True) for _ in range(60)]) == [None] * 60

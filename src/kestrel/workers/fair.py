@@ -44,8 +44,10 @@ class _Share:
     turn_s: float = 0.0
     """How long its recent turns took. Another client's say nothing about its jobs."""
     waiting: deque[asyncio.Future[None]] = field(default_factory=deque)
-    prompt: dict[asyncio.Future[None], tuple[float, bool]] = field(default_factory=dict)
-    """Of each job with haste: when it came, and whether it is heavy."""
+    prompt: dict[asyncio.Future[None], float] = field(default_factory=dict)
+    """When each job with haste came."""
+    heavy_at: float = -math.inf
+    """When its last heavy job came. The first of a crowd don't know that they belong to one."""
 
 
 class FairQueue:
@@ -78,7 +80,8 @@ class FairQueue:
         self._grant()
         began = review = None
         if prompt and not granted.done():
-            share.prompt[granted] = self._clock() - prompt.overdue_s, prompt.is_heavy
+            share.prompt[granted] = came = self._clock() - prompt.overdue_s
+            share.heavy_at = came if prompt.is_heavy else share.heavy_at
             self._shed(share)
             # By then the running job may have shown itself to be long.
             review = asyncio.get_running_loop().call_later(_REVIEW_S, self._shed, share)
@@ -129,8 +132,8 @@ class FairQueue:
             )
 
         for job in [*reversed(share.waiting)]:
-            came, is_heavy = share.prompt.get(job, (math.nan, False))
-            if (now < came + REFUSE_AFTER_S and is_too_long(len(share.waiting), is_heavy)) or (
+            came = share.prompt.get(job, math.nan)
+            if (now < came + REFUSE_AFTER_S and is_too_long(len(share.waiting), came <= share.heavy_at)) or (
                 now > came + LAST_RESORT_S and job is not share.waiting[0]
             ):
                 share.waiting.remove(job)
