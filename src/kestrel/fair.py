@@ -13,6 +13,7 @@ T = TypeVar("T")
 
 HALF_LIFE_S = 1.0
 """Of a client's usage."""
+_LIGHT_SHARE = 1 / 8
 _RANK, _ARRIVED, _ITEM = 0, 2, 3
 _ARRIVAL = itemgetter(_ARRIVED)
 
@@ -60,6 +61,11 @@ class FairQueue(Generic[T]):
             heapq.heappop(self._by_rank)
         item: T = self._by_rank[0][_ITEM]
         return item
+
+    def is_light(self, group: Hashable, cost: float) -> bool:
+        """Whether the group of the item from `peek` asks for a small part of what another does, or did when it came."""
+        used: float = min(self._usage.get(group, 0.0), self._by_rank[0][_RANK] / cost)
+        return used < _LIGHT_SHARE * max(self._usage.values(), default=0.0)
 
     def take(self) -> T:
         self.peek()

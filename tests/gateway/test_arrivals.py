@@ -125,6 +125,13 @@ def test_refusals_keep_their_deadline_in_a_busy_loop(loop):
     assert len(loop.refused) > 1500 and max(loop.refused.values()) < 1
 
 
+def test_a_slow_loop_refuses_earlier_so_that_a_further_stall_makes_none_late(loop):
+    for number in range(300):
+        loop.add(number, waited_s=0.14)
+    loop.run(other_work_s=0.3)
+    assert loop.refused and max(loop.refused.values()) + 0.14 < 0.6
+
+
 def review(gate, start, seconds, wait_s, is_full):
     for step in range(int(10 * seconds)):
         gate.review(wait_s, is_full, start + step / 10)

@@ -1,4 +1,4 @@
-"""Requests reach the queue of events out of order of arrival, since the parser takes the newest first."""
+"""Which events are refused, and when. They reach their queue out of order, since the parser takes the newest first."""
 
 from types import SimpleNamespace
 
@@ -9,8 +9,8 @@ from kestrel.ingest.window import Room
 from kestrel.overload import REFUSE_AFTER_S, Level
 
 
-def arrival(connection, waited_s, body):
-    sender = type("Sender", (tuple,), {"connection": connection})(("address", connection))
+def arrival(connection, waited_s, body, origin="address"):
+    sender = type("Sender", (tuple,), {"connection": connection})((origin, connection))
     return SimpleNamespace(head=SimpleNamespace(sender=sender), waited_s=lambda: waited_s), body
 
 
@@ -36,3 +36,15 @@ def test_an_old_requests_refusal_does_not_wait_for_a_newer_ones(level, step):
 def test_a_connections_requests_keep_their_order_whatever_their_ages():
     arrivals = {0: [arrival(1, 0.1, b"1" * 9000), arrival(1, 0.4, b"2" * 9000)]}
     assert list(refusals(arrivals, Level.EVENTS)) == [b"1", b"2"]
+
+
+def test_a_light_sender_is_served_while_a_backlog_keeps_the_window_shut():
+    served, refused, body = [], [], bytes(100_000)
+    admission = Admission(lambda exchange, sent: served.append(exchange.head.sender[0]) or len(sent))
+    for step in range(40):
+        arrivals = [arrival(100 * step + number, 0, body, "backlog") for number in range(20)]
+        arrivals += [arrival(-1 - step, 0.2, body, "live")] * (step % 4 == 0)
+        room = Room(-1, -1) if step else Room(6 << 20, 6 << 20)  # An idle gateway takes all of the first turn.
+        refused += admission.turn(iter(arrivals), room, Level.EVENTS, False, step / 20)[1]
+    assert served.count("live") == 10 and served.count("backlog") < 40
+    assert {exchange.head.sender[0] for exchange, _ in refused} == {"backlog"}

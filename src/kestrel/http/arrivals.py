@@ -19,6 +19,8 @@ from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 _SHORTEST_SLICE_S, _LONGEST_SLICE_S = TARGET_S / 10, TARGET_S / 2
 _REFUSING_S = 2 * TARGET_S
 """Refusals have a deadline, so up to this they get as long as all else took."""
+_BRISK_S = 0.1
+"""Refusals begin earlier by as much as an iteration of the loop takes beyond this."""
 _MOSTLY_GONE = 5000
 """In so long a line the oldest have left, and hold descriptors."""
 _LIGHT_COUNT, _HALVING_S = 32, 0.5
@@ -131,16 +133,18 @@ class Arrivals:
                 break
         if is_planned:
             urgent_s = min(max(slice_s, began - self._refused_at), _REFUSING_S)
-            self._take_overdue([self._patient], urgent_s if len(self._patient) > _MOSTLY_GONE else slice_s, False)
-            self._take_overdue([self._small, self._bulk], urgent_s, True)
+            reading_s = urgent_s if len(self._patient) > _MOSTLY_GONE else slice_s
+            # A read needs the rest of its time to be refused by its handler.
+            early_s = min(max(0.0, began - self._refused_at - _BRISK_S), REFUSE_AFTER_S / 2)
+            self._take_overdue([self._patient], reading_s, REFUSE_AFTER_S / 2, False)
+            self._take_overdue([self._small, self._bulk], urgent_s, REFUSE_AFTER_S - early_s, True)
             self._refused_at = clock()
         self._share.rested_at = clock()
         if self:
             self._plan(0 if has_more else _LONGEST_SLICE_S)
 
-    def _take_overdue(self, lines: list[Line], slice_s: float, refusing: bool) -> None:
-        """A read needs the rest of its time to be refused by its handler."""
-        until, patience_s = self._clock() + slice_s, REFUSE_AFTER_S if refusing else REFUSE_AFTER_S / 2
+    def _take_overdue(self, lines: list[Line], slice_s: float, patience_s: float, refusing: bool) -> None:
+        until = self._clock() + slice_s
         while lines and (now := self._clock()) < until:
             lines = [line for line in lines if self._take(line.pop_older(now - patience_s), refusing)]
 

@@ -61,7 +61,7 @@ class Admission:
                 work += REQUEST_WORK + decode(*arrival)
         for arrival in arrivals:
             self._add(arrival, now)
-        while self._fresh and work < room[len(self._fresh.peek()[1]) > BULK_BYTES]:
+        while self._fresh and self._fits(self._fresh.peek(), work, room):
             arrival = self._fresh.take()
             if self._overdue and arrival[0].head.sender.connection in self._overdue_by_connection:
                 self._put_off(arrival, self._overdue[-1][1])  # It must not pass an earlier request of its connection.
@@ -79,6 +79,13 @@ class Admission:
             refused.append(self._take_overdue())
             self._refused_at = now
         return work, refused
+
+    def _fits(self, arrival: Arrival, work: int, room: Room) -> bool:
+        """A backlog's start overfills the window for seconds. So each turn takes one request of a light sender."""
+        exchange, body = arrival
+        if work < room[len(body) > BULK_BYTES]:
+            return True
+        return not work and self._fresh.is_light(exchange.head.sender[0], REQUEST_WORK + len(body))
 
     @property
     def _is_full(self) -> bool:
