@@ -56,7 +56,7 @@ async def follow_settings(node: Host, partition: Partition) -> bool:
     if node.closed:
         return False
     if ordered and ordered.follows(logged):
-        return await partition.propose(Configure(ordered))
+        return await partition.propose(Configure(ordered, lowers_floor=True))
     if logged and logged.follows(ordered):
         stored, revision = await changes.read(node.view)
         if logged.follows(stored):

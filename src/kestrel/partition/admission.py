@@ -58,6 +58,7 @@ class Terms(NamedTuple):
     absent: Collection[Absence] = ()
     floor: int = 0
     closed_until: int = 0
+    floor_may_fall: bool = False
 
 
 def admit(part: Part, terms: Terms, clocks: Dating, load: Pressure) -> Admitted:
@@ -83,7 +84,7 @@ def admit(part: Part, terms: Terms, clocks: Dating, load: Pressure) -> Admitted:
         outcomes[near] = Outcome.LOST_ARCHIVE if each.frozen else Outcome.REFUSED
         reason = reason if each.frozen else f"lost file: {each}"
     if not doubt:
-        outcomes[times < oldest] = Outcome.TOO_OLD
+        outcomes[times < oldest] = Outcome.REFUSED if terms.floor_may_fall else Outcome.TOO_OLD
         # An event is only too new if it is so by every clock that might be right.
         outcomes[times > max(time, latest) + settings.ahead_ms] = Outcome.TOO_NEW
     keep = outcomes == Outcome.SAVED

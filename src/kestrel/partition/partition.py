@@ -10,6 +10,7 @@ from collections.abc import Callable
 import numpy as np
 
 from kestrel import limits, metrics
+from kestrel.cluster import changes
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun, Lookup
 from kestrel.errors import Damaged, NotLeader, Unavailable, Unconfirmed, Unreadable
@@ -273,7 +274,8 @@ class Partition:
         timeline, settings = self.timeline, self.timeline.settings
         if (change := self._changing) and change.follows(timeline.change):
             settings = min(settings, change.of(settings), key=lambda each: each.retention_ms)
-        return Terms(settings, timeline.absent.values(), timeline.floor, timeline.closed_until)
+        may_fall = timeline.has_first_floor and changes.newest(self.node.view.documents) is not None
+        return Terms(settings, timeline.absent.values(), timeline.floor, timeline.closed_until, may_fall)
 
     def _applied_own_term(self) -> bool:
         return self.state.position >= self.replica.route.start

@@ -148,6 +148,12 @@ class Prefix(Struct):
         return self.schedule[-1][1]
 
     @property
+    def has_first_floor(self) -> bool:
+        """It began again from nothing, so its floor is still that of the retention at the cluster's creation."""
+        is_blank = bool(self.lost) and self.lost[0][0] == 0 and not self.restored
+        return is_blank and not (self.change or self.unjudged_from)
+
+    @property
     def final_until(self) -> int:
         """The counts of earlier minutes can never change: they have expired, and no replay has staged others."""
         return min(self.floor, self.replay.start) if self.replay else self.floor

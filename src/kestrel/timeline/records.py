@@ -239,6 +239,8 @@ class Configure(_Record, frozen=True):
     """The entries after this one are under another lateness and retention."""
 
     change: Change
+    lowers_floor: bool = False
+    """For a log that `has_first_floor`. False in the logs of earlier releases."""
 
 
 class Expire(_Record, frozen=True):

@@ -153,7 +153,7 @@ class Timeline(Prefix):
                     self.unheld.pop(name, None)
                 return True
             case records.Configure():
-                return self._configure(record.change)
+                return self._configure(record.change, record.lowers_floor)
             case records.Expire():
                 return self._expire(record)
             case records.Book():
@@ -487,9 +487,11 @@ class Timeline(Prefix):
         if self.replay:
             self.replay.epoch = self.with_exemptions(self.replay.epoch)
 
-    def _configure(self, change: Change) -> bool:
+    def _configure(self, change: Change, lowers_floor: bool) -> bool:
         if not change.follows(self.change):
             return False
+        if lowers_floor and self.has_first_floor:
+            self.floor = min(self.floor, max(change.floor, (self.time - change.retention_ms) // MINUTE_MS))
         self.settings = self.settings.after(change, self.closed_until)
         self.change, self.configured = change, self.position
         if self.replay:  # A longer retention may admit late events to those minutes again.
