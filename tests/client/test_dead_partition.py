@@ -1,7 +1,10 @@
 """A dead partition doesn't delay a sender's other advertisers."""
 
 import asyncio
+import contextlib
 import time
+
+import pytest
 
 from kestrel.client import AsyncClient
 from tests.client.fake_gateway import FakeGateway, event
@@ -36,3 +39,36 @@ async def test_a_healthy_advertisers_retry_passes_a_dead_partitions_backlog(tmp_
             await asyncio.sleep(0.02)
         await sender.close(timeout=0)
     assert is_saved, "the event still waits after 8 s"
+
+
+class Holding(FakeGateway):
+    """Writes the others' events at once, and answers when it has waited for a leader, unless one is `back`."""
+
+    def __init__(self):
+        super().__init__(lambda each, _: "saved" if each["advertiser"] == "up" or self.back.is_set() else "refused")
+        self.back, self.wait_s, self.held = asyncio.Event(), 2.1, 0
+
+    async def _events(self, request):
+        answer = await super()._events(request)
+        if b'"down"' in await request.read():
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self.back.wait(), self.wait_s)
+            self.held += 1
+        return answer
+
+
+@pytest.mark.parametrize("concurrency", [1, 4])
+async def test_requests_that_wait_for_a_leader_leave_room_for_fresh_events(concurrency):
+    async with Holding() as gateway, AsyncClient(gateway.url, "t") as client:
+        sender = client.sender(concurrency=concurrency)
+        await sender.put(event("first", "up"))
+        await sender.put(event("second", "down"))
+        await asyncio.to_thread(wait_until, lambda: gateway.held)
+        gateway.wait_s = 600
+        for number in range(10):
+            await sender.put(event(2 * number, "down"))
+            await sender.put(event(2 * number + 1, "up"))
+            await asyncio.to_thread(wait_until, lambda name=f"e{2 * number + 1}": name in gateway.written, timeout=8)
+        gateway.back.set()
+        await sender.flush()
+        assert len(gateway.written) == 22

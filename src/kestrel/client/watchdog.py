@@ -17,7 +17,7 @@ READY_S = 2.0
 _DOUBT_S = 1.3
 """Longer than a takeover that waits for etcd. Otherwise all senders ask at once, and delay those who must leave."""
 _REFUSED_DOUBT_S = 10.0
-_LEADERLESS_S = 2.0
+LEADERLESS_S = 2.0
 """Overload is refused within a second. A refusal this late has waited for a leader, and says nothing of the gateway."""
 _HEAD_START_S = 0.2
 _SIGN_OF_LIFE_S = 0.3
@@ -41,7 +41,7 @@ class Patience:
 
     def note(self, took_s: float, status: int = HTTPStatus.OK) -> None:
         """An overloaded gateway leaves a refused sender unread for a while, and each doubt would add to its load."""
-        if took_s >= _LEADERLESS_S and status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE):
+        if took_s >= LEADERLESS_S and status in (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE):
             return
         self._usual_s += (min(took_s, self.seconds) - self._usual_s) / 8
         if status == HTTPStatus.TOO_MANY_REQUESTS:
