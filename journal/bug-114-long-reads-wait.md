@@ -34,6 +34,8 @@ turn, so the first three reads of very many advertisers can still make a long qu
 An advertiser that sends many slow reads at once gets 429 for those that it used to wait for. A read that reached the queue
 late, and found no room for 2.5 s, gets its 429 after more than a second.
 
+[Bug 113](bug-113-late-refusals.md) has since changed when late reads are refused.
+
 ## On a busier machine
 
 The test then failed once with 2 of 900 reads unanswered: each of 15 advertisers kept three reads that were never refused. All but

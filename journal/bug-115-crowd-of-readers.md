@@ -26,8 +26,12 @@ In four runs on a busy machine, 0, 5, 10 and 10 requests took over 3 s. The seco
 
 ## Options and wrong guesses
 
-Left to try: pace handovers as [handshakes](bug-112-tls-connection-flood.md) are. That would also hold back pollers that open a connection
-for each request. Or start no serving process while the node waits for a core.
+With one serving process for each node, three runs of three passed, against one of three without that limit (21 and 19 requests failed).
+The test confines nodes that had counted four cores at their start, so each starts three. The limit was not kept, since a node with spare
+cores needs those processes, and open streams never move to a later one.
+
+Left to try: start no serving process while the node waits for a core. Or pace handovers as
+[handshakes](bug-112-tls-connection-flood.md) are, which would also hold back pollers that open a connection for each request.
 
 ## Cost
 

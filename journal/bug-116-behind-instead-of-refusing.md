@@ -1,6 +1,6 @@
 # Bug 116: past its capacity, a cluster falls behind instead of refusing
 
-**Status:** open. The runs that showed it had many machines, and were not repeated.
+**Status:** the queue is in the senders, where no gateway can see or shorten it.
 
 ## Who found it
 
@@ -12,13 +12,22 @@ Past its capacity a cluster fell 7 to 20 s behind while it refused almost nothin
 
 ## Cause
 
-Not established. `kestrel bench` has one request in flight on each connection, queues the rest, and times from when an event was due. If
-answers slow to under half a second, nothing is refused and that queue still grows. One run of `benchmarks.front overload` at 360,000 events a
-second on one core fits that: its p99 was 10.2 s, and a light sender's 1.1 s. But its generator was 9.6 s late, so it proves little.
+Each of `kestrel bench`'s connections has one request in flight, and the rest wait in the sender. A full cluster answers more slowly, so
+those senders offer no more than it saves, and it has nothing to refuse. One run showed it, with three nodes on one core and 250,000 events
+a second from 1,000 connections. A patch of the generator timed each stage:
+
+| Stage | Median in the first 5 s, then in the last | Longest |
+|---|---|---|
+| In the sender, from due to first sent | 1.6 s, 13.8 s | 15.0 s |
+| From sent to answered | 0.17 s, 0.27 s | 0.80 s |
+| From saved to shown in a stream | 0.19 s, 0.33 s | 0.73 s |
+
+The run was ended before it had checked its counts. The runs on many machines were not repeated.
 
 ## Fix
 
-None of its own. [Bug 111](bug-111-timeout-storm.md) removed one queue in which requests waited unrefused, that of the kernel.
+None is possible in the cluster: events that are not yet sent can't be refused. [Bug 111](bug-111-timeout-storm.md) removed one queue
+in which requests did wait unrefused, that of the kernel.
 
 ## Test
 
@@ -27,7 +36,7 @@ and two of three after it.
 
 ## Options and wrong guesses
 
-Left to try: have the benchmark report the time from sending to the answer apart from the time in its own queue.
+Refusing some requests although they could be saved within a second would tell senders sooner, and only lengthen their queues.
 
 ## Cost
 

@@ -1,7 +1,5 @@
 # Bug 117: a sender's backlog delayed live senders on a busy machine
 
-**Status:** fixed but for a backlog's first two seconds.
-
 ## Who found it
 
 A model that read the docs, the journal and the code.
@@ -21,10 +19,14 @@ sender's request was then as overdue as the rest.
 New requests are ranked by token before they are parsed. While events wait, or reading is behind, a heavy token's bodies over 64 KiB are
 refused unread. The light sender then gets its answers in 0.1 to 0.6 s, and the benchmark's p99 was 0.87 s in one run on a busy machine.
 
+A backlog's first turns still overfilled the window of work in flight, and for 2 s nobody got in. So each turn now takes one request of a
+sender that asks for under an eighth of what the heaviest does, whatever the window.
+
 ## Test
 
-`tests/gateway/test_arrivals.py`. `tests/known_bugs/test_117_backlog_delays_live_senders.py` shows the rest: 1, 3 and 1 of 40 requests took
-over 3 s. Where the answers were listed, the light sender was refused only in the first 2.5 s.
+`tests/gateway/test_arrivals.py`, and `test_a_light_sender_is_served_while_a_backlog_keeps_the_window_shut` in `test_refusal_order.py`.
+They replace a test with three nodes and a spinning process on one core, whose limit of 3 s depended on the machine. Before the last step
+that test had six refusals in the first 2 s of one run. With it, three runs had none, and answers took up to 2.0 s at the start.
 
 ## Options and wrong guesses
 

@@ -3,8 +3,8 @@
 from .findings import Findings
 from .record import REFUSED_WITHIN_MS, Flood, Record, clock
 
-UNANSWERED_SHARE = 0.01
-"""An admitted request may take longer to save than a flood waits."""
+UNANSWERED_SHARE = 0.0001
+"""A long read that came too late to be refused may take longer than a flood waits."""
 
 
 def check(record: Record, findings: Findings) -> None:
