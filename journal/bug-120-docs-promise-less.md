@@ -1,9 +1,52 @@
-# The documents promise less than the product should
+# Bug 120: the documents promise less than the brief or the contract
 
-- **Status:** open. No fix has been tried yet.
-- **Found by** a model that read the docs, the journal and the code.
-- **How it shows:** The guarantees have caveats for overload, hanging plugins, disks that go back and wrong clocks,
-  where the six promises should hold without them.
-- **Suspected cause:** the open bugs behind each caveat were documented instead of fixed.
-- **Test:** `tests/known_bugs/test_120_docs_promise_less.py`, expected to fail. It passes once the caveats are gone,
-  which only their fixes may bring about. It knows only these wordings.
+## Who found it
+
+A model that read the docs, the journal and the code, and listed 27 places.
+
+## How it showed
+
+The manual had a caveat wherever a promise didn't hold.
+
+## Cause
+
+Bugs had been documented instead of fixed. Some promises can't hold without a limit.
+
+## Fix
+
+Partly. Each place was read again against the contract and the code.
+
+| Places | Outcome |
+|---|---|
+| Senders slowed by readers, late 429s, lag past capacity (W1, W2, W4) | Bugs 111 to 117 |
+| A plugin that hangs or fails (W3, W12) | Bugs 27, 43 and 271. Events that a rule couldn't judge hold their invoices. |
+| Disks that go back, and accepted losses (W5, W6) | Bugs 8, 12 and 47. A restore or `trust-disks` is an operator's word that the data is gone. |
+| Ids (W8) | Bugs 84, 125 and 130. The limit on a resend's time is the contract's own. |
+| Wrong clocks (W10) | Bugs 18 and 23 to 26 |
+| Causes of an adjustment (W21) | Bug 50. Where late events and a replay both touched a campaign with invalid events, counts alone can't clear the replay, so both are named. |
+| Raw records that outlast retention (W26) | Bug 129. Reads end on time. A file goes when its last minute has, and a cut waits for a lost file rather than act on what it doesn't know. |
+| Scale, sizes, and takeovers without etcd (W7, W16, W19, W24) | They need features or speed, and are only listed. Bugs 14 and 29 were the rest. |
+| Readers after a restore (W9) | No fix is possible. A reader without a cursor sends the same request whatever it has seen. |
+| Paths that differ (W11) | It says what happens if Kestrel has a bug, and takes nothing from the promise. |
+| Invoices without raw records, and after a restore (W13, W20) | The contract allows the first. After the second, the events that would give the same amount are gone. |
+| Receipts after a secret is retired (W14) | A retired secret may have leaked, so nothing that it signed can be believed. The answer says to send again, which is safe. |
+| A 503 that hides a success (W15) | No fix is possible: a gateway that loses its leader's answer can't know. The client settles it (bugs 33 and 246). |
+| Streams that wait (W17) | Only a reader that asks with `advice=true` gets comments in place of a refusal. |
+| Breakdowns without `stale` (W18) | The contract fixes their shape, and `as_of` is their watermark. |
+| Spend's list (W22) | A campaign with only the default price and no events has no name that Kestrel knows. A takeover lists more than changed, never less. Bug 49 added earlier currencies. |
+| `7.0` in JSON (W23) | Names are cleaned alike. That name is refused in tables only because a spreadsheet makes it of `7`. |
+| `cluster wait` (W25) | The manual says it now. |
+| Old records reach the bucket (W27) | The promise held, and is back in the manual. Records of ten days before began to arrive after 99 s, in one run on moto. |
+
+## Test
+
+`tests/known_bugs/test_120_docs_promise_less.py`, expected to fail. It passes once the caveats of the open bugs have left the
+guarantees, and knows only their present wordings.
+
+## Options and wrong guesses
+
+Signing receipts with a key that outlives the secret would keep them answering, and would keep a leaked key alive too.
+
+## Cost
+
+None.
