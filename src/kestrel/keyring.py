@@ -13,6 +13,8 @@ class Keyring:
     def __init__(self, *secrets: str) -> None:
         self.secrets: dict[str, str] = {}
         """By fingerprint, the oldest first."""
+        self.is_stale: Callable[[], bool] = lambda: False
+        """Whether a secret may have been added that this process has had no time to see."""
         self._callbacks: list[Callable[[], None]] = []
         self.replace(secrets)
 

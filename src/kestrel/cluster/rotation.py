@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 import shlex
+import time
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -20,6 +21,8 @@ from kestrel.times import until_tick
 log = logging.getLogger(__name__)
 
 _READ_EVERY_S = 1.0
+_STALE_S = 10.0
+"""A node that was paused for longer may have been taken for gone, and a rotation may have gone on without it."""
 
 
 class SecretKeeper:
@@ -29,7 +32,8 @@ class SecretKeeper:
         self.keyring = Keyring()
         self._view, self._path = view, config.secret_file
         self._on_disk: Sequence[str] = config.secrets
-        self._unreadable = ""
+        self._unreadable, self._read_at = "", time.monotonic()
+        self.keyring.is_stale = lambda: self._path is not None and time.monotonic() - self._read_at > _STALE_S
         self._cluster = view.cluster
         self._unshared = secrets.token_hex(32)
         """Stands in once all of this node's secrets are retired, so that it accepts nothing."""
@@ -51,12 +55,14 @@ class SecretKeeper:
     async def run(self) -> None:
         while self._path:
             await asyncio.sleep(until_tick(_READ_EVERY_S))
+            began = time.monotonic()
             try:
                 self._on_disk, self._unreadable = await asyncio.to_thread(secret_files.read_secrets, self._path), ""
             except Invalid as error:
                 self._unreadable = f"{error}. The node keeps the secrets that it has"
             else:
                 self._settle()
+            self._read_at = began
 
     def _follow_store(self) -> None:
         if self._view.cluster != self._cluster:
