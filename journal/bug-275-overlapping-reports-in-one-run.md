@@ -31,6 +31,10 @@ Doubting every equal row would refuse several servers' logs that have no users. 
 any rare value count twice if files share only a few or a scattered sample of them: the tester's every-second-row sample
 still counts 1,349 of 900. Two servers' logs share such rows too.
 
+On 4,224 cases with fresh seeds, none dropped a row or refused different files, and 8 counted twice: 6 overlaps of two rows
+with users and times in seconds, and 2 scattered samples without users. Ten times the allowance for false alarms left 7, and
+was undone.
+
 ## Cost
 
 32 more bytes of memory for each row, and some sorts for files that share rows with others.
