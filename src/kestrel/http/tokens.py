@@ -10,7 +10,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from kestrel import limits
-from kestrel.errors import Invalid, KestrelError
+from kestrel.errors import Invalid, KestrelError, Unavailable
 from kestrel.keyring import Keyring
 
 _PREFIX = "kst1"
@@ -172,6 +172,8 @@ class Tokens:
     def read(self, text: str) -> Token:
         """The claims of a token minted under one of these secrets. The caller asks whether it is still valid."""
         claims, secret = self._signer.verify(text) or ("", "")
+        if not claims and self.keyring.is_stale():
+            raise Unavailable("this gateway can't check the token until it has reread its secrets; try again")
         if not claims.startswith(_PREFIX + ".") or "~" in text:
             raise Unauthorized(
                 "this cluster did not issue the token, or has retired its secret; ask an admin to run `kestrel token`"

@@ -1,0 +1,36 @@
+"""A gateway that slept through the start of a rotation does not call the next secret's tokens wrong."""
+
+import contextlib
+import json
+import os
+import signal
+import time
+
+from kestrel.http.tokens import Kind, Tokens
+from tests.cluster import event, wait_until
+from tests.launch.test_rotation import NEXT, connect, settled
+
+
+def test_requests_that_waited_for_a_paused_gateway_get_no_401(start_cluster):
+    cluster, token = start_cluster("--partitions", "1"), Tokens(NEXT).mint(Kind.INGEST)
+    url, body = cluster.gateways[0], [event("e1")]
+    pid = json.loads((cluster.dir / "cluster.json").read_text())["nodes"][0]["pid"]
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(connect(url)) for _ in range(8)]
+        assert all(settled(each, "/v1/events", cluster.admin_token, body)[0] == 200 for each in connections)
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            time.sleep(11)  # The pause is the fault.
+            (cluster.dir / "secret.next").write_text(NEXT)
+            for each in connections:
+                each.request("POST", "/v1/events", json.dumps(body), {"Authorization": f"Bearer {token}"})
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        assert 401 not in [each.getresponse().status for each in connections]
+
+    def status(token):
+        with connect(url) as connection:
+            return settled(connection, "/v1/events", token, body)[0]
+
+    wait_until(lambda: status(token) == 200)
+    assert status(Tokens("a secret that no node has").mint(Kind.INGEST)) == 401
