@@ -14,12 +14,11 @@ The order held the time of its activation, and each new leader turned that into 
 
 ## Fix
 
-The order holds the minute, and never one that a log on that node has closed, since lateness may also have been raised just
-before. A gateway without a replica takes the present minute once the settings have ever been changed.
+The order holds the minute. Working it out after a raise of lateness took another try: bugs 290 and 291.
 
 ## Test
 
-The end of the first test of `tests/node/test_rules_through_outages.py`.
+The first test of `tests/node/test_rules_through_outages.py`.
 
 ## Options and wrong guesses
 
@@ -27,4 +26,4 @@ The time was stored on the wrong guess that a gateway can't learn the lateness i
 
 ## Cost
 
-Such a gateway's order, if no leader answers, leaves out the earlier open windows.
+None.

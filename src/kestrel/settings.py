@@ -80,6 +80,8 @@ class Change(Struct, frozen=True):
     retention_ms: int
     floor: int
     """The operator was told that earlier minutes are gone, so the floor may leap to here."""
+    closed_until: int = 0
+    """Earlier windows had closed when it was made, and a longer lateness doesn't reopen them."""
 
     def of(self, settings: Settings) -> Settings:
         return replace(settings, lateness_ms=self.lateness_ms, retention_ms=self.retention_ms)

@@ -54,9 +54,13 @@ def test_a_block_that_no_leader_heard_of_reaches_the_windows_that_were_open(star
     wait_for_block(cluster, minute)
     began = ok(cluster.get(f"/v1/epochs/{number}"))["from"]
     assert cluster.cli("cluster", "set", "--lateness", "2h").returncode == 0
-    cluster.restart(0, 1, 2)
+    cluster.kill(0, 1, 2)
+    cluster.restart(0)
+    later = wait_until(lambda: cluster.post("/v1/epochs", {"add": {"block_users": ["v"]}}, node=0).json().get("epoch"))
+    cluster.restart(1, 2)
     cluster.wait_healthy()
     order(cluster, add={"block_users": ["u"]}, replay_from=minute)  # It begins only after any recount that is owed.
+    assert ok(cluster.get(f"/v1/epochs/{later}"))["from"] > began
     assert ok(cluster.get(f"/v1/epochs/{number}"))["from"] == began
     assert ok(polls(cluster, minute - 3 * MINUTE))["windows"][0]["epoch"] == 1
 

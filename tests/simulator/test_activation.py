@@ -80,12 +80,14 @@ async def test_an_order_notes_the_open_windows_that_it_does_not_replay(replay_fr
     assert order.open_from == open_from
 
 
-@pytest.mark.parametrize(("raised", "closed", "first"), [(False, [], 990), (True, [985], 985), (True, [], 1000)])
+@pytest.mark.parametrize(
+    ("raised", "closed", "first"), [(False, [], 990), (False, [995], 995), (True, [], 985), (True, [0], 985)]
+)
 async def test_an_order_that_no_leader_answers_reaches_no_closed_window(raised, closed, first):
     async def call(*_):
         raise Unavailable("no leader")
 
-    change = Change(1, 120 * MINUTE_MS, 10_000 * MINUTE_MS, 0)
+    change = Change(1, 120 * MINUTE_MS, 10_000 * MINUTE_MS, 0, closed_until=985)
     documents = {changes.KEY: msgspec.json.encode(change)} if raised else {}
     node = SimpleNamespace(
         leaders=SimpleNamespace(call=call),

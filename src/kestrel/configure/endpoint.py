@@ -71,7 +71,8 @@ async def _post(node: Host, request: Request) -> Response:
     if loss:
         _require_consent(order, outcome.floor, loss)
 
-    change = Change(last.number + 1 if last else 1, after.lateness_ms, after.retention_ms, floor)
+    closed_until = max(each.closed_until for each in standings)
+    change = Change(last.number + 1 if last else 1, after.lateness_ms, after.retention_ms, floor, closed_until)
     made = Made(format_time(now_ms()), await author_of(node.view, request), outcome.before, outcome.after)
     history = (*(stored.history if stored else ()), made)[-KEPT_CHANGES:]
     if not await changes.write(node.view, _Order(**asdict(change), history=history), revision):

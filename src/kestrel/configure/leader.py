@@ -30,6 +30,7 @@ class InForce(Struct, frozen=True):
     time: int
     floor: int
     change: Change | None
+    closed_until: int
 
 
 class AskLoss(Struct, frozen=True):
@@ -66,7 +67,7 @@ async def follow_settings(node: Host, partition: Partition) -> bool:
 
 async def _standing(node: Host, request: AskStanding) -> InForce:
     timeline = (await source.confirmed(node, request.partition)).timeline
-    return InForce(timeline.time, timeline.floor, timeline.change)
+    return InForce(timeline.time, timeline.floor, timeline.change, timeline.closed_until)
 
 
 async def _loss(node: Host, request: AskLoss) -> Loss:

@@ -232,12 +232,10 @@ async def with_open_minutes(node: Host, order: Order) -> Order:
 
 
 def _first_open_by_clock(node: Host) -> int:
-    """No window reopens when lateness is raised, so after a change only a log can say which have closed."""
-    now, settings = node.api.now_ms() if node.api else now_ms(), changes.in_force(node.view)
+    """Never one that is known to have closed, whatever this clock shows or the lateness has become."""
+    now, change = node.api.now_ms() if node.api else now_ms(), changes.newest(node.view.documents)
     closed = [partition.timeline.closed_until for partition in node.partitions.values()]
-    if not closed and changes.newest(node.view.documents):
-        return now // MINUTE_MS
-    return max([settings.closed_until(now), *closed])
+    return max(changes.in_force(node.view).closed_until(now), change.closed_until if change else 0, *closed)
 
 
 async def _listless_since(node: Host, request: AskListlessSince) -> int:
