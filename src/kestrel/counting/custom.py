@@ -85,7 +85,7 @@ class BoundRule:
         return self
 
     def judge(self, events: Columns) -> Mask:
-        if not events.exempt:
+        if len(events) and not events.exempt:
             return self.judge_table(read_fields(self._name, events))
         asked, invalid = ~events.exempted(self._name), np.zeros(len(events), np.bool_)
         if asked.any():

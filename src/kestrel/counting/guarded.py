@@ -10,14 +10,34 @@ import numpy as np
 import pyarrow as pa
 
 from kestrel.counting.as_logged import AsLogged
-from kestrel.counting.columns import Columns
+from kestrel.counting.columns import TEXT_FIELDS, Columns
 from kestrel.counting.epoch import Rules
 from kestrel.counting.rules import Definition
-from kestrel.counting.text import BOOL, Mask, Text
+from kestrel.counting.text import BOOL, INT64, Mask, Text
 
 
 def built_in_of(version: type[Definition]) -> type[Definition]:
     return AsLogged if issubclass(version, AsLogged) else Definition
+
+
+def by_type(events: Columns, among: Mask) -> list[Mask]:
+    """The batches that a plugin gets. None is empty, and none mixes clicks with impressions, as the archive's don't."""
+    return [some for some in (among & events.click, among & ~events.click) if some.any()]
+
+
+def for_plugin(events: Columns, some: Mask) -> Columns:
+    """In one form, whether they come from a trial, the log or the archive. Its arrays are the plugin's to change."""
+    taken = events.take(some)
+
+    def text(name: str) -> Text:
+        if name in TEXT_FIELDS:
+            return taken.text(name)
+        if name in ("type", "time"):
+            return Text.from_arrow(taken.to_arrow([name]).column(0).chunk(0))
+        raise KeyError(f"events have no field {name!r}; for a further one, use text('extra').member({name!r})")
+
+    time, minute, click = lambda: taken.time.astype(INT64), taken.minute.astype(INT64), taken.click.copy()
+    return Columns(time, minute, click, text, position=taken.position, exempt=events.exempt)
 
 
 def as_text(given: object, events: Columns, method: str) -> Text:
@@ -53,34 +73,30 @@ class Guarded(Definition):
         return self
 
     def shown(self, events: Columns) -> Columns:  # type: ignore[override]
-        return self._own.shown(events)
+        return self._own.shown(for_plugin(events, np.ones(len(events), BOOL)))
 
     def blocked(self, events: Columns) -> Mask:
         """In an array of counting's own, whatever kind the plugin returns."""
         blocked = np.zeros(len(events), BOOL)
-        if not (shares := self._shares(events)):
-            blocked[:] = self._own.blocked(events)
-        for definition, some in shares:
-            blocked[some] = definition.blocked(events.take(some))
+        for definition, some in self._shares(events):
+            blocked[some] = definition.blocked(for_plugin(events, some))
         return blocked
 
     def apply_rules(self, events: Columns, blocked: Mask) -> Iterator[str]:
-        if not (shares := self._shares(events)):
-            yield from self._own.apply_rules(events, blocked)
-        for definition, some in shares:
-            for rule in definition.apply_rules(events.take(some), own := blocked[some]):
+        for definition, some in self._shares(events):
+            for rule in definition.apply_rules(for_plugin(events, some), own := blocked[some]):
                 blocked[some] = own
                 yield rule
 
     def clicker(self, clicks: Columns) -> Text:
         if not (shares := self._shares(clicks)):
-            return _clickers(self._own, clicks)
-        texts = [_clickers(definition, clicks.take(some)).to_arrow().cast(pa.string()) for definition, some in shares]
+            return clicks.text("user")
+        texts = [_clickers(definition, for_plugin(clicks, some)).to_arrow() for definition, some in shares]
         rows = np.concatenate([some.nonzero()[0] for _, some in shares])
         return Text.from_arrow(pa.concat_arrays(texts).take(rows.argsort()))
 
     def _shares(self, events: Columns) -> list[tuple[Definition, Mask]]:
-        """Who judges which records. Nothing if none is exempt."""
-        if not events.exempt or not (exempt := events.exempted(self._name)).any():
-            return []
-        return [each for each in ((self._own, ~exempt), (self._built_in, exempt)) if each[1].any()]
+        """Who judges which records."""
+        exempt = events.exempted(self._name)
+        shares = [(self._own, some) for some in by_type(events, ~exempt)]
+        return [*shares, (self._built_in, exempt)] if exempt.any() else shares

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import DUPLICATE, LATE, id_keys, keys_of
 from kestrel.counting.epoch import IDENTITY, Epoch, Schedule
-from kestrel.counting.guarded import as_text
+from kestrel.counting.guarded import as_text, by_type, for_plugin
 from kestrel.counting.ids import Ids
 from kestrel.counting.rules import Definition
 from kestrel.counting.schedule import epoch_ranges
@@ -74,19 +74,16 @@ def own_ranges(schedule: Schedule, start: int, end: int = END_OF_TIME) -> Ranges
 
 def keys_under(identity: Identity, columns: Columns, salt: bytes, near: Mask | None = None) -> Keys:
     """A record that is exempt or not `near`, or for which the identity is absent, is known by its id."""
-    if identity == BY_ID or not len(columns):
-        return id_keys(columns, salt)
-    if identity.exempt:
-        near = ~identity.exempts(columns.position()) & (True if near is None else near)
-    if near is not None and not near.all():
-        keys = id_keys(columns, salt)
-        keys[near] = keys_under(identity._replace(exempt=()), columns.take(near), salt)
+    keys = id_keys(columns, salt)
+    if identity == BY_ID:
         return keys
-    text = as_text(identity.function(columns), columns, "identity")
-    keys = keys_of(columns, text, salt)
-    if (array := text.to_arrow()).null_count:
-        absent = np.asarray(array.is_null())
-        keys[absent] = id_keys(columns.take(absent), salt)
+    asked = np.ones(len(columns), np.bool_) if near is None else near
+    if identity.exempt and len(columns):
+        asked = asked & ~identity.exempts(columns.position())
+    for some in by_type(columns, asked):
+        text = as_text(identity.function(for_plugin(columns, some)), taken := columns.take(some), "identity")
+        present = np.asarray(text.to_arrow().is_valid())
+        keys[some.nonzero()[0][present]] = keys_of(taken, text, salt)[present]
     return keys
 
 

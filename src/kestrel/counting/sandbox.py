@@ -42,6 +42,8 @@ STALLED_S = 30.0
 """A child that has neither computed nor slept for this long, as on a hung mount, is replaced."""
 DEFINITIONS = 16
 FIRST_EVENTS, FIRST_CALL_S = 1024, 8.0
+LOADS_EVERY_S = 60.0
+"""In this time, a definition is given `FIRST_CALL_S` until it has used that much to no avail."""
 
 _definitions: dict[int, Definition] = {}
 
@@ -76,6 +78,8 @@ class Sandbox:
     def __init__(self) -> None:
         self._child: tuple[psutil.Process, Connection] | None = None
         self._identities: set[str] = set()
+        self._wasted: dict[str, tuple[float, float]] = {}
+        """By definition: since when, and how many seconds of `_load` have not made a call quick."""
 
     def bind(self, epoch: Epoch, table: pa.Table, caps: bool) -> tuple[int, list[str], bool]:
         """The parameters for trying its plugin's definition on the table, and its `clicker` too if it `caps`.
@@ -100,10 +104,36 @@ class Sandbox:
 
     def _call_first(self, name: str, parameters: Any, table: pa.Table) -> None:
         self._end_child()
-        call = _Call(name, msgspec.json.encode(parameters), _serialize(first := table[:FIRST_EVENTS]))
-        if not self._run(call, FIRST_CALL_S).fault:
+        first = table[:FIRST_EVENTS]
+        if (trial := self._load(_Call(name, msgspec.json.encode(parameters), _serialize(first)), first)).fault:
+            self._waste(name, trial)
+
+    def _load(self, call: _Call, table: pa.Table) -> Trial:
+        """If the call passes when given time, it is made here too, and new children inherit what it loads."""
+        began = time.monotonic()
+        if not (fault := self._run(call, FIRST_CALL_S).fault):
             self._end_child()
-            _try_plugin(name, call.parameters, first)
+            _try_plugin(call.name, call.parameters, table)
+        return Trial(fault, time.monotonic() - began)
+
+    def _waste(self, name: str, trial: Trial) -> None:
+        since, seconds = self._wasted_lately(name)
+        self._wasted[name] = since, seconds + trial.seconds
+
+    def _wasted_lately(self, name: str) -> tuple[float, float]:
+        since, seconds = self._wasted.get(name, fresh := (time.monotonic(), 0.0))
+        return (since, seconds) if time.monotonic() - since < LOADS_EVERY_S else fresh
+
+    def _run_loading(self, call: _Call, table: pa.Table | None, seconds: float) -> Trial:
+        """Any call of a definition may be the first to reach code that loads data."""
+        trial = self._run(call, seconds)
+        may_load = call.name.startswith(PLUGIN) and self._wasted_lately(call.name)[1] < FIRST_CALL_S
+        if trial.fault is Fault.HUNG and may_load and table is not None:
+            if not (loading := self._load(call, table)).fault:
+                trial = self._run(call, seconds)
+            if trial.fault:
+                self._waste(call.name, loading)
+        return trial
 
     def attempt(self, name: str, parameters: Any, table: pa.Table | None, seconds: float) -> Trial:
         """A fault stands only if it repeats in a new child, which the rule's call on a bare event has left sound.
@@ -112,7 +142,7 @@ class Sandbox:
         """
         call = _Call(name, msgspec.json.encode(parameters), None if table is None else _serialize(table))
         kills, began = _kills_for_memory(), time.monotonic()
-        trial, repeats = self._run(call, seconds), 0
+        trial, repeats = self._run_loading(call, table, seconds), 0
         while trial.fault and repeats < (CRASH_REPEATS if trial.fault is Fault.CRASHED else 1):
             if table is not None:
                 # Whatever kills children so often that no call can end also kills this one while it idles.

@@ -19,6 +19,7 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.custom import read_fields
 from kestrel.counting.definition import by_epoch
 from kestrel.counting.epoch import IDENTITY, Epoch, Exemption
+from kestrel.counting.guarded import for_plugin
 from kestrel.counting.identities import own_ranges
 from kestrel.counting.sandbox import Fault, Sandbox
 from kestrel.counting.text import Mask
@@ -87,7 +88,8 @@ def screen(epoch: Epoch, events: Columns, start: int, end: int, patience: int, m
             judged &= (due := governed & ~events.exempted(name))
             for version, some in (version_of(piece), sound), (version_of(without_plugin(piece)), ~sound):
                 if (asked := some & due).any():
-                    judged &= ~search(name, parameters, read_fields(name, version.shown(events.take(asked))), asked)
+                    shown = version.shown(for_plugin(events, asked))
+                    judged &= ~search(name, parameters, read_fields(name, shown), asked)
         # Its `clicker` gets only the clicks that the custom rules pass, so it is tried after them.
         if piece.plugin and piece.rules.custom and (clicks := sound & events.click).any():
             search_definition(piece, clicks, judged, caps=True)

@@ -1,0 +1,154 @@
+"""A plugin's definition is given the same in its trial and in counting, wherever the events come from."""
+
+import time
+from random import Random
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+
+from kestrel.counting import sandbox, screening
+from kestrel.counting.as_logged import AsLogged
+from kestrel.counting.columns import SCHEMA
+from kestrel.counting.definition import Counter
+from kestrel.counting.explaining import Catcher, Explainer
+from kestrel.counting.identities import Identity, keys_under
+from kestrel.counting.versions import version
+from kestrel.settings import END_OF_TIME
+from tests.counting.traffic import MINUTE, NOW, any_columns, columns_of, counts_of, epoch, event
+
+NOTING, CARELESS, LAZY = 7240, 7252, 7242
+EVENTS = [event(id=str(n), type=kind, ip="10.0.0.1", user="u") for n, kind in enumerate(["impression", "click"] * 2)]
+
+_seen = []
+_loaded = set()
+
+
+def note(events):
+    """Reads all that events offer, and spoils what it can."""
+    texts = {name: events.text(name).to_arrow().to_pylist() for name in SCHEMA.names}
+    arrays = events.time, events.minute, events.click
+    _seen.append((texts, events.ipv4(), [(each.dtype, each.tolist()) for each in arrays]))
+    for each in arrays:
+        each[:] = 0
+
+
+@version(NOTING)
+class Noting(AsLogged):
+    def blocked(self, events):
+        note(events)
+        return super().blocked(events)
+
+    def clicker(self, clicks):
+        note(clicks)
+        return super().clicker(clicks)
+
+    @staticmethod
+    def identity(events):
+        note(events)
+        return events.text("id")
+
+
+@version(CARELESS)
+class Careless(AsLogged):
+    def blocked(self, events):
+        agents = events.text("user_agent").to_arrow().to_pylist()
+        return super().blocked(events) | np.array([agent is None for agent in agents])
+
+
+def load(events, method):
+    servers = events.text("server").to_arrow().to_pylist()
+    if "hangs" in servers:
+        time.sleep(600)
+    if "slow" in servers:
+        time.sleep(0.6)
+    if method in servers and method not in _loaded:
+        time.sleep(0.6)
+        _loaded.add(method)
+    assert "raises" not in servers
+
+
+@version(LAZY)
+class Lazy(AsLogged):
+    def blocked(self, events):
+        load(events, "blocked")
+        return super().blocked(events)
+
+    def clicker(self, clicks):
+        load(clicks, "clicker")
+        return super().clicker(clicks)
+
+    @staticmethod
+    def identity(events):
+        load(events, "identity")
+        return pc.ascii_lower(events.text("id").to_arrow())
+
+
+@pytest.fixture
+def screen(monkeypatch):
+    monkeypatch.setattr(screening, "_sandbox", box := sandbox.Sandbox())
+    monkeypatch.setattr(sandbox, "_definitions", {})
+    monkeypatch.setattr(screening, "_known", [])
+    _loaded.clear()
+    yield lambda rules, events: screening.screen(rules, columns_of(events), 0, END_OF_TIME, 40)
+    box._end_child()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_counting_gives_a_definition_what_its_trial_did(screen, seed):
+    rules = epoch(2, NOTING, max_clicks_per_user=1)
+    _seen.clear()
+    assert screen(rules, EVENTS) == []
+    tried, events = _seen.copy(), any_columns(Random(seed), EVENTS)
+    assert [each[0]["type"] for each in tried[:2]] == [["click"] * 2, ["impression"] * 2]
+    assert tried[0][0]["time"] == [str(NOW)] * 2
+    _seen.clear()
+    (counter := Counter()).add(events, [(0, rules)])
+    keys_under(Identity(Noting.identity, "any"), events, b"")
+    assert _seen and all(each in tried for each in _seen)
+    assert counts_of(counter.table()) == {("a", "c", MINUTE): (2, 1, 0, 1)}
+
+
+@pytest.mark.parametrize("kind", [Counter, Catcher, Explainer])
+def test_a_definition_is_not_called_without_events(kind):
+    none, schedule = columns_of(EVENTS).take(np.zeros(4, bool)), [(0, epoch(2, CARELESS, max_clicks_per_user=1))]
+    assert kind().classify(none, schedule, none.click).tolist() == []
+
+
+def test_an_absent_identity_is_the_id():
+    events = columns_of([event(id=id_, type=kind) for kind in ("click", "impression") for id_ in "abcA"])
+
+    def identity(events):
+        return pa.array([None if each == "a" else "a" for each in events.text("id").to_arrow().to_pylist()])
+
+    keys = keys_under(Identity(identity, "any", ((2, 2),)), events, b"s" * 16).tolist()
+    assert [keys.index(each) for each in keys] == [0, 0, 2, 0, 4, 4, 4, 4]
+
+
+def clicks(*servers):
+    return [event(id=str(n), type="click", user="u", server=server) for n, server in enumerate(servers)]
+
+
+def test_each_part_of_a_definition_may_load_data_when_it_is_first_reached(screen):
+    rules = epoch(2, LAZY, max_clicks_per_user=1)
+    assert screen(rules, [event()]) == []
+    for method in "clicker", "blocked", "identity":
+        assert screen(rules, clicks(method, method)) == []
+
+
+def test_loading_beside_an_event_at_fault_exempts_only_that(screen):
+    rules = epoch(2, LAZY, max_clicks_per_user=1)
+    assert screen(rules, [event()]) == []
+    assert [each.records for each in screen(rules, clicks("blocked", "raises", "blocked"))] == [[1], [1]]
+
+
+@pytest.mark.parametrize("server", ["hangs", "slow"])
+def test_calls_that_stay_slow_fail_and_are_soon_given_no_more_time(screen, monkeypatch, server):
+    monkeypatch.setattr(sandbox, "FIRST_CALL_S", 1.0)
+    monkeypatch.setattr(sandbox, "LOADS_EVERY_S", 3600.0)
+    rules, loads, real = epoch(2, LAZY), [], sandbox.Sandbox._load
+    assert screen(rules, [event()]) == []
+    monkeypatch.setattr(sandbox.Sandbox, "_load", lambda *given: loads.append(given[1].name) or real(*given))
+    assert [each.records for each in screen(rules, clicks(server, "sound", server))] == [[0, 2], [0, 2]]
+    assert loads == ["definition 7242", "definition 7242 (identity)"]
