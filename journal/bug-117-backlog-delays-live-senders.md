@@ -22,6 +22,8 @@ refused unread. The light sender then gets its answers in 0.1 to 0.6 s, and the 
 A backlog's first turns still overfilled the window of work in flight, and for 2 s nobody got in. So each turn now takes one request of a
 sender that asks for under an eighth of what the heaviest does, whatever the window.
 
+**Partly fixed:** see [bug 300](bug-300-backlog-still-delays.md), which put the old test back.
+
 ## Test
 
 `tests/gateway/test_arrivals.py`, and `test_a_light_sender_is_served_while_a_backlog_keeps_the_window_shut` in `test_refusal_order.py`.

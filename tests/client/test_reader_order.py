@@ -1,5 +1,6 @@
 """One reader never goes from exact back to provisional."""
 
+import asyncio
 import contextlib
 import json
 
@@ -66,3 +67,24 @@ async def test_a_first_message_that_waited_for_a_busy_program_is_not_called_fres
         contextlib.aclosing(client.reader("a1").stream()) as stream,
     ):
         assert (await anext(stream))["cursor"] == 2
+
+
+async def test_a_program_that_is_busy_in_short_spells_gets_its_messages(monkeypatch):
+    clock, asked = [0.0], []
+
+    async def gateway(request):
+        asked.append(request)
+        for _ in range(6 if len(asked) == 1 else 0):
+            clock[0] += 0.6
+            await asyncio.sleep(0.5)
+        fields = {"cursor": len(asked), "stale": False, "age_ms": 5, "as_of": "2027-01-01T00:00:00Z"}
+        return web.Response(text=f"data: {json.dumps(fields)}\n\n")
+
+    monkeypatch.setattr("kestrel.client.reader.uptime", lambda: clock[0])
+    monkeypatch.setattr("kestrel.client.reader.SILENCE_S", 60)
+    async with (
+        RawTestServer(gateway) as server,
+        AsyncClient(f"http://127.0.0.1:{server.port}", "t") as client,
+        contextlib.aclosing(client.reader("a1").stream()) as stream,
+    ):
+        assert (await anext(stream))["cursor"] == 1

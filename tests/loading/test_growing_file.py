@@ -1,11 +1,13 @@
 """A table's half-written last line is not taken for a row."""
 
+import os
 import subprocess
 import sys
 
 import pytest
 
 from kestrel.cli.main import main
+from kestrel.loading import writers
 from tests.known_bugs.clusters import polls
 from tests.serving.reading import ok, this_minute
 
@@ -37,3 +39,13 @@ def test_it_waits_for_the_writer(log):
 
 def test_a_finished_file_needs_no_last_line_end(log):
     assert log[1]() == (0, {"spring-sale": 2, "spring": 1})
+
+
+def test_files_that_lie_still_share_one_look_at_the_processes(tmp_path, monkeypatch):
+    looks = []
+    monkeypatch.setattr(writers, "_open_for_writing", lambda: looks.append(1) or set())
+    for number in range(5):
+        (path := tmp_path / str(number)).write_text("x")
+        os.utime(path, (1000, 1000))
+        assert not writers.is_being_written(str(path), 1)
+    assert len(looks) <= 1

@@ -294,3 +294,10 @@ def test_overlapping_reports_count_each_row_once(importer, order):
     for end in range(5, 31, 5):
         assert not importer.run(rows[max(0, end - 15) : end][::order], "--lookalikes", "skip")
         assert importer.counted == end
+
+
+def test_an_edit_beside_new_rows_counts_once(importer):
+    rows = [f"click,spring,{importer.start + 1001 * n + 1},u{n}\n" for n in range(30)][::-1]
+    assert not importer.run(rows[5:])
+    assert not importer.run([*rows[:5], rows[5].replace("spring", "summer"), *rows[6:]], "--lookalikes", "skip")
+    assert importer.counted == len(rows)

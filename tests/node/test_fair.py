@@ -125,3 +125,18 @@ async def test_short_jobs_are_not_judged_by_the_length_of_another_clients(has_en
     else:
         worker.now += 1.5
     assert await worker.finish([worker.ask("reader", 0.04, prompt=True) for _ in range(8)]) == [None] * 8
+
+
+async def test_a_burst_is_not_judged_by_an_export_that_ended_long_ago():
+    worker = Worker()
+    await worker.finish([worker.ask("exporter", 3)])
+    worker.open.clear()
+    worker.now += 8
+    burst = [worker.ask("reader", 0.014, Haste(is_heavy=number > 16)) for number in range(20)]
+    assert await worker.finish(burst) == [None] * 20
+
+
+async def test_a_light_readers_few_jobs_wait_out_any_exports():
+    worker = Worker()
+    exports = [worker.ask(f"exporter{number}", 2.4) for number in range(5)]
+    assert await worker.finish(exports + [worker.ask("light", 0.014, prompt=True) for _ in range(3)]) == [None] * 8

@@ -128,6 +128,18 @@ def test_a_restart_with_all_clocks_ahead_is_doubted_while_live_events_contradict
     simulate(SEED, story)
 
 
+def test_a_misdated_event_hides_none_of_its_batch():
+    async def story(world):
+        scene = await restarted_ahead(world)
+        for turn in range(60):
+            times = world.true_ms(), world.true_ms() + 8 * 3_600_000
+            await asyncio.gather(*(scene.sender.offer(scene.event(f"{turn}-{time}", time)) for time in times))
+            await asyncio.sleep(0.5)
+        assert doubt(world, scene.number) is Doubt.SENDERS_DIFFER
+
+    simulate(SEED, story)
+
+
 @pytest.mark.parametrize("speed", [0, 0.2, 30], ids=["resent", "crawling", "racing"])
 @pytest.mark.parametrize("lives", [False, True])
 def test_real_downtime_ends_by_itself_under_a_backlog(speed, lives):

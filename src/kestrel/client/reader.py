@@ -44,8 +44,8 @@ class _Ageing:
         if message["stale"] or (age := message.get("age_ms")) is None:
             return False
         since_sent = uptime() * 1000 - parse_time(message["as_of"]) - age
-        if self._least_ms == math.inf:  # The first may have waited for as long as this program has stood still.
-            self._least_ms = since_sent - self._stalls.total_s() * 1000
+        if self._least_ms == math.inf:  # The first may have come at the start of a stall that has just ended.
+            self._least_ms = since_sent - (uptime() - self._stalls.date(0.0, is_exact=False)[0]) * 1000
             self.close()
         self._least_ms = min(self._least_ms, since_sent)
         message["age_ms"] = age = age + round(since_sent - self._least_ms)

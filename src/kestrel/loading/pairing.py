@@ -62,7 +62,8 @@ def paired(file: Sample, is_saved: Mask, known: Mask, events: Marks, crowds: Int
                     pair(kind, _edited(known, fits, np.arange(len(rows))) & _beside(known, in_place))
             elif not fits[known].any():
                 is_whole = bool(fits[~known].all() and 2 * np.count_nonzero(known) >= len(rows))
-                pair(kind, is_whole or _edited(known, fits, file.times) & _amid(known, file.times))
+                is_telling = _amid(known, file.times) | (file.times % 1000 > 0)  # Whole seconds are equal by chance.
+                pair(kind, is_whole or _edited(known, fits, file.times) & is_telling)
     return known
 
 

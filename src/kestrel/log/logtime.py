@@ -144,8 +144,13 @@ class Senders:
         """An event's time and its arrival, with which all newer ones have kept pace."""
         self._kept_pace_at = self._others_differed_at = float("-inf")
 
+    @staticmethod
+    def horizon(now: Now) -> int:
+        """A later event is misdated by any clock."""
+        return now.wall_ms + LEAP_MS
+
     def hear(self, time_ms: int, now: Now) -> None:
-        if not self._newest_ms < time_ms <= now.wall_ms + LEAP_MS:  # A later one is misdated by any clock.
+        if not self._newest_ms < time_ms <= self.horizon(now):
             return
         self._newest_ms, (first_ms, since) = time_ms, self._pace_since
         if abs(time_ms - first_ms - 1000 * (now.monotonic - since)) > 500 * SENDERS_WATCHED_S:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from kestrel import metrics
+from kestrel.counting.columns import Columns
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
 from kestrel.log.timing import Now
@@ -84,8 +85,8 @@ class Intake:
         exempted: Exemptions = []
         for submission, exemptions in zip(queued, screened, strict=True):
             admitted = admit(part := submission.part, terms, clocks, load)
-            if senders and part.max_time > time:
-                senders.hear(part.max_time, now)
+            if senders and (newest := _newest_until(part, senders.horizon(now))) > time:
+                senders.hear(newest, now)
             if not admitted.written:
                 self.bytes -= part.size
                 self.answer(submission, admitted.result(None, 0, time))
@@ -155,3 +156,10 @@ def _among_written(exemptions: Exemptions, admitted: Admitted) -> Exemptions:
         elif written[each.first]:
             kept.append((number, replace(each, first=int(places[each.first]), last=int(places[each.first]))))
     return kept
+
+
+def _newest_until(part: Part, horizon: int) -> int:
+    if part.max_time <= horizon:
+        return part.max_time
+    times = Columns.from_rows(part.rows).time
+    return int(times[times <= horizon].max(initial=0))

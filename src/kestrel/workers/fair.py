@@ -14,12 +14,14 @@ from kestrel.errors import Overloaded
 from kestrel.overload import REFUSE_AFTER_S
 
 FEW_JOBS = 3
-"""A client's first waiting jobs are refused only as the last resort, and its very first never."""
+"""A client's first waiting jobs are refused only if it has a crowd."""
 LAST_RESORT_S = 8.5
 """A job that is too old for a timely refusal is served, unless it has had to wait this long."""
 _UNTRIED_S = 0.15
 """A client without a turn so far is judged by the others' turns, up to this length."""
 _HEAVY_WAIT_S = 0.5
+_FORGET_S = 1.0
+"""After so long without a job, the last ones say nothing about the next."""
 _REVIEW_S = REFUSE_AFTER_S / 2
 _REFUSAL = "too many long reads are waiting, and this one's advertiser has the most; try again shortly"
 
@@ -59,7 +61,7 @@ class FairQueue:
         self._now = 0.0
         self._running: dict[asyncio.Future[None], tuple[_Share, float]] = {}
         """Whose each turn is, and when it began."""
-        self._slots, self._turn_s = slots, 0.0
+        self._slots, self._turn_s, self._ended_at = slots, 0.0, -math.inf
         self.waiting = 0
         self.waking: set[asyncio.Future[None]] = set()
         """The turns that are granted, and whose jobs have yet to notice."""
@@ -69,6 +71,8 @@ class FairQueue:
         self, client: str, prompt: Haste | None = None, ready: Callable[[], Awaitable[object]] | None = None
     ) -> AsyncIterator[None]:
         """A `prompt` job is refused if it would wait long. Its turn begins by awaiting `ready`, which is not timed."""
+        if self._free == self._slots and self._clock() > self._ended_at + _FORGET_S:
+            self._turn_s = 0.0
         share = self._shares.get(client) or _Share(self._now)
         self._make_room(share)
         self._shares[client] = share
@@ -99,7 +103,8 @@ class FairQueue:
                 review.cancel()
             if began is not None:
                 del self._running[granted]
-                took_s = self._clock() - began
+                self._ended_at = self._clock()
+                took_s = self._ended_at - began
                 share.turn_s += (took_s - share.turn_s) / 4 if share.turn_s else took_s
                 self._turn_s += (took_s - self._turn_s) / 4 if self._turn_s else took_s
             if not granted.done():
@@ -133,8 +138,9 @@ class FairQueue:
 
         for job in [*reversed(share.waiting)]:
             came = share.prompt.get(job, math.nan)
-            if (now < came + REFUSE_AFTER_S and is_too_long(len(share.waiting), came <= share.heavy_at)) or (
-                now > came + LAST_RESORT_S and job is not share.waiting[0]
+            own, is_heavy = len(share.waiting), came <= share.heavy_at
+            if (now < came + REFUSE_AFTER_S and is_too_long(own, is_heavy)) or (
+                now > came + LAST_RESORT_S and job is not share.waiting[0] and (own > FEW_JOBS or is_heavy)
             ):
                 share.waiting.remove(job)
                 job.set_exception(Overloaded(_REFUSAL))
