@@ -115,3 +115,12 @@ def test_a_resend_counts_once_after_a_suspension(start, age):
     assert suspended() == {"definition 2", "definition 2 (identity)"}
     send(cluster, minute, [("Sent", "sound"), ("new", "hangs")])
     check_recounts(cluster, minute, 202)
+
+
+def test_a_resend_counts_once_after_the_identity_was_given_up(start):
+    cluster, old = start(*QUICK), story.days_ago(2)
+    sound = [(f"E{number}", "sound") for number in range(5)]
+    send(cluster, old, sound + [(f"bad{number}", "raises") for number in range(200)])
+    order(cluster, definition=2, replay_from=old)
+    send(cluster, old, sound)
+    check_recounts(cluster, old, 205)

@@ -66,9 +66,9 @@ class Sender:
         chunks = self._route(events)
         await asyncio.gather(*(self._deliver(chunk, [events[i] for i in chunk.ordinals]) for chunk in chunks))
 
-    async def offer(self, event):
+    async def offer(self, *events):
         """The first result that any node gives."""
-        return await self._submit(*self._route([event]))
+        return await self._submit(*self._route(events))
 
     def _route(self, events):
         router = Router(self.world.settings.partitions)

@@ -133,7 +133,7 @@ def test_a_misdated_event_hides_none_of_its_batch():
         scene = await restarted_ahead(world)
         for turn in range(60):
             times = world.true_ms(), world.true_ms() + 8 * 3_600_000
-            await asyncio.gather(*(scene.sender.offer(scene.event(f"{turn}-{time}", time)) for time in times))
+            await scene.sender.offer(*(scene.event(f"{turn}-{time}", time) for time in times))
             await asyncio.sleep(0.5)
         assert doubt(world, scene.number) is Doubt.SENDERS_DIFFER
 

@@ -16,12 +16,12 @@ from kestrel.archive import sharing
 from kestrel.archive.block import read_batches
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
-from kestrel.archive.scan import Part, Selection
+from kestrel.archive.scan import END_OF_LOG, Part, Selection
 from kestrel.archive.series import ALL_KEYS, distinct, run_starts, split_key
 from kestrel.archive.tally import caps_clicks, count_parts, prime_parts, write_blocks
 from kestrel.counting.caught import Caught
 from kestrel.counting.definition import COUNT_NAMES, Counter, Counts
-from kestrel.counting.epoch import Epoch, Exemption, Schedule
+from kestrel.counting.epoch import IDENTITY, Epoch, Exemption, Schedule
 from kestrel.counting.explaining import Catcher
 from kestrel.counting.identities import own_ranges
 from kestrel.counting.schedule import replay_end
@@ -155,7 +155,9 @@ def screen_range(
                     raised[rule, each.advertiser][each.start] += 1
             elif records is None or len(epoch.exempt) + len(single) + len(records) > limits.RULE_EXEMPTIONS:
                 single = [each for each in single if each.rule != rule]
-                given_up.append(Exemption(rule, after + 1, through, start, end))
+                # An identity could not tell a later copy of these records, since they are known by their ids.
+                last = END_OF_LOG if rule.endswith(IDENTITY) else through
+                given_up.append(Exemption(rule, after + 1, last, start, end))
             elif records:
                 single += exemptions_of(events, finding, events.position()[records].tolist(), margin)
     return (*single, *given_up, *(each for key, by_minute in raised.items() for each in _reports(*key, by_minute)))
