@@ -19,7 +19,7 @@ it. Earlier releases kept no trace of the other case, counts that were lost toge
 
 ## Test
 
-`tests/timeline/test_old_losses.py`.
+`tests/timeline/test_old_losses.py`. `tests/known_bugs/test_248_old_loss_without_a_trace.py` is expected to fail.
 
 ## Options and wrong guesses
 
