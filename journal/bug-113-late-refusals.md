@@ -24,7 +24,7 @@ Seed 11205 had 81 late refusals, and 889 when it was run again on a busy machine
 - Events are refused in order of arrival. A slow loop begins to refuse up to 0.25 s earlier.
 - While an overloaded node needs over 0.4 s to save, it takes one new request of heavy clients in each iteration.
 - A gateway refuses long reads itself once a leader has refused one (`serving/throttle.py`). A crowd may expect to wait only 0.5 s.
-  A read that is too old for a timely 429 is served, unless it has waited 8.5 s. The `scan` worker has niceness 2.
+  A read that is too old for a timely 429 is served, unless it has waited 6 s. The `scan` worker has niceness 2.
 - The check allows one request in 10,000 without an answer, where it allowed 1%. It judges an attempt to connect by whether the kernel
   repeated it. In one flood it had counted 825 as unanswered while no 429 took over 0.71 s; by the kernel's word none has been since.
 
@@ -58,3 +58,6 @@ No count was wrong. What remains:
 
 An advertiser with over 16 long reads at once gets 429 sooner. On a full core an export takes up to two fifths from its node, where it
 took a seventh, by the scheduler's weights. Live senders that share a flood's token are refused with it. None of this was timed.
+
+The runs above had a last resort of 8.5 s. On a busy machine that left 35 of 900 reads of bug 114's test without an answer in 10 s, so it
+is 6 s now. The three seeds were not run again after that, nor after bugs 293 and 294.

@@ -28,6 +28,7 @@ class Rig:
         self.paused = self.deposed = False
         self.number, self.observers, self.trouble = 0, [], Troubles("partition 0")
         self.timeline = Timeline(Settings(), exact_until=TODAY * DAY_MINUTES)
+        self.settings, self.documents = self.timeline.settings, {}
         self.replica = SimpleNamespace()
         self.voter("abc")
         self._keeping = None

@@ -15,7 +15,7 @@ from kestrel.overload import REFUSE_AFTER_S
 
 FEW_JOBS = 3
 """A client's first waiting jobs are refused only if it has a crowd."""
-LAST_RESORT_S = 8.5
+LAST_RESORT_S = 6.0
 """A job that is too old for a timely refusal is served, unless it has had to wait this long."""
 _UNTRIED_S = 0.15
 """A client without a turn so far is judged by the others' turns, up to this length."""
