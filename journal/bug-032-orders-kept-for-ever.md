@@ -24,6 +24,10 @@ order gets 409.
 
 `tests/node/test_expiring_orders.py`.
 
+The bug's own script has had no verdict since the fix of bug 25. It moves the nodes' clocks three days ahead and leaves etcd's alone,
+which is exactly bug 25, so the cluster rightly waits. With SQLite in place of etcd, and nothing else changed, it holds. Real downtime,
+which etcd's clocks share, ends by itself: `tests/node/test_other_clocks.py`.
+
 ## Options and wrong guesses
 
 Deleting the keys would free the last bytes, but a new epoch's number, the nodes' mirror and backups all count on keys without

@@ -84,3 +84,24 @@ def test_a_second_press_neither_stages_another_epoch_nor_resumes(cluster, visit)
         expect(row(page, 3).get_by_role("button", name="Resume")).to_be_enabled()
     page.wait_for_timeout(500)
     assert [each["state"] for each in epochs(cluster)] == ["active", "staged", "paused"]
+
+
+def test_an_order_that_a_proxy_delivers_late_undoes_no_later_one(cluster, visit):
+    assert cluster.post("/v1/epochs", {"rules": {"block_users": ["bot"]}, "activate": False}).status == 202
+    page, held = visit(cluster, "/admin", token=cluster.admin_token), []
+
+    def hold(route):
+        version = route.request.headers.get("if-version")
+        if version == "?":
+            return route.continue_()
+        held.append({"If-Version": version} if version else {})
+        return route.abort()
+
+    page.route("**/v1/epochs/2/pause", hold)
+    press(row(page, 2), "Pause")
+    expect(page.locator("#failure")).to_contain_text("No answer came")
+    for action in "pause", "resume":
+        assert cluster.post(f"/v1/epochs/2/{action}").status < 300
+    (headers,) = held
+    assert cluster.post("/v1/epochs/2/pause", headers=headers).status == 412
+    assert epochs(cluster)[1]["state"] == "staged"

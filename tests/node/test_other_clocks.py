@@ -8,10 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from kestrel.log.logtime import PROBATION_S
 from kestrel.meta.etcd import EtcdStore
 from kestrel.names import partition_of
-from tests.backup.story import HOUR
+from tests.backup.story import DAY, HOUR
 from tests.cluster import Etcd, Ports, event, wait_until
+from tests.known_bugs.clusters import polls
 from tests.node.test_wrong_clocks import Clock, assert_recovers, assert_the_future_is_open, says
-from tests.serving.reading import save, this_minute
+from tests.serving.reading import ok, save, this_minute
 
 
 def assert_waits(cluster, words):
@@ -31,6 +32,20 @@ def test_clocks_that_etcd_contradicts_close_no_future_minute(start_cluster, tmp_
         assert_waits(cluster, "etcd's are far behind")
         clock.set(0)
         assert_recovers(cluster, start, 1)
+
+
+def test_downtime_that_etcd_confirms_ends_by_itself_without_events(start_cluster, tmp_path, monkeypatch):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        (clock := Clock(tmp_path / "clock")).set(-3 * DAY)
+        with monkeypatch.context() as before:
+            for name, value in clock.env.items():
+                before.setenv(name, value)
+            cluster = start_cluster("--partitions", "1", "--etcd", etcd.location)
+        cluster.kill(0, 1, 2)
+        cluster.restart(0, 1, 2)
+        wait_until(lambda: cluster.status()["state"] == "healthy", "the gap to be believed", 120)
+        wait_until(lambda: ok(polls(cluster, this_minute() - HOUR))["windows"][0]["kind"] == "exact", "closing", 120)
+        assert not assert_the_future_is_open(cluster)["stale"]
 
 
 def test_clocks_that_another_partitions_senders_contradict_close_no_future_minute(start_cluster, tmp_path):

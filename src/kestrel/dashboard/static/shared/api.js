@@ -6,6 +6,7 @@ const SILENCE_MS = 4000;
 const DOUBT_MS = 1100;
 const SIGN_OF_LIFE_MS = 400;
 const BETWEEN_MOVES_MS = 5000;
+const VERSION_TRIES = 3;
 
 /** Where the pages are served from, without the last slash. Behind a proxy it may have a path. */
 const ROOT = new URL(".", location.href).href.slice(0, -1);
@@ -15,9 +16,10 @@ const others = () => (ROOT === location.origin ? document.querySelector("meta[na
 
 /** The cluster's answer to a request that failed. */
 export class Problem extends Error {
-  constructor({ status, type, detail }) {
+  constructor({ status, type, detail, version }) {
     super(detail);
     this.status = status;
+    this.version = version;
     this.cursorRefused = type === "/problems/cursor-ahead-of-the-log";
     this.passing = !this.cursorRefused && (status === 429 || status >= 500);
   }
@@ -83,12 +85,20 @@ export class Api {
     }
   }
 
-  /** Is never repeated: without an answer, it may still have taken effect. `body` may be JSON text already. */
-  post(path, body) {
-    return this.#whole("POST", path, {
-      body: typeof body === "string" ? body : JSON.stringify(body),
-      patience: 30_000,
-    });
+  /**
+   * Learns the version of what it changes and names it, so that it can't undo a later order if it arrives late.
+   * Without an answer it is not repeated, since it may have taken effect. `body` may be JSON text already.
+   */
+  async post(path, body) {
+    const options = { body: typeof body === "string" ? body : JSON.stringify(body), patience: 30_000, version: "?" };
+    for (let left = VERSION_TRIES; ; left--) {
+      try {
+        return await this.#whole("POST", path, options);
+      } catch (error) {
+        if (!(error.status === 412 && left)) throw error;
+        options.version = error.version;
+      }
+    }
   }
 
   /** Yields the data of server-sent events. It ends when the gateway advises leaving, or by throwing. */
@@ -138,7 +148,7 @@ export class Api {
   }
 
   /** Yields the body as it arrives. A gateway that hangs counts as dead, but a slow query gets longer each time. */
-  async *#exchange(method, target, { body, signal, patience }) {
+  async *#exchange(method, target, { body, signal, patience, version }) {
     const gateway = this.gateway;
     const path = target.split("?")[0];
     const allowed = patience ?? this.#patience.get(path) ?? FIRST_PATIENCE_MS;
@@ -155,6 +165,7 @@ export class Api {
     signal?.addEventListener("abort", cut);
     try {
       const headers = { Authorization: `Bearer ${this.#token}`, ...(body && { "Content-Type": "application/json" }) };
+      if (version !== undefined) headers["If-Version"] = version;
       const request = { method, headers, body, signal: connection.signal, credentials: "omit", redirect: "error" };
       const response = await within(allowed, fetch(gateway + target, request));
       this.#patience.set(path, Math.max(FIRST_PATIENCE_MS, 2 * (performance.now() - began)));
