@@ -125,7 +125,9 @@ def test_a_streams_live_window_is_the_same_as_an_answers(tmp_path: Path) -> None
 def test_many_windows_are_cut_by_the_worker(tmp_path: Path) -> None:
     world = World(tmp_path, 3)
     send_many(world, 500)
+    large(world, Query("a1", None, list(range(*world.span))))  # The worker remembers live campaigns in their own order.
     world.settle()
     edges = list(range(START - 300, START + 5))
     uncut = Query("a1", None, [edges[0], edges[-1]], steps=("minute", "UTC"))
-    assert large(world, uncut) == large(world, Query("a1", None, edges))
+    assert parsed(large(world, uncut)) == parsed(large(world, Query("a1", None, edges)))
+    assert large(world, uncut, csv=True) == large(world, Query("a1", None, edges), csv=True)
