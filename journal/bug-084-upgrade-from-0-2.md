@@ -6,8 +6,8 @@ A model that read the docs, the journal and the code.
 
 ## How it showed
 
-An epoch that 0.2.0 had staged could be activated after a newer block, and lifted it. And `consume --make-ids` counts twice what
-both releases read.
+An epoch that 0.2.0 had staged could be activated after a newer block, and lifted it. And `consume --make-ids` counted twice what
+both releases read. With 0.2.0's consumer killed and its cluster upgraded to 0.3.0, 30,010 messages counted 34,010.
 
 ## Cause
 
@@ -17,25 +17,34 @@ both releases read.
 
 Such an order is refused if it lacks or changes any rule that is in force.
 
-The ids are open. 0.3.0 was released with its ids, so they must stay. A consumer would have to give the old ids to exactly the
-messages that 0.2.0 sent and did not commit, and nothing records which those are, or which release made a commit.
+The ids are fixed for an admin's token. The consumer asks `POST /v1/saved-ids` for the events that have 0.2.0's ids for its topic,
+in the advertisers' minutes of its messages. Where one agrees with a message's event in place, time, campaign and user, it sends
+the old id. It does so for all that a partition held when it was assigned. Later commits carry a mark in their metadata, and a
+partition with a marked commit is not searched. A rewind erases the mark. The same upgrade to this release counted 30,010.
 
 ## Test
 
-`tests/compatibility/test_old_orders.py`, and `tests/known_bugs/test_084_upgrade_from_0_2.py` for the ids.
+`tests/compatibility/test_old_orders.py` and `tests/loading/test_former_ids.py`.
+`tests/known_bugs/test_084_upgrade_from_0_2.py`, with an ingest token, is expected to fail.
 
 ## Options and wrong guesses
 
-For the ids, three ways were weighed, and none was built:
-
-- Marking commits from now on. Neither 0.2.0 nor 0.3.0 marks its own, so refusing an unmarked commit would stop every group of 0.3.0.
-  Its operator could not act on the refusal either, except by trusting that the last stop was clean.
-- Sending both ids. Each counts unless it was sent before, and at most one was.
-- Looking for the old ids in the log. That works only with an admin's token, and 0.2.0's manual gives a consumer an ingest token,
-  which may learn nothing of the log.
-
-Refusing every old staged order is simpler, but most lift nothing, and a staged replay can be hours of work.
+- Refusing a commit without the mark would stop every group of 0.3.0, which marks none either.
+- Sending both ids counts an event twice, since at most one was sent.
+- Using the old ids up to some offset would count twice what 0.3.0 has sent there.
+- Refusing every old staged order is simpler, but most lift nothing, and a staged replay can be hours of work.
 
 ## Cost
 
-An old order that was meant to lift a rule must be made again.
+An old order that was meant to lift a rule must be made again. A group's first backlog under this release is slower: 200,000
+messages took 11.0 and 11.9 s from the command's start, and 7.8 s twice without the search, on two cores shared with the cluster.
+Those messages wait while their advertisers' logs can't be read.
+
+## Given up
+
+For an ingest token, the search above was tried, and gets 403. Such a consumer goes on as before. It can't decide by itself: 0.2.0
+and 0.3.0 leave the same commit in Kafka, and ingest answers a duplicate as it does a new event. Letting that token search would let
+any ad server test guesses about others' events, which `test_no_endpoint_tells_one_advertiser_of_another` forbids.
+
+One fix is left to try: the consumer sends both ids, and the gateway searches and chooses without saying which. That puts reads of
+the archive into the ingest processes, and an answer's delay would still show an advertiser's volume.

@@ -1,4 +1,4 @@
-# Bug 298: padded ids of many advertisers are sent slowly
+# Bug 298: padded ids of many advertisers were sent slowly
 
 ## Who found it
 
@@ -10,20 +10,23 @@ A model that tested the fixes of the clients.
 
 ## Cause
 
-The fix of bug 77 reads each advertiser's log, one after another. That of bug 277 only joined one advertiser's minutes.
+The fix of bug 77 read each advertiser's log, one after another. That of bug 277 only joined one advertiser's minutes.
 
 ## Fix
 
-Open. Bug 77 billed twice, so its fix stays.
+One `POST /v1/saved-ids` asks about all the advertisers' minutes of a part of the file. Each leader searches 1,024 of them in one
+pass, and returns only the events with padded ids. The tester's script with 30,000 rows now takes 2 s.
 
 ## Test
 
-`tests/known_bugs/test_298_padded_ids_of_many_advertisers.py`, expected to fail.
+`test_padded_ids_of_many_advertisers_take_one_request` in `tests/loading/test_shipped_log.py`, and
+`tests/loading/test_saved_ids.py`.
 
 ## Options and wrong guesses
 
-No fix was tried, for lack of time. The reads could run side by side, or one request could ask about many advertisers.
+Reads side by side were not tried: each would still decode the partition's unarchived log, in one worker. Asking for all the
+advertisers in all the minutes would need less code, but reads far more where padded ids are scattered.
 
 ## Cost
 
-None.
+An endpoint for admins, and a message between nodes.

@@ -1,12 +1,15 @@
-"""`consume --make-ids` gives a message another id than 0.2.0 did, so one that both releases read counts twice."""
+"""With an ingest token, `consume --make-ids` counts again what release 0.2.0 sent and did not commit."""
 
-from kestrel.loading import relay
+from tests.cluster import event
 from tests.known_bugs.expecting import known_bug, require
-from tests.loading.test_kafka import Partition, Stretch, message
+from tests.loading.test_former_ids import consume, former_id
+from tests.loading.test_kafka import brokers, counted  # noqa: F401
+from tests.serving.reading import save
 
 
-@known_bug("0.3.0 added the timestamp and value to the id, and its ids must stay")
-def test_an_id_depends_only_on_where_the_message_lies_as_in_0_2():
-    stretch = Stretch([message(7), message(7, time=2)])
-    first, second = relay.message_names("cluster", [(Partition("events", 3), stretch)])
-    require(first == second, "no id that 0.2.0 made can equal these")
+@known_bug("that token may not search the log")
+async def test_what_both_releases_read_counts_once(shared_cluster, brokers, tmp_path):  # noqa: F811
+    brokers.produce([sent := event(former_id(0, 0), "read-by-both")])
+    save(shared_cluster, [sent])
+    await consume(shared_cluster, brokers, tmp_path, shared_cluster.token("ingest"))
+    require(counted(shared_cluster, "read-by-both") == {"c1": (1, 0)}, "it counts twice")

@@ -83,7 +83,25 @@ def test_padded_ids_of_many_minutes_take_few_requests(shared_cluster, tmp_path, 
     log.write_text("".join(json.dumps(each) + "\n" for each in events + old))
     monkeypatch.setattr(Transport, "lines", lines)
     assert main(["send", str(log), "--rejects", str(tmp_path / "rejects"), "--dir", str(shared_cluster.dir)]) == too_old
-    assert len(asked) <= (13 if between or too_old else 1)
+    assert len(asked) == 1
     span = {"advertiser": name, "from": start, "to": this_minute()}
     ids = {json.loads(line)["event"]["id"] for line in shared_cluster.get("/v1/log", span).body.splitlines()}
     assert {each for each in ids if each[0] == "e"} == {f"e{n}" + " " * (n % 3 == 0) for n in range(64)}
+
+
+def test_padded_ids_of_many_advertisers_take_one_request(shared_cluster, tmp_path, monkeypatch):
+    def lines(transport, request, *rest, real=Transport.lines):
+        asked.append(request)
+        return real(transport, request, *rest)
+
+    log, name, minute, asked = tmp_path / "events.ndjson", uuid4().hex, this_minute(), []
+    events = [event("e ", f"{name}-{number}", time=minute) for number in range(100)]
+    save(shared_cluster, events[::3])
+    log.write_text("".join(json.dumps(each) + "\n" for each in events))
+    monkeypatch.setattr(Transport, "lines", lines)
+    assert main(["send", str(log), "--dir", str(shared_cluster.dir)]) == 0
+    assert len(asked) == 1
+    for number, each in enumerate(events):
+        span = {"advertiser": each["advertiser"], "from": minute, "to": minute + 60_000}
+        ids = [json.loads(line)["event"]["id"] for line in shared_cluster.get("/v1/log", span).body.splitlines()]
+        assert ids == (["e"] if number % 3 else ["e ", "e "])

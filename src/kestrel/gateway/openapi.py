@@ -75,6 +75,15 @@ OPERATIONS = {
         body=record(_RANGE, advertiser=NAME, marks=said(TEXT, "Hashes in base64, as `kestrel import` sends them.")),
         media_type=NDJSON,
     ),
+    "POST /v1/saved-ids": Operation(
+        "Ask for events whose ids a loader would now write otherwise",
+        said(TEXT, 'Lines of `{"events": […]}`, each with its advertiser, type, id, time, campaign and user.'),
+        body=record(
+            minutes=said(mapping(array(COUNT)), "For each advertiser, minutes in epoch milliseconds."),
+            prefix=said(TEXT, "Of the ids. If it is empty, they are those with spaces around them."),
+        ),
+        media_type=NDJSON,
+    ),
     "GET /v1/uncleaned-name": Operation(
         "Ask whether a name with odd spaces or accents is known", record(known=FLAG), required={"advertiser": NAME}
     ),

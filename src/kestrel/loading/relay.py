@@ -11,17 +11,20 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import accumulate, pairwise
+from itertools import accumulate, groupby, pairwise
+from operator import attrgetter
 
 import numpy as np
 from confluent_kafka import Message
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
+from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Parcel
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Transport
-from kestrel.errors import Invalid
+from kestrel.errors import Invalid, Overloaded, Unavailable
 from kestrel.limits import EVENTS_IN_BODY, MIB
+from kestrel.loading.former import FormerIds
 from kestrel.loading.kafka import Partition, Stretch, Topic
 from kestrel.loading.loader import BODY_BYTES
 from kestrel.loading.mapping import Mapping
@@ -60,6 +63,8 @@ class _Piece:
     ends_stretch: bool = False
     memory: int = 0
     """The last piece of a stretch stands for all of it."""
+    former: FormerIds | None = None
+    """If release 0.2.0 may have sent its events."""
 
 
 def message_names(cluster: str, stretches: list[tuple[Partition, Stretch]]) -> list[str]:
@@ -116,6 +121,8 @@ class Relay:
         self._changed = asyncio.Condition()
         self._durable: dict[Partition, int] = {}
         self._last_rejected: Message | None = None
+        self._former: dict[str, FormerIds] = {}
+        """By topic."""
 
     @property
     def obstacle(self) -> str:
@@ -161,6 +168,10 @@ class Relay:
             self.paused = lacks_cluster or not self._has_room()
             stretches = await self._topic.poll(self.paused)
             error = _cut_at_binary(stretches) or self._topic.unreadable
+            if self._mapping.make_ids:
+                await self._topic.learn_former_ends(set(stretches))
+                begun = {key.topic for key, each in stretches.items() if each.began_at >= 0}
+                self._former |= {topic: FormerIds(self._transport, topic) for topic in begun}
             # A committed offset is what shows a later deletion, also if the cluster takes nothing until then.
             self._durable = {
                 key: each.began_at for key, each in stretches.items() if each.began_at >= 0
@@ -194,9 +205,10 @@ class Relay:
         starts = events.lines.searchsorted(edges)
         for (key, stretch), (first, end), (low, high) in zip(stretches, pairwise(edges), pairwise(starts), strict=True):
             own = Events(events.lines[low:high] - first, events.json[low:high])
-            pieces += [
-                _Piece(key, bytes(each.ndjson), stretch, each.lines) for each in [*own.batches(BODY_BYTES)] or [own]
-            ]
+            is_new = not stretch.messages or self._topic.is_past_former_ids(key, stretch.messages[0].offset() or 0)
+            former = None if is_new else self._former.get(key.topic)
+            batches = [*own.batches(BODY_BYTES)] or [own]
+            pieces += [_Piece(key, bytes(each.ndjson), stretch, each.lines, former=former) for each in batches]
             pieces[-1].ends_stretch = True
             pieces[-1].memory = len(own.ndjson) + sum(map(len, values[first:end])) + (end - first + 5) * _OBJECT_BYTES
         owners = np.searchsorted(edges, [reject.line for reject in events.rejects], "right") - 1
@@ -237,6 +249,8 @@ class Relay:
             parcel = Parcel(b"".join(piece.ndjson for piece in pieces), edges[-1])
             self._sending[parcel] = {piece.partition for piece in pieces}
             await self._announce()
+            if any(piece.former for piece in pieces):
+                await self._restore_former_ids(parcel, pieces)
             delivery = await parcel.deliver(self._transport, math.inf)
             for rejection in delivery.rejected:
                 at = int(np.searchsorted(edges, index := rejection.index or 0, "right")) - 1
@@ -250,6 +264,20 @@ class Relay:
                     self._durable[piece.partition] = piece.stretch.following
             del self._sending[parcel]
             await self._announce()
+
+    async def _restore_former_ids(self, parcel: Parcel, pieces: list[_Piece]) -> None:
+        runs = [
+            (former, b"".join(each.ndjson for each in run)) for former, run in groupby(pieces, attrgetter("former"))
+        ]
+        backoff = Backoff(math.inf)
+        while True:
+            try:
+                parcel.body = b"".join([await former.restored(run) if former else run for former, run in runs])
+                parcel.obstacle = None
+                return
+            except (Unavailable, Overloaded) as error:
+                parcel.obstacle = error
+                await self._transport.pause(error, backoff)
 
     def _reject(self, partition: Partition, message: Message, reason: str) -> None:
         """A message may hold thousands of events. Its content goes with the first of those rejected in a row."""
