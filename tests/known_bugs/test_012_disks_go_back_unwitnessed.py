@@ -1,11 +1,11 @@
-"""Disks that all go back to a time when etcd was down look sound, unless a gateway outlives them."""
+"""Disks that all go back to snapshots from a time when etcd was down look sound, unless a gateway outlives them."""
 
-import shutil
 import time
 
 from tests.cluster import Etcd, event, wait_until
 from tests.known_bugs.clusters import polls
 from tests.known_bugs.expecting import known_bug, require, within
+from tests.node.test_gateway_as_witness import copy_disks, put_back
 from tests.serving.reading import impressions, ok, this_minute
 
 
@@ -20,18 +20,12 @@ def test_saved_events_do_not_vanish_when_all_disks_go_back(start_cluster, tmp_pa
 
         send("first")
         etcd.kill(0)
-        cluster.pause(0, 1, 2)
-        for node in range(3):
-            shutil.copytree(cluster.node_dir(node), tmp_path / f"n{node}")
-        cluster.resume(0, 1, 2)
+        copy_disks(cluster, tmp_path / "old")
         send("second")
         time.sleep(2)
         cluster.kill(0, 1, 2)
-        for node in range(3):
-            shutil.rmtree(cluster.node_dir(node))
-            (tmp_path / f"n{node}").rename(cluster.node_dir(node))
         etcd.start(0)
-        cluster.restart(0, 1, 2)
+        put_back(cluster, tmp_path / "old")
 
         def is_lost():
             return impressions(ok(polls(cluster, minute))["windows"][0]) < 2

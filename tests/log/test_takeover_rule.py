@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from kestrel.log.candidate import covers
 from kestrel.log.messages import Fenced
+from kestrel.log.places import place_of
 from kestrel.log.route import Route, Voter
 
 
@@ -62,4 +63,30 @@ def test_a_log_whose_last_batch_was_cut_off_vouches_only_beside_another_sound_di
         node: replace(reply(route, node, state), torn=state == "torn", held=12 * (state == "short"))
         for node, state in zip("abc", states.split(), strict=True)
     }
+    assert covers(route, replies) == covered
+
+
+@pytest.mark.parametrize(
+    ("states", "covered"),
+    [
+        ("copied copied copied", False),
+        ("restarted copied copied", False),
+        ("copied copied running", False),
+        ("copied emptied restarted", False),
+        ("running copied copied", True),
+        ("copied restarted restarted", True),
+        ("moved moved moved", True),
+        ("undated undated undated", True),
+    ],
+)
+def test_copies_of_crashed_folders_do_not_vouch_for_each_other(states, covered):
+    """The first replica led. A folder that was moved had been stopped cleanly."""
+    places = {"copied": 2, "moved": 2, "undated": 0}
+    route = Route(0, tuple(Voter(node, place_of(1) + node) for node in "abc"), leader="a")
+    replies = {}
+    for voter, state in zip(route.voters, states.split(), strict=True):
+        run = voter.incarnation if state == "running" else place_of(places.get(state, 1)) + "next"
+        replies[voter.node] = Fenced(
+            route, run, 10, state != "emptied", ended=(voter.incarnation,) * (state == "moved")
+        )
     assert covers(route, replies) == covered

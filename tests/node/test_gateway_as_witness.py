@@ -10,7 +10,7 @@ from kestrel.log.candidate import LEAST_SKIP
 from kestrel.log.route import Loss, Route
 from kestrel.troubles import Troubles
 from tests.cluster import Etcd, event, wait_until
-from tests.node.test_lost_disks import advice, put_back
+from tests.node.test_lost_disks import advice
 
 
 def copy_disks(cluster, folder):
@@ -18,6 +18,17 @@ def copy_disks(cluster, folder):
     for node in range(3):
         shutil.copytree(cluster.node_dir(node), folder / str(node))
     cluster.resume(0, 1, 2)
+
+
+def put_back(cluster, copies):
+    """As from snapshots of the disks, which keep the time of birth by which a copy is told."""
+    cluster.kill(0, 1, 2)
+    for node in range(3):
+        copy = copies / str(node)
+        (cluster.node_dir(node) / "identity").replace(copy / "identity")
+        shutil.rmtree(cluster.node_dir(node))
+        copy.rename(cluster.node_dir(node))
+    cluster.restart(0, 1, 2)
 
 
 @pytest.mark.parametrize("in_time", [True, False], ids=["before the takeover", "after it"])

@@ -44,6 +44,7 @@ class Process:
         self.view = View(world, self)
         self.files = self.workers = self.pacer = Background(world, self)
         self.overload = Overload()
+        self.place = ""
         self.replication = Replication(self)
         self.partitions = self.replication.partitions
         self.wal = Wal(world, self, world.disks[name], self.replication.wake_all)

@@ -16,9 +16,11 @@ from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.records import CLUSTER, Cluster
 from kestrel.counting.epoch import NEWEST
 from kestrel.errors import Conflict, Damaged
+from kestrel.log.places import place_of
 from kestrel.meta import codec
 from kestrel.meta.store import ABSENT, MetaStore
 from kestrel.settings import Settings
+from kestrel.storage.birth import born_ns
 from kestrel.times import format_duration
 
 FILE_NAME = "identity"
@@ -120,6 +122,11 @@ def claim_folder(config: NodeConfig, cluster: Cluster) -> None:
         label = f"{mine.node} (which needs Kestrel 0.4.0 or newer)"
         stored = _File(mine.cluster, label, mine.node, mine.format)
         write_private(usable_path(config.dir, FILE_NAME), codec.encode(stored))
+
+
+def place(config: NodeConfig) -> str:
+    """Empty under SQLite, which lies beside the folders and is copied with them."""
+    return place_of(born_ns(usable_path(config.dir, FILE_NAME))) if "://" in config.meta else ""
 
 
 def usable_path(folder: Path, name: str) -> Path:

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 from kestrel.log import timing
 from kestrel.log.messages import Ack, Agree, Append, Fence, Fenced, PreVote, Probe, Pull, SwapRoute
 from kestrel.log.peer import Peer
+from kestrel.log.places import is_on_copy
 from kestrel.log.route import Loss, Route, Voter, Witness
 from kestrel.log.timing import Now
 
@@ -48,6 +49,7 @@ def covers(route: Route, replies: dict[str, Fenced]) -> bool:
     A disk that can't be read has not answered for what lies on it: the other one may only look sound. Nor has one
     whose records beyond a hole have yet to be joined up.
     One whose last write was cut off counts as sound only if the other does too, as after any power cut.
+    Two copies of folders may both be older than the crash, and then only the leader's own run can speak for them.
     """
     end = max(reply.last for reply in replies.values())
     for pair in _doubtful_pairs(route, replies):
@@ -58,7 +60,20 @@ def covers(route: Route, replies: dict[str, Fenced]) -> bool:
         sound = [reply for reply in answered if reply.intact and reply.held <= end]
         if len(answered) < 2 or (len(sound) < 2 and all(reply.torn for reply in sound)):
             return False
-    return True
+    return not _rests_on_copies(route, replies)
+
+
+def _rests_on_copies(route: Route, replies: dict[str, Fenced]) -> bool:
+    end = max(reply.last for reply in replies.values())
+    pairs = _doubtful_pairs(route, replies)
+    if route.leader and all(voter.node != route.leader for pair in pairs for voter in pair):
+        return False
+    sound = {node: reply for node, reply in replies.items() if reply.intact and reply.held <= end}
+    for pair in pairs:
+        copies = [is_on_copy(sound[each.node].incarnation, each.incarnation) for each in pair if each.node in sound]
+        if copies and all(copies):
+            return True
+    return False
 
 
 def _doubtful_pairs(route: Route, replies: dict[str, Fenced]) -> list[tuple[Voter, Voter]]:
@@ -93,12 +108,14 @@ class Candidate:
                 f"the disks are outdated: their log ends at position {self._longest()[1].last}, "
                 f"and the metadata store has witnessed {self._witness.least_end(self.replica.route)}"
             )
+        if self._awaits_originals():
+            return "its folders are copies of crashed or running ones, and may lack saved events"
         if self.phase is Phase.SPREAD and self.log.synced != self.log.last:
             return "its disk has yet to sync the log"
         return self.phase.value
 
     def obstacle(self, now: Now) -> Obstacle | None:
-        stuck = now.monotonic - self._progress > timing.SILENCE or self._is_outdated()
+        stuck = now.monotonic - self._progress > timing.SILENCE or self._is_outdated() or self._awaits_originals()
         return _OBSTACLES.get(self.phase) if stuck else None
 
     def expired(self, now: Now) -> bool:
@@ -173,6 +190,11 @@ class Candidate:
         ever_held = max(max(reply.last, reply.held) for reply in replies.values())
         all_short = replies.keys() >= set(route.nodes) and ever_held < self._witness.least_end(route)
         return all_short or covers(route, replies)
+
+    def _awaits_originals(self) -> bool:
+        route = self.replica.route
+        have_all_answered = self.phase is Phase.FENCE and self._replies.keys() >= set(route.nodes)
+        return have_all_answered and _rests_on_copies(route, self._replies)
 
     def _may_seal(self, now: Now) -> bool:
         if self._is_whole():

@@ -23,6 +23,7 @@ from kestrel.billing import leader as books
 from kestrel.breakdown import endpoint as breakdown
 from kestrel.callbacks import fail_on_callback_errors
 from kestrel.changes import endpoint as changes
+from kestrel.cluster import identity
 from kestrel.cluster.config import NodeConfig, Role
 from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.membership import AskObjection
@@ -85,6 +86,7 @@ class Node:
     ) -> None:
         self.config = config
         self.name = config.name
+        self.place = identity.place(config)
         self.view = view
         self._monotonic = time.monotonic()
         self.failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()

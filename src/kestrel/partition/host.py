@@ -26,6 +26,8 @@ class Pacing(Protocol):
 
 class Host(Protocol):
     name: str
+    place: str
+    """See `log/places.py`."""
     view: ClusterView
     network: Network
     overload: Overload

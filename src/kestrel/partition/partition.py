@@ -262,7 +262,7 @@ class Partition:
 
     def _join(self, route: Route) -> Replica:
         node = self.node
-        return Replica(node.name, secrets.token_hex(8), self.log, route, node.now(), node.view.machine_of)
+        return Replica(node.name, node.place + secrets.token_hex(8), self.log, route, node.now(), node.view.machine_of)
 
     def _leader(self) -> Leader:
         if self._serving is None or not self.leading:

@@ -1,0 +1,63 @@
+"""Folders that were copied file by file can be older than etcd can tell."""
+
+import shutil
+
+import pytest
+
+from kestrel.storage.birth import born_ns
+from tests.cluster import Etcd
+from tests.node.test_gateway_as_witness import copy_disks
+from tests.node.test_lost_disks import advice, read, save
+
+
+def exchange(cluster, copies, originals):
+    originals.mkdir()
+    for node in range(3):
+        cluster.node_dir(node).rename(originals / str(node))
+        (copies / str(node)).rename(cluster.node_dir(node))
+
+
+@pytest.mark.parametrize("originals_return", [True, False])
+def test_copies_from_an_outage_of_etcd_wait(start_cluster, tmp_path, originals_return):
+    if not born_ns(tmp_path):
+        pytest.skip("this file system keeps no time of birth")
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        cluster = start_cluster("--partitions", "1", "--etcd", etcd.location)
+        save(cluster, "first")
+        cluster.wait_healthy()
+        etcd.kill(0)
+        copy_disks(cluster, tmp_path / "copies")
+        save(cluster, "second")
+        cluster.kill(0, 1, 2)
+        exchange(cluster, tmp_path / "copies", tmp_path / "originals")
+        etcd.start(0)
+        for _ in range(2):
+            cluster.restart(0, 1, 2)
+            assert "trust-disks 0" in advice(cluster, "its folders are copies")
+            cluster.kill(0, 1, 2)
+        if originals_return:
+            exchange(cluster, tmp_path / "originals", tmp_path / "given up")
+        cluster.restart(0, 1, 2)
+        if not originals_return:
+            advice(cluster, "its folders are copies")
+            assert cluster.cli("cluster", "trust-disks", "0", "--accept-loss").returncode == 0
+        assert read(cluster)[0] == 1 + originals_return
+
+
+def test_a_clean_move_and_a_power_cut_with_new_modes_end_by_themselves(start_cluster, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        cluster = start_cluster("--partitions", "1", "--etcd", etcd.location)
+        save(cluster, "first")
+        cluster.wait_healthy()
+        cluster.stop()
+        for node in range(3):
+            shutil.copytree(cluster.node_dir(node), tmp_path / "copies" / str(node))
+        exchange(cluster, tmp_path / "copies", tmp_path / "originals")
+        cluster.start()
+        save(cluster, "second")
+        cluster.wait_healthy()
+        cluster.kill(0, 1, 2)
+        for node in range(3):
+            (cluster.node_dir(node) / "identity").chmod(0o640)
+        cluster.restart(0, 1, 2)
+        assert read(cluster)[0] == 2
