@@ -66,7 +66,8 @@ class FakeGateway:
             outcomes[verdict].append({"index": index, "reason": "no good"} if verdict == "rejected" else index)
             if verdict in ("saved", "pending"):
                 self.written.append(each["id"])
-        status = next(code for code, found in zip((503, 429, 422, 202, 200), outcomes.values(), strict=True) if found)
+        codes = zip((503, 429, 422, 202, 200), outcomes.values(), strict=True)
+        status = next((code for code, found in codes if found), 200)
         answer = {**outcomes, "saved": len(outcomes["saved"]), "receipt": "r.1" if outcomes["pending"] else None}
         return web.json_response(answer, status=status, headers=headers)
 

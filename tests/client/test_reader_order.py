@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import json
 
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from kestrel.client import AsyncClient
+from kestrel.times import parse_time
 from tests.client.fake_gateway import FakeGateway
 
 
@@ -66,7 +68,8 @@ async def test_a_first_message_that_waited_for_a_busy_program_is_not_called_fres
         AsyncClient(f"http://127.0.0.1:{server.port}", "t") as client,
         contextlib.aclosing(client.reader("a1").stream()) as stream,
     ):
-        assert (await anext(stream))["cursor"] == 2
+        first = await anext(stream)
+        assert (first["stale"], first["age_ms"]) == (True, 5005)
 
 
 async def test_a_program_that_is_busy_in_short_spells_gets_its_messages(monkeypatch):
@@ -88,3 +91,26 @@ async def test_a_program_that_is_busy_in_short_spells_gets_its_messages(monkeypa
         contextlib.aclosing(client.reader("a1").stream()) as stream,
     ):
         assert (await anext(stream))["cursor"] == 1
+
+
+@pytest.mark.parametrize(("by_clocks", "age"), [(4500, 4500), (1000, 1000), (-60_000, 4500), (60_000, 4500)])
+async def test_a_first_message_is_charged_all_the_stalls_that_it_may_have_met(monkeypatch, by_clocks, age):
+    clock, sent = [0.0], "2027-01-01T00:00:00Z"
+
+    async def gateway(request):
+        for stall in 4, 0.5:
+            await asyncio.sleep(0.5)
+            clock[0] += stall
+        fields = {"cursor": 1, "stale": False, "age_ms": 0, "as_of": sent}
+        return web.Response(text=f"data: {json.dumps(fields)}\n\n")
+
+    monkeypatch.setattr("kestrel.client.reader.uptime", lambda: clock[0])
+    monkeypatch.setattr("kestrel.client.reader.now_ms", lambda: parse_time(sent) + by_clocks, raising=False)
+    monkeypatch.setattr("kestrel.client.reader.SILENCE_S", 60)
+    async with (
+        RawTestServer(gateway) as server,
+        AsyncClient(f"http://127.0.0.1:{server.port}", "t") as client,
+        contextlib.aclosing(client.reader("a1").stream()) as stream,
+    ):
+        first = await anext(stream)
+    assert (first["stale"], first["age_ms"]) == (age > 3000, age)

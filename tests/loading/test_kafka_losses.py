@@ -17,6 +17,7 @@ from kestrel.loading import kafka, messages, relay
 from kestrel.loading.kafka import Topic
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.rejects import Rejects
+from kestrel.loading.rows import Reject
 from tests.client.fake_gateway import FakeGateway
 from tests.cluster import event
 from tests.loading.test_kafka import brokers  # noqa: F401
@@ -225,3 +226,25 @@ async def test_a_topic_that_was_deleted_holds_up_no_commit(brokers):  # noqa: F8
 
         topic._edges, topic._gaps = edges_of_living, [kafka.Gap(gone, 3, 4)]
         assert [await topic.find_deleted() for _ in range(2)][-1] == []
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_rejects_go_to_a_new_file_once_theirs_is_gone(tmp_path, is_moved):
+    path = tmp_path / "rejects"
+    with contextlib.closing(Rejects(path)) as rejects:
+        for line in range(3):
+            rejects.add("events/0", [Reject(line, "no good", "")])
+            rejects.sync()
+            assert json.loads(path.read_text())["line"] == line
+            path.rename(tmp_path / str(line)) if is_moved else path.unlink()
+            path.touch() if line else rejects.sync()
+
+
+@pytest.mark.parametrize("mapping", [Mapping(), Mapping(make_ids=True)])
+async def test_it_waits_out_a_proxys_passing_error(brokers, tmp_path, mapping):  # noqa: F811
+    """The fake also stands for a proxy that passes on only events."""
+    async with relaying(brokers, tmp_path, mapping=mapping) as run:
+        run.gateway.problems = [404, 404, 405]
+        brokers.produce([event("0")])
+        await until(lambda: run.task.done() or brokers.committed() == 1)
+        assert len(run.gateway.written) == 1 and not run.gateway.problems

@@ -9,13 +9,15 @@ import os
 import threading
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from typing import Any, Self, TypeVar, Unpack
 from weakref import WeakSet
 
 from kestrel.client.access import Access
 from kestrel.client.answers import BreakdownOptions, Changes, Counts, CountsOptions, Period, Rates, Time
 from kestrel.client.asynchronous import TIMEOUT_S, AsyncClient
-from kestrel.client.delivery import Delivery, Event
+from kestrel.client.delivery import Delivery, Event, encode_event
+from kestrel.client.deputy import Deputy
 from kestrel.client.reader import AsyncReader
 from kestrel.client.sender import AsyncSender, SenderOptions, SenderStats
 from kestrel.client.transport import ANSWER_S, Query
@@ -44,6 +46,7 @@ class _LoopThread:
         self.loop = asyncio.new_event_loop()
         self.loop.set_default_executor(_Executor(thread_name_prefix="kestrel-client"))
         self.process = os.getpid()
+        self.deputy = Deputy()
         self._iterated: WeakSet[AsyncGenerator[Any]] = WeakSet()
         self._thread = threading.Thread(target=self.loop.run_forever, name="kestrel-client", daemon=True)
         self._thread.start()
@@ -95,6 +98,7 @@ class _LoopThread:
             await self.loop.shutdown_asyncgens()
 
         self.run(wind_down())
+        self.deputy.stop()
         self.loop.call_soon_threadsafe(self.loop.stop)
         self._thread.join()
         self.loop.close()
@@ -121,14 +125,20 @@ class Sender:
 
     def put(self, event: Event, timeout: float | None = None) -> None:
         self._thread.check_process()
-        if not self._inner.put_if_room(event):
+        if self._inner.has_queue:
+            is_taken = self._thread.deputy.run(partial(self._inner.put_if_room, encode_event(event)))
+        else:
+            is_taken = self._inner.offer(event)
+        if not is_taken:
             self._thread.run(self._inner.put(event, timeout))
 
     def flush(self, timeout: float | None = None, saved: bool = False) -> None:
+        self._inner.check_unlocked()
         self._thread.run(self._inner.flush(timeout, saved))
 
     def close(self, timeout: float | None = None) -> None:
         if not self._inner.closed:
+            self._inner.check_unlocked()
             self._thread.run(self._inner.close(timeout))
 
 
@@ -162,6 +172,7 @@ class Client:
         self._inner = AsyncClient(gateways, token, ca_file=ca_file, timeout=timeout)
         self._started: _LoopThread | None = None
         self._starting = threading.Lock()
+        self._senders: WeakSet[AsyncSender] = WeakSet()
 
     def __enter__(self) -> Self:
         return self
@@ -178,6 +189,8 @@ class Client:
             return self._started
 
     def close(self) -> None:
+        for sender in [*self._senders]:
+            sender.check_unlocked()
         with self._starting:
             thread, self._started = self._started, None
         if thread is not None and thread.process == os.getpid():
@@ -191,7 +204,8 @@ class Client:
         async def start() -> AsyncSender:
             return self._inner.sender(**options)
 
-        return Sender(self._thread.run(start()), self._thread)
+        self._senders.add(sender := self._thread.run(start()))
+        return Sender(sender, self._thread)
 
     def send(self, events: Iterable[Event]) -> Delivery:
         return self._thread.run(self._inner.send(list(events)))

@@ -100,12 +100,12 @@ class Parcel:
     def unsent(self) -> list[bytes]:
         return self.body.split(b"\n")[: len(self.indexes)]
 
-    async def deliver(self, transport: Transport, timeout: float) -> Delivery:
+    async def deliver(self, transport: Transport, timeout: float, patient: bool = False) -> Delivery:
         """Tries until every event has its outcome, or none has gained one for `timeout` seconds."""
         backoff = Backoff(timeout)
         while self.indexes:
             before = len(self.indexes)
-            await self.attempt(transport)
+            await self.attempt(transport, patient)
             if self.obstacle is None:
                 break
             if len(self.indexes) < before:

@@ -16,7 +16,7 @@ from kestrel.client.transport import ANSWER_S, Request, Transport
 from kestrel.errors import Expired, Invalid, Overloaded, Unavailable, Unconfirmed
 from kestrel.http.preconditions import Stalls
 from kestrel.limits import STALE_AFTER_MS, WINDOWS_IN_ANSWER
-from kestrel.times import format_minute, parse_time, uptime
+from kestrel.times import format_minute, now_ms, parse_time, uptime
 
 SILENCE_S = STALE_AFTER_MS / 1000
 """A stream carries a message each second, so one that is silent for this long is dead."""
@@ -41,21 +41,30 @@ class _Ageing:
         self._watching.cancel()
 
     def is_too_old(self, message: Counts) -> bool:
+        """The first is marked stale instead."""
         if message["stale"] or (age := message.get("age_ms")) is None:
             return False
         since_sent = uptime() * 1000 - parse_time(message["as_of"]) - age
-        if self._least_ms == math.inf:  # The first may have come at the start of a stall that has just ended.
-            self._least_ms = since_sent - (uptime() - self._stalls.date(0.0, is_exact=False)[0]) * 1000
+        if is_first := self._least_ms == math.inf:
+            self._least_ms = since_sent - self._first_wait_ms(parse_time(message["as_of"]) + age)
             self.close()
         self._least_ms = min(self._least_ms, since_sent)
         message["age_ms"] = age = age + round(since_sent - self._least_ms)
-        return age > STALE_AFTER_MS
+        if is_first:  # A new connection's could be just as old.
+            message["stale"] = age > STALE_AFTER_MS
+        return age > STALE_AFTER_MS and not is_first
+
+    def _first_wait_ms(self, sent_ms: int) -> float:
+        """It may have waited through the stall that has just ended, or through all. Clocks that agree say how many."""
+        now, most = uptime(), self._stalls.total_s() * 1000
+        least, by_clocks = (now - self._stalls.date(0.0, is_exact=False)[0]) * 1000, now_ms() - sent_ms
+        return max(least, min(by_clocks, most) if by_clocks >= 0 else most)
 
 
 def _still_in_reach(start: str, latest: Counts, heard_at: float) -> str:
     """A stream's start moves on as minutes expire, or grow older than a stream can hold."""
-    now_ms = parse_time(latest["as_of"]) + (uptime() - heard_at) * 1000
-    first = max(int(now_ms // 60_000) - REACH_MINUTES, parse_time(latest.get("floor") or 0) // 60_000)
+    now = parse_time(latest["as_of"]) + (uptime() - heard_at) * 1000
+    first = max(int(now // 60_000) - REACH_MINUTES, parse_time(latest.get("floor") or 0) // 60_000)
     return start if parse_time(start) >= first * 60_000 else format_minute(first)
 
 

@@ -21,7 +21,9 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import partial
+from inspect import currentframe
 from pathlib import Path
+from traceback import walk_stack
 from typing import Self, TypedDict
 
 from kestrel.client.backlog import Backlog, Batch
@@ -41,6 +43,7 @@ log = logging.getLogger("kestrel.client")
 SYNC_S = 0.1
 CHECK_S = 0.005
 LAST_LOOK_S = 1.0
+LOCKED_S = 1.0
 REREAD_S = 0.5
 REFUSED_FOR_S = 10.0
 """For this long after an advertiser's retry was refused, its leftovers go straight to the refused."""
@@ -93,6 +96,7 @@ class AsyncSender:
         self._timeout = timeout
         self._on_rejected = on_rejected
         self._queue_dir = queue_dir
+        self.has_queue = bool(queue_dir)
         self._linger = linger
         self._concurrency = concurrency
         self._backlogs = _open_backlogs(batch_bytes, queue_dir)
@@ -152,6 +156,17 @@ class AsyncSender:
         if (is_taken := self.offer(event)) and self._queue_dir:
             self._syncs.run(failures)
         return is_taken
+
+    def check_unlocked(self) -> None:
+        """A signal handler runs amid its thread's work, and would wait for ever for a lock that this work holds."""
+        own = {vars(AsyncSender)["offer"].__code__, vars(AsyncSender)["stats"].fget.__code__}
+        if any(frame.f_code in own for frame, _ in walk_stack(currentframe())):
+            if not self._lock.acquire(timeout=LOCKED_S):
+                raise KestrelError(
+                    "a signal handler can't wait for a sender whose call it has interrupted; "
+                    "only exit there, and close the sender on the way out"
+                )
+            self._lock.release()
 
     async def flush(self, timeout: float | None = None, saved: bool = False) -> None:
         """Waits until the events taken so far are durable in the cluster or rejected; with `saved`, counted.

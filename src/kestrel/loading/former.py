@@ -10,9 +10,8 @@ from hashlib import sha256
 
 import numpy as np
 
-from kestrel.client import Denied
+from kestrel.client.errors import Denied, may_pass
 from kestrel.client.transport import Transport
-from kestrel.errors import NotFound
 from kestrel.loading.jsonrows import changed
 from kestrel.loading.rows import Events, Integers, lines_of
 from kestrel.loading.savedids import Saved, saved_ids
@@ -35,7 +34,7 @@ class FormerIds:
         self._may_ask = True
 
     async def restored(self, ndjson: bytes) -> bytes:
-        """Unchanged if the token may not ask, or a proxy passes on only events."""
+        """Unchanged if the token may not ask."""
         if not (ndjson and self._may_ask):
             return ndjson
         lines = lines_of(ndjson)
@@ -44,7 +43,9 @@ class FormerIds:
         places = set(zip(columns.text("advertiser").to_arrow().to_pylist(), columns.minute.tolist(), strict=True))
         try:
             found = await self._search(places)
-        except (Denied, NotFound):
+        except Denied as error:
+            if may_pass(error):
+                raise
             self._may_ask = False
             return ndjson
         return await asyncio.to_thread(self._as_sent, events, found) if len(found) and len(indexes) else ndjson

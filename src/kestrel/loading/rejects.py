@@ -2,8 +2,11 @@
 
 import os
 import re
+import stat
+import threading
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
+from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 from typing import BinaryIO
@@ -26,7 +29,8 @@ def _digest(line: bytes) -> bytes:
 class Rejects:
     """Writes NDJSON with `file`, `line`, `reason` and `content`. The file appears with the first rejected row.
 
-    It is only ever added to, since a name may stand for other rows each time, as a rotated log's does.
+    It is only ever added to, since a name may stand for other rows each time, as a rotated log's does. If it is deleted
+    or moved away, the next rejected row begins another.
     """
 
     def __init__(self, path: Path, rereadable: Collection[str] = ()) -> None:
@@ -38,9 +42,15 @@ class Rejects:
         self._rereadable = rereadable
         self._earlier: Counter[bytes] = Counter()
         self._file: BinaryIO | None = None
+        self._syncing = threading.Lock()
 
-    def add(self, name: str, rejects: Iterable[Reject]) -> None:
+    def add(self, name: str, rejects: Collection[Reject]) -> None:
         printable_name = name.encode(errors="replace").decode()
+        if rejects and self._is_gone():
+            self.sync()
+            with self._syncing:
+                self.close()
+                self._file, self._earlier = None, Counter()
         for reject in rejects:
             if self._file is None:
                 self._file = open_descriptor(self.path) or self._open()
@@ -56,6 +66,11 @@ class Rejects:
         if self._file is not None:
             self._file.flush()
 
+    def _is_gone(self) -> bool:
+        with suppress(FileNotFoundError):
+            return self._file is not None and not os.path.samestat(os.fstat(self._file.fileno()), self.path.stat())
+        return True
+
     def _open(self) -> BinaryIO:
         if self._rereadable and self.path.is_file():
             with self.path.open("rb") as lines:
@@ -63,9 +78,11 @@ class Rejects:
         return self.path.open("ab")
 
     def sync(self) -> None:
-        if self._file is not None and self.path.is_file():  # A pipe or a terminal can't be synced.
-            os.fsync(self._file.fileno())
-            disk.sync_path(self.path.absolute().parent)
+        """From any thread. A pipe or a terminal can't be synced."""
+        with self._syncing, suppress(FileNotFoundError):
+            if self._file is not None and stat.S_ISREG(os.fstat(self._file.fileno()).st_mode):
+                os.fsync(self._file.fileno())
+                disk.sync_path(self.path.absolute().parent)
 
     def close(self) -> None:
         if self._file is not None:

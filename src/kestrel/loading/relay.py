@@ -22,7 +22,7 @@ from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Parcel
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Transport
-from kestrel.errors import Invalid, Overloaded, Unavailable
+from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable
 from kestrel.limits import EVENTS_IN_BODY, MIB
 from kestrel.loading.former import FormerIds
 from kestrel.loading.kafka import Partition, Stretch, Topic
@@ -251,7 +251,7 @@ class Relay:
             await self._announce()
             if any(piece.former for piece in pieces):
                 await self._restore_former_ids(parcel, pieces)
-            delivery = await parcel.deliver(self._transport, math.inf)
+            delivery = await parcel.deliver(self._transport, math.inf, patient=True)
             for rejection in delivery.rejected:
                 at = int(np.searchsorted(edges, index := rejection.index or 0, "right")) - 1
                 message = pieces[at].stretch.messages[pieces[at].sources[index - edges[at]]]
@@ -269,15 +269,21 @@ class Relay:
         runs = [
             (former, b"".join(each.ndjson for each in run)) for former, run in groupby(pieces, attrgetter("former"))
         ]
-        backoff = Backoff(math.inf)
+        backoff, takes_events = Backoff(math.inf), False
         while True:
             try:
                 parcel.body = b"".join([await former.restored(run) if former else run for former, run in runs])
-                parcel.obstacle = None
-                return
+                break
             except (Unavailable, Overloaded) as error:
-                parcel.obstacle = error
-                await self._transport.pause(error, backoff)
+                parcel.obstacle, takes_events = error, False
+            except KestrelError:
+                if takes_events:  # So this is no outage, but a proxy that passes on nothing else.
+                    break
+                await (probe := Parcel.of([])).attempt(self._transport, patient=True)
+                parcel.obstacle, takes_events = probe.obstacle, probe.obstacle is None
+            if parcel.obstacle:
+                await self._transport.pause(parcel.obstacle, backoff)
+        parcel.obstacle = None
 
     def _reject(self, partition: Partition, message: Message, reason: str) -> None:
         """A message may hold thousands of events. Its content goes with the first of those rejected in a row."""

@@ -24,6 +24,7 @@ import pyarrow as pa
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading import w3c
+from kestrel.loading.cut import LastColumn
 from kestrel.loading.delimited import read_delimited
 from kestrel.loading.jsonfile import read_json, read_ndjson, wrapped_array
 from kestrel.loading.jsonrows import garbled, mapped, with_needed_keys
@@ -37,10 +38,8 @@ from kestrel.loading.writers import is_being_written
 
 FORMATS = ("ndjson", "json", "csv", "tsv", "w3c", "parquet")
 _ENCODING_ADVICE = "name the file's --encoding, or pass --replace-bad-bytes"
-_UNENDED = (
-    "has no line end, so it may be half written, and would get another id once it is whole; "
-    "if it is whole, add a line end and run this again"
-)
+_IF_WHOLE = "if it is whole, add a line end and run this again"
+_UNENDED = f"has no line end, so it may be half written, and would get another id once it is whole; {_IF_WHOLE}"
 _GROWING = "has no line end, and the file is still being written; run this again once it is whole"
 _UNPACKERS: dict[bytes, Callable[[Any], Any]] = {
     b"\x1f\x8b": gzip.open,
@@ -122,6 +121,7 @@ class Source:
 
     def parts(self) -> Generator[Part]:
         row_ids = RowIds(self._mapping.id_salt) if self._mapping.make_ids else None
+        column = LastColumn(self._mapping)
         with self._open() as file, ExitStack() as stack:
             try:
                 for batch in self._batches(file, stack):
@@ -131,10 +131,11 @@ class Source:
                         raise Invalid(misencoded(self._bad_line, self._layout.encoding))
                     if row_ids:
                         batch.ids = row_ids.next(batch)
+                    doubt = self._doubt(batch, column)
                     lines = [*batch.lines[-1:].tolist(), *(reject.line for reject in batch.rejects[-1:])]
                     if lines:
                         self.is_empty = False
-                        yield Part(max(lines), partial(self._convert, batch))
+                        yield Part(max(lines), partial(self._convert, batch, doubt))
             except Invalid as error:
                 is_garbled = self._text and self._bad_line and "\ufffd" in str(error)
                 cause = misencoded(self._bad_line or 0, self._layout.encoding) if is_garbled else error
@@ -143,7 +144,13 @@ class Source:
                 raise Invalid(f"{self.name} is damaged, cut short or of another format: {error}") from error
             self.bytes_read = self.size or 0
 
-    def _convert(self, batch: Rows | Events) -> Events:
+    def _doubt(self, batch: Rows | Events, column: LastColumn) -> str:
+        if not (isinstance(batch, Rows) and self._text):
+            return ""
+        column.add(batch)
+        return column.doubt() if batch.lines[-1:].tolist() == [self._text.unended_line] else ""
+
+    def _convert(self, batch: Rows | Events, doubt: str) -> Events:
         events = self._mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, self._mapping)
         if isinstance(batch, Rows) and self._text and self._text.unended_line:
             unended = np.flatnonzero(events.lines == self._text.unended_line).tolist()
@@ -151,6 +158,8 @@ class Source:
                 events = events.without(dict.fromkeys(unended, _UNENDED))
             elif unended and self.size is not None and is_being_written(self._path, self.size):
                 events = events.without(dict.fromkeys(unended, _GROWING))
+            elif doubt:
+                events = events.without(dict.fromkeys(unended, f"has no line end, and {doubt}; {_IF_WHOLE}"))
         if self._bad_line is None:
             return events
         if isinstance(batch, Events) or self._parquet:

@@ -19,8 +19,5 @@ def is_being_written(path: str, size: int) -> bool:
 
 
 def _open_for_writing() -> set[str]:
-    """The programs that started this one have had their say, and don't count."""
-    own = psutil.Process()
-    starters = {own.pid, *(each.pid for each in own.parents())}
-    others = (each.info["open_files"] for each in psutil.process_iter(["open_files"]) if each.pid not in starters)
+    others = (each.info["open_files"] for each in psutil.process_iter(["open_files"]) if each.pid != os.getpid())
     return {file.path for files in others for file in files or () if file.mode != "r"}
