@@ -144,6 +144,13 @@ def loading(events, seconds):
     return [False] * len(events)
 
 
+@rule("lazy", fields={"ip": str})
+def lazy(events):
+    if events["ip"].null_count < len(events):
+        loading(events, 0.6)
+    return [False] * len(events)
+
+
 @rule("broken", fields={"user_agent": str})
 def broken(events):
     raise OSError("its data is gone")
@@ -151,8 +158,9 @@ def broken(events):
 
 def _screen_once(monkeypatch, custom):
     monkeypatch.setattr(screening, "_sandbox", box := sandbox.Sandbox())
+    events = [event(ip="10.0.0.1"), event()]
     try:
-        return screening.screen(Epoch(2, Rules(custom=custom)), columns_of([event(), event()]), 0, END_OF_TIME, 40)
+        return screening.screen(Epoch(2, Rules(custom=custom)), columns_of(events), 0, END_OF_TIME, 40)
     finally:
         box._end_child()
 
@@ -160,6 +168,11 @@ def _screen_once(monkeypatch, custom):
 def test_a_rule_that_has_come_to_load_slowly_is_loaded_once(monkeypatch):
     monkeypatch.setitem(globals(), "_loaded", [])
     assert _screen_once(monkeypatch, {"loading": {"seconds": 1.5 * sandbox.CONTROL_S}}) == []
+
+
+def test_a_rule_may_load_data_when_an_event_first_needs_it(monkeypatch):
+    monkeypatch.setitem(globals(), "_loaded", [])
+    assert _screen_once(monkeypatch, {"lazy": {}}) == []
 
 
 def test_a_rule_that_has_come_to_raise_on_the_bare_event_reports_its_rows(monkeypatch):

@@ -124,3 +124,15 @@ def test_a_resend_counts_once_after_the_identity_was_given_up(start):
     order(cluster, definition=2, replay_from=old)
     send(cluster, old, sound)
     check_recounts(cluster, old, 205)
+
+
+def test_an_identity_that_a_replay_gave_up_is_still_tried_in_other_minutes(start):
+    cluster, old = start(*QUICK), story.days_ago(2)
+    send(cluster, old, [(f"bad{number}", "raises") for number in range(200)])
+    number = order(cluster, definition=2, replay_from=old)
+    send(cluster, minute := this_minute(), [("e", "sound"), ("E", "sound"), ("odd", "raises"), ("slow", "hangs")])
+    send(cluster, old, [("late", "hangs")])
+    check_recounts(cluster, minute, 3)
+    check_recounts(cluster, old, 201)
+    exemptions = ok(cluster.get(f"/v1/epochs/{number}/exemptions"))["exemptions"]
+    assert sum(each["last"] is None for each in exemptions) == 1 and all(map(cluster.running, range(3)))

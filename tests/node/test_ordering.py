@@ -253,3 +253,13 @@ def test_an_overtaken_edit_lifts_no_older_block_that_was_activated_since():
     assert activate(staged, [first, Order(Epoch(2)), staged, newer], True).history_only
     with pytest.raises(Conflict, match="whose changes it would lift"):
         activate(staged, [first, Order(Epoch(2), activated=True), staged, newer], True)
+
+
+def test_an_order_of_0_3_is_taken_for_an_edit_unless_it_is_an_undo():
+    stored = {"epoch": {"number": 3}, "replay_from": 100, "based_on": 1, "format": 3}
+    staged, undoing = (orders.decode(json.dumps(stored | more).encode()) for more in ({}, {"undo": 2}))
+    first, since, newer = (Order(Epoch(number), activated=True) for number in (1, 2, 4))
+    assert activate(staged, [first, Order(Epoch(2)), staged, newer], True).history_only
+    assert activate(undoing, [first, since, undoing, newer], True).history_only
+    with pytest.raises(Conflict, match="whose changes it would lift"):
+        activate(staged, [first, since, staged, newer], True)

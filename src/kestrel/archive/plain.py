@@ -191,7 +191,7 @@ class _Judge:
         self._plain: Judge | None = version(rules_of(epoch)) if version else None
         self.click_cap = epoch.rules.max_clicks_per_user
         self._blocked: dict[int, bool] = {}
-        self._clickers: dict[int, str | None] = {}
+        self._clickers: dict[int, bytes | None] = {}
         if epoch.rules.custom or not version:
             plugin = definition_of(
                 replace(epoch, rules=Rules(custom=epoch.rules.custom), lists={}) if version else epoch
@@ -201,11 +201,11 @@ class _Judge:
             blocked, self.click_cap = plugin.blocked(columns), self.click_cap if version else plugin.click_cap
             self._blocked = dict(zip(columns.position().tolist(), blocked.tolist(), strict=True))
             if not version and self.click_cap is not None and len(clicks := columns.take(columns.click & ~blocked)):
-                clickers = plugin.clicker(clicks).to_arrow().to_pylist()
+                clickers = plugin.clicker(clicks).to_arrow().view(pa.binary()).to_pylist()
                 self._clickers = dict(zip(clicks.position().tolist(), clickers, strict=True))
 
     def blocked(self, event: Event) -> bool:
         return self._blocked.get(event["position"], False) or bool(self._plain and self._plain.blocked(event))
 
     def clicker(self, click: Event) -> str:
-        return self._plain.clicker(click) if self._plain else self._clickers[click["position"]] or ""
+        return self._plain.clicker(click) if self._plain else (self._clickers[click["position"]] or b"").hex()

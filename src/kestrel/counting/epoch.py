@@ -109,9 +109,13 @@ class Epoch(Struct, frozen=True, gc=False):
         """What exemptions call its version of the definition. Empty if that is built in."""
         return "" if self.definition == 1 or self.definition in BUILT_IN else f"{PLUGIN}{self.definition}"
 
+    def has_plugin(self) -> bool:
+        """For any minute."""
+        return bool(self.plugin) or any(epoch.plugin for _, epoch in self.earlier)
+
     def needs_screening(self) -> bool:
         """Whether any minute is judged by code that may hang."""
-        return self.custom_rules() or bool(self.plugin) or any(epoch.plugin for _, epoch in self.earlier)
+        return self.custom_rules() or self.has_plugin()
 
     def pieces(self) -> "Schedule":
         """`at`, for all minutes."""

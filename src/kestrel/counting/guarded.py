@@ -3,8 +3,9 @@
 Those are exempt from it, and are judged by the built-in version that it extends, under the same rules.
 """
 
-from collections.abc import Iterator
-from functools import cached_property
+from collections.abc import Callable, Iterator
+from functools import cached_property, partial
+from typing import TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -14,6 +15,21 @@ from kestrel.counting.columns import TEXT_FIELDS, Columns
 from kestrel.counting.epoch import Rules
 from kestrel.counting.rules import Definition
 from kestrel.counting.text import BOOL, INT64, Mask, Text
+from kestrel.errors import JobFailed, KestrelError
+from kestrel.shortage import is_shortage, require_spare_resources
+
+T = TypeVar("T")
+
+
+class DefinitionFailed(JobFailed):
+    """A plugin raised on a batch. `records` has each one's position, minute and advertiser."""
+
+    def __init__(self, rule: str, cause: str, records: list[tuple[int, int, str]]) -> None:
+        super().__init__(rule, cause, records)
+        self.rule, self.cause, self.records = rule, cause, records
+
+    def __str__(self) -> str:
+        return f"{self.rule!r} raised on a batch of {len(self.records):,} events: {self.cause}"
 
 
 def built_in_of(version: type[Definition]) -> type[Definition]:
@@ -40,6 +56,21 @@ def for_plugin(events: Columns, some: Mask) -> Columns:
     return Columns(time, minute, click, text, position=taken.position, exempt=events.exempt)
 
 
+def call_plugin(name: str, function: Callable[[Columns], T], events: Columns, some: Mask) -> T:
+    """Raises `DefinitionFailed`, unless the machine may be to blame."""
+    try:
+        return function(for_plugin(events, some))
+    except (KestrelError, OSError):
+        raise
+    except Exception as error:
+        if is_shortage(error):
+            raise
+        require_spare_resources()
+        taken = events.take(some)
+        fields = taken.position().tolist(), taken.minute.tolist(), taken.text("advertiser").to_arrow().to_pylist()
+        raise DefinitionFailed(name, repr(error)[:500], [*zip(*fields, strict=True)]) from error
+
+
 def as_text(given: object, events: Columns, method: str) -> Text:
     """Raises, and so fails the trial, on a result that counting could not use."""
     if isinstance(given, pa.ChunkedArray):
@@ -50,8 +81,15 @@ def as_text(given: object, events: Columns, method: str) -> Text:
     return text
 
 
-def _clickers(definition: Definition, clicks: Columns) -> Text:
-    return as_text(definition.clicker(clicks), clicks, "clicker")
+def _clickers(definition: Definition, clicks: Columns) -> pa.Array:
+    return as_text(definition.clicker(clicks), clicks, "clicker").to_arrow()
+
+
+def _blocked(definition: Definition, events: Columns) -> Mask:
+    """In an array of counting's own, whatever kind the plugin returns."""
+    blocked = np.zeros(len(events), BOOL)
+    blocked[:] = definition.blocked(events)
+    return blocked
 
 
 class Guarded(Definition):
@@ -76,10 +114,9 @@ class Guarded(Definition):
         return self._own.shown(for_plugin(events, np.ones(len(events), BOOL)))
 
     def blocked(self, events: Columns) -> Mask:
-        """In an array of counting's own, whatever kind the plugin returns."""
         blocked = np.zeros(len(events), BOOL)
         for definition, some in self._shares(events):
-            blocked[some] = definition.blocked(for_plugin(events, some))
+            blocked[some] = call_plugin(self._name, partial(_blocked, definition), events, some)
         return blocked
 
     def apply_rules(self, events: Columns, blocked: Mask) -> Iterator[str]:
@@ -91,7 +128,7 @@ class Guarded(Definition):
     def clicker(self, clicks: Columns) -> Text:
         if not (shares := self._shares(clicks)):
             return clicks.text("user")
-        texts = [_clickers(definition, for_plugin(clicks, some)).to_arrow() for definition, some in shares]
+        texts = [call_plugin(self._name, partial(_clickers, definition), clicks, some) for definition, some in shares]
         rows = np.concatenate([some.nonzero()[0] for _, some in shares])
         return Text.from_arrow(pa.concat_arrays(texts).take(rows.argsort()))
 

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import DUPLICATE, LATE, id_keys, keys_of
 from kestrel.counting.epoch import IDENTITY, Epoch, Schedule
-from kestrel.counting.guarded import as_text, by_type, for_plugin
+from kestrel.counting.guarded import as_text, by_type, call_plugin
 from kestrel.counting.ids import Ids
 from kestrel.counting.rules import Definition
 from kestrel.counting.schedule import epoch_ranges
@@ -30,6 +30,9 @@ class Identity(NamedTuple):
     """What exemptions call it."""
     exempt: tuple[tuple[int, int], ...] = ()
     """The positions [first, last] of the records that are known by their ids, and keep the built-in verdict."""
+
+    def texts(self, events: Columns) -> Text:
+        return as_text(self.function(events), events, "identity")
 
     def exempts(self, position: NDArray[np.int64]) -> Mask:
         found: Mask = np.isin(position, [first for first, last in self.exempt if first == last])
@@ -81,7 +84,7 @@ def keys_under(identity: Identity, columns: Columns, salt: bytes, near: Mask | N
     if identity.exempt and len(columns):
         asked = asked & ~identity.exempts(columns.position())
     for some in by_type(columns, asked):
-        text = as_text(identity.function(for_plugin(columns, some)), taken := columns.take(some), "identity")
+        text, taken = call_plugin(identity.name, identity.texts, columns, some), columns.take(some)
         present = np.asarray(text.to_arrow().is_valid())
         keys[some.nonzero()[0][present]] = keys_of(taken, text, salt)[present]
     return keys

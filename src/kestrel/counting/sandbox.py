@@ -44,6 +44,8 @@ DEFINITIONS = 16
 FIRST_EVENTS, FIRST_CALL_S = 1024, 8.0
 LOADS_EVERY_S = 60.0
 """In this time, a definition is given `FIRST_CALL_S` until it has used that much to no avail."""
+RULE_LOADS_EVERY_S = 3600.0
+"""The same for a custom rule. A sender can often make one hang, and live events wait meanwhile."""
 
 _definitions: dict[int, Definition] = {}
 
@@ -79,7 +81,7 @@ class Sandbox:
         self._child: tuple[psutil.Process, Connection] | None = None
         self._identities: set[str] = set()
         self._wasted: dict[str, tuple[float, float]] = {}
-        """By definition: since when, and how many seconds of `_load` have not made a call quick."""
+        """By rule or definition: since when, and how many seconds of `_load` have not made a call quick."""
 
     def bind(self, epoch: Epoch, table: pa.Table, caps: bool) -> tuple[int, list[str], bool]:
         """The parameters for trying its plugin's definition on the table, and its `clicker` too if it `caps`.
@@ -104,16 +106,15 @@ class Sandbox:
 
     def _call_first(self, name: str, parameters: Any, table: pa.Table) -> None:
         self._end_child()
-        first = table[:FIRST_EVENTS]
-        if (trial := self._load(_Call(name, msgspec.json.encode(parameters), _serialize(first)), first)).fault:
+        if (trial := self._load(_Call(name, msgspec.json.encode(parameters), _serialize(table[:FIRST_EVENTS])))).fault:
             self._waste(name, trial)
 
-    def _load(self, call: _Call, table: pa.Table) -> Trial:
+    def _load(self, call: _Call) -> Trial:
         """If the call passes when given time, it is made here too, and new children inherit what it loads."""
         began = time.monotonic()
         if not (fault := self._run(call, FIRST_CALL_S).fault):
             self._end_child()
-            _try_plugin(call.name, call.parameters, table)
+            _call(*call)
         return Trial(fault, time.monotonic() - began)
 
     def _waste(self, name: str, trial: Trial) -> None:
@@ -122,14 +123,14 @@ class Sandbox:
 
     def _wasted_lately(self, name: str) -> tuple[float, float]:
         since, seconds = self._wasted.get(name, fresh := (time.monotonic(), 0.0))
-        return (since, seconds) if time.monotonic() - since < LOADS_EVERY_S else fresh
+        period_s = LOADS_EVERY_S if name.startswith(PLUGIN) else RULE_LOADS_EVERY_S
+        return (since, seconds) if time.monotonic() - since < period_s else fresh
 
-    def _run_loading(self, call: _Call, table: pa.Table | None, seconds: float) -> Trial:
-        """Any call of a definition may be the first to reach code that loads data."""
+    def _run_loading(self, call: _Call, seconds: float) -> Trial:
+        """Any call may be the first to reach code that loads data."""
         trial = self._run(call, seconds)
-        may_load = call.name.startswith(PLUGIN) and self._wasted_lately(call.name)[1] < FIRST_CALL_S
-        if trial.fault is Fault.HUNG and may_load and table is not None:
-            if not (loading := self._load(call, table)).fault:
+        if trial.fault is Fault.HUNG and call.table is not None and self._wasted_lately(call.name)[1] < FIRST_CALL_S:
+            if not (loading := self._load(call)).fault:
                 trial = self._run(call, seconds)
             if trial.fault:
                 self._waste(call.name, loading)
@@ -142,7 +143,9 @@ class Sandbox:
         """
         call = _Call(name, msgspec.json.encode(parameters), None if table is None else _serialize(table))
         kills, began = _kills_for_memory(), time.monotonic()
-        trial, repeats = self._run_loading(call, table, seconds), 0
+        trial, repeats = self._run_loading(call, seconds), 0
+        if trial.fault is Fault.HUNG and seconds >= FIRST_CALL_S:
+            return trial
         while trial.fault and repeats < (CRASH_REPEATS if trial.fault is Fault.CRASHED else 1):
             if table is not None:
                 # Whatever kills children so often that no call can end also kills this one while it idles.
@@ -235,7 +238,8 @@ def _bind(name: str, parameters: bytes) -> BoundRule:
 def _try_plugin(name: str, parameters: bytes, table: pa.Table) -> None:
     if name.endswith(IDENTITY):
         version = version_of(Epoch(0, definition=msgspec.json.decode(parameters)))
-        keys_under(Identity(version.identity, name), Columns.from_arrow(table), b"")
+        placed = table.append_column("position", pa.repeat(0, len(table)))
+        keys_under(Identity(version.identity, name), Columns.from_arrow(placed), b"")
     else:
         _try_definition(parameters, table)
 

@@ -16,12 +16,12 @@ from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.counting.columns import Columns
-from kestrel.counting.custom import read_fields
+from kestrel.counting.custom import bare_event, read_fields
 from kestrel.counting.definition import by_epoch
 from kestrel.counting.epoch import IDENTITY, Epoch, Exemption
 from kestrel.counting.guarded import for_plugin
 from kestrel.counting.identities import own_ranges
-from kestrel.counting.sandbox import Fault, Sandbox
+from kestrel.counting.sandbox import FIRST_CALL_S, Fault, Sandbox
 from kestrel.counting.text import Mask
 from kestrel.counting.versions import version_of, without_plugin
 from kestrel.errors import Invalid
@@ -52,7 +52,9 @@ class Raising(Finding):
 def check_rules(epoch: Epoch) -> None:
     """Raises `Invalid` for a rule that can't even be tried safely on an event without optional fields."""
     for name, parameters in epoch.rules.custom.items():
-        if fault := _sandbox.attempt(name, parameters, None, _allowance(1)).fault:
+        # Its first call may import its module, and load data.
+        fault = _sandbox.attempt(name, parameters, None, FIRST_CALL_S).fault
+        if fault := fault or _sandbox.attempt(name, parameters, read_fields(name, bare_event()), _allowance(1)).fault:
             raise Invalid(f"custom rule {name!r} {fault} on an event without optional fields; check its parameters")
 
 

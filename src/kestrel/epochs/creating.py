@@ -76,7 +76,8 @@ async def _draft(node: Host, edited: Edited, earlier: list[Order]) -> Order:
     past = map(edit.apply, await _rules_to_edit(new, earlier, history)) if edit else ()
     for epoch in [order.epoch, *await asyncio.to_thread(_other_code, order.epoch, past)]:
         if epoch.rules.custom:
-            await node.workers.run("rules", check_epoch, epoch)
+            # Live events would wait for it in the lane that screens them.
+            await node.workers.run("lists", check_epoch, epoch)
         await asyncio.to_thread(check, epoch)
     if order.replay_from is not None and order.activated:
         await require_archives(node.leaders, order.replay_from)

@@ -121,6 +121,7 @@ def draft(
     definition = in_force.definition if new.definition is None else new.definition
     epoch = Epoch(number, asked.rules, definition, new.note, lists=asked.lists)
     order = Order(epoch, new.start, new.activate, notice=new.notice, based_on=in_force.number, format=3)
+    order = replace(order, keeps_rules=False)
     if new.undo is not None:
         order = _undoing(order, new.undo, earlier, history)
     elif new.rules is None and new.start is not None:
@@ -151,7 +152,8 @@ def activate(order: Order, everything: Sequence[Order], history_only: bool) -> O
         )
     # Only a newer epoch keeps its own minutes. Those of an older one that was activated since would be replayed too.
     before = in_force_among(everything[: number - 1]).epoch.number
-    if order.based_on not in (None, before) and (order.keeps_rules or not newer):
+    may_be_edit = order.keeps_rules is not False and order.undo is None
+    if order.based_on not in (None, before) and (may_be_edit or not newer):
         state = "was activated since" if newer else "is in force now"
         raise Conflict(
             f"epoch {number} was made from the rules of epoch {order.based_on}, and epoch {before} {state}, "

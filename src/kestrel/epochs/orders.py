@@ -69,8 +69,8 @@ class Order(Struct, frozen=True, gc=False):
     """Why it was cancelled, if no operator did that."""
     edit: Edit | None = None
     """What it changes in each minute's own rules, if the minutes that it replays had several."""
-    keeps_rules: bool = False
-    """It replays, and is to change only what it named in each minute's rules."""
+    keeps_rules: bool | None = None
+    """It replays, and is to change only what it named in each minute's rules. Releases before 0.4.0 didn't say."""
     based_on: int | None = None
     """The epoch in force when it was ordered. Releases before 0.3.0 recorded neither this nor the authors."""
     by: Author | None = None

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import Counter
+from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.identities import OwnIds
 from kestrel.counting.schedule import between
 from kestrel.counting.subtotal import Subtotal
@@ -23,6 +24,7 @@ from kestrel.fastpath.state import Recount
 from kestrel.log.entry import Entry
 from kestrel.partition.partition import RECOUNTING, Partition
 from kestrel.slowpath.subtotals import archived_keys, subtotal_archive, subtotal_tail
+from kestrel.slowpath.untried import at_fault, exempt
 from kestrel.storage.store import Unfetchable, with_files
 from kestrel.timeline.timeline import Timeline
 from kestrel.troubles import RETRY_S
@@ -42,6 +44,10 @@ async def recount(node: Host, partition: Partition, number: int) -> None:
             except Unfetchable:
                 if not partition.fold:  # It can't serve until this ends. A rebuild can go on without the file.
                     partition.state.fold = None
+                raise
+            except DefinitionFailed as error:
+                if not partition.fold:
+                    exempt(partition, at_fault(partition.timeline, error))
                 raise
             partition.node.replication.wake(partition)
             return

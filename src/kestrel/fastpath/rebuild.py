@@ -68,6 +68,8 @@ class Rebuild:
                     read_runs_now(lookup)
                 elif lookup:
                     await read_runs(lookup)
+                if state.needs_trial:
+                    return
                 if group[0].events:
                     state.count(fold, *group)
                     events += sum(entry.count for entry in group)
@@ -76,5 +78,5 @@ class Rebuild:
                 await rest(events)
         fold.ids.settings = state.timeline.settings
         fold.forget(state.timeline.exact_until)
-        if state.timeline.refolded == self._refolded:
+        if state.timeline.refolded == self._refolded and not state.needs_trial:
             state.fold = fold

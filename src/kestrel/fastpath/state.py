@@ -1,5 +1,6 @@
 """What one replica has made of its committed log: the timeline always, and the fast path on leader and standby."""
 
+import logging
 from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
@@ -14,6 +15,7 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.definition import Counter, supports_all
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.fold import ECHOES_LATE, LATE, Fold
+from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.identities import OwnIds, own_ranges
 from kestrel.counting.ids import Lookup
 from kestrel.counting.schedule import between
@@ -35,6 +37,8 @@ from kestrel.timeline.records import (
     Staged,
 )
 from kestrel.timeline.timeline import Timeline
+
+log = logging.getLogger(__name__)
 
 STEP_BYTES = 96 << 20
 """The most log that one step of the slow path takes on."""
@@ -142,6 +146,8 @@ class State:
         self._trickle: deque[int] = deque(maxlen=TRICKLE_ENTRIES)
         """The log times of the latest such entries, counted or not, as far back as they came in close succession."""
         self._prepared: _Prepared | None = None
+        self.tried = self.inherited = 0
+        """The entries up to `inherited` may be from an earlier release. Those up to `tried` were tried here."""
 
     @property
     def fold(self) -> Fold | None:
@@ -161,6 +167,15 @@ class State:
     def position(self) -> int:
         """The last entry read. After a restart it trails the timeline, whose checkpoint is ahead of the archive."""
         return self._marks[-1].position
+
+    @property
+    def needs_trial(self) -> bool:
+        """Whether a fold could meet an event that was written before leaders tried plugins' definitions."""
+        timeline = self.timeline
+        # Only a release that tries them notes advertisers, and only once its leader has a fold.
+        if timeline.advertisers or max(self.tried, timeline.archived) >= min(self.position, self.inherited):
+            return False
+        return any(epoch.has_plugin() for _, epoch in timeline.schedule)
 
     @property
     def unarchived_bytes(self) -> int:
@@ -242,7 +257,14 @@ class State:
                 return self._apply_record(entry)
             timeline.apply(entry)
             unseen.append(entry)
-        return self.count(self._fold, *unseen) if self._fold and unseen else None
+        if self._fold and self.needs_trial:
+            self.fold = None
+        try:
+            return self.count(self._fold, *unseen) if self._fold and unseen else None
+        except DefinitionFailed as error:  # If the next fold meets it too, its leader exempts the batch.
+            log.warning("a fast path has to be built again: %s", error)
+            self.fold = None
+            return None
 
     def _apply_record(self, entry: Entry) -> Record | None:
         timeline = self.timeline
@@ -272,7 +294,7 @@ class State:
                 self._outdated_from = self.recount_start()
                 self._take_recount()
             self._review_epochs()
-            if not self.able or timeline.refolded == timeline.position:
+            if not self.able or timeline.refolded == timeline.position or self.needs_trial:
                 self.fold = None
             if self.recount and self.recount.epoch != self.recount_due():
                 self.recount = None

@@ -13,13 +13,14 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from kestrel.counting.fold import Fold
+from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.ids import DamagedRun
 from kestrel.errors import Damaged, KestrelError, Unreadable
 from kestrel.fastpath.rebuild import Rebuild
 from kestrel.fastpath.runs import fetch_runs, keep_up
 from kestrel.slowpath.lost_files import PATIENCE_TRIES, missing, unfetchable
+from kestrel.slowpath.untried import append_unserved, at_fault, exempt, screen_tail
 from kestrel.storage.store import Unfetchable, with_files
-from kestrel.timeline.records import encode_record
 from kestrel.times import until_tick
 
 if TYPE_CHECKING:
@@ -52,6 +53,9 @@ async def warm_up(node: Node, partition: Partition) -> None:
     """Ends with the fold attached, or after a pause if a file can't be had; the partition then starts another."""
     if is_large := _is_large(partition):
         await _rest(partition, STANDBY_WAIT_S + partition.number % STANDBY_TURNS)
+    if not await _passes_trial(node, partition):
+        await asyncio.sleep(RETRY_S)
+        return
     rebuild, began = Rebuild(partition.state), node.now().monotonic
     pacing = node.spawn(_share_lock(partition, rebuild)) if is_large else None
     try:
@@ -62,6 +66,8 @@ async def warm_up(node: Node, partition: Partition) -> None:
         partition.trouble.note("warming", error)
         if isinstance(error, Unfetchable) and partition.replica.leader:
             await _go_on_without(node, partition, error.names)
+        elif isinstance(error, DefinitionFailed):
+            exempt(partition, at_fault(partition.timeline, error))
         await asyncio.sleep(RETRY_S)
         return
     finally:
@@ -73,8 +79,10 @@ async def warm_up(node: Node, partition: Partition) -> None:
         await rebuild.catch_up(fold, partition.log, partial(_pace, partition), lambda: partition.fold_is_awaited)
     except DamagedRun:
         return
-    except Unreadable as error:
+    except (Unreadable, DefinitionFailed) as error:
         partition.trouble.note("warming", error)
+        if isinstance(error, DefinitionFailed):
+            exempt(partition, at_fault(partition.timeline, error))
         await asyncio.sleep(RETRY_S)
         return
     except Damaged as error:
@@ -84,6 +92,30 @@ async def warm_up(node: Node, partition: Partition) -> None:
     if (seconds := node.now().monotonic - began) > NOTED_S:
         logger.info("partition %d: built a fast path with %d ids in %.1f s", partition.number, fold.remembered, seconds)
     node.spawn(_follow_runs(node, partition, fold))
+
+
+async def _passes_trial(node: Node, partition: Partition) -> bool:
+    """Events that an earlier release has logged are tried first. Those at fault wait for their leader's exemption."""
+    state, timeline = partition.state, partition.timeline
+    state.inherited = max(state.inherited or partition.log.last, partition.replica.route.start)
+    if not state.needs_trial:
+        return True
+    through, basis = state.position, (timeline.archived, timeline.switched, timeline.in_force.number)
+    try:
+        job = timeline.settings, timeline.fold_schedule(), partition.tail(max(state.tried, timeline.archived))
+        found = await node.workers.run("recount", screen_tail, *job)
+    except Exception as error:
+        partition.trouble.note("warming", error)
+        if isinstance(error, Unfetchable) and partition.replica.leader:
+            await _go_on_without(node, partition, error.names)
+        return False
+    if basis != (timeline.archived, timeline.switched, timeline.in_force.number):
+        return False
+    if found:
+        exempt(partition, found)
+    else:
+        state.tried = through
+    return not found
 
 
 def _is_large(partition: Partition) -> bool:
@@ -142,10 +174,9 @@ async def _follow_runs(node: Node, partition: Partition, fold: Fold) -> None:
 
 
 async def _go_on_without(node: Node, partition: Partition, names: tuple[str, ...]) -> None:
-    """A leader without a fast path can't `propose`. Folds leave a file out only once the log says so."""
+    """Folds leave a file out only once the log says so."""
     with contextlib.suppress(KestrelError):
-        lacking = await unfetchable(node.files.fetch, partition.timeline, names, PATIENCE_TRIES)
-        if lacking and (leader := partition.replica.leader) and leader.accepting(now := node.now()):
-            record = missing(partition.timeline, lacking, partition.replica.route.nodes, folding=True)
-            leader.append(now, leader.stamp(now), encode_record(record))
-            node.replication.wake(partition)
+        if lacking := await unfetchable(node.files.fetch, partition.timeline, names, PATIENCE_TRIES):
+            append_unserved(
+                partition, missing(partition.timeline, lacking, partition.replica.route.nodes, folding=True)
+            )

@@ -19,6 +19,8 @@ from kestrel.counting.versions import without_plugin
 from kestrel.partition.submit import Part
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.store import FileStore
+from kestrel.timeline.absences import joined
+from kestrel.timeline.epochs import during
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
 
@@ -87,7 +89,11 @@ class Screen:
             found.append((max(start, timeline.closed_until), end, timeline.pending.epoch))
         if (replay := timeline.replay) and replay.epoch.number == self._switching:
             found.append((max(start, replay.start), min(end, replay.governs or end), replay.epoch))
-        scopes = [Scope(low, high, bare) for low, high, epoch in found if low < high and (bare := self._bare(epoch))]
+        scopes = [
+            Scope(low, high, bare)
+            for low, high, epoch in found
+            if low < high and (bare := self._bare(epoch, low, high))
+        ]
         # Only an identity meets the events of other minutes than its own.
         return [
             each
@@ -127,11 +133,17 @@ class Screen:
     def written(self, exemptions: Exemptions) -> None:
         self._given_up.update((number, each.rule) for number, each in exemptions if each.last >= END_OF_LOG)
 
-    def _bare(self, epoch: Epoch) -> Epoch | None:
-        """With only the plugins that are still called, if there are any. Only a definition needs the lists."""
+    def _bare(self, epoch: Epoch, start: int, end: int) -> Epoch | None:
+        """With only the plugins that these minutes still call, if there are any. Only a definition needs the lists."""
         if not epoch.needs_screening():
             return None
-        suspended = {each.rule for each in epoch.exempt if each.last >= END_OF_LOG}
+        # A replay task suspends an identity only in its own minutes.
+        lasting = during((replace(each, first=0) for each in epoch.exempt if each.last >= END_OF_LOG), start, end)
+        suspended = {
+            rule
+            for rule in {each.rule for each in lasting}
+            if joined((each.start, each.end) for each in lasting if each.rule == rule) == [(start, end)]
+        }
         suspended |= {rule for number, rule in self._given_up if number == epoch.number}
 
         def bare(piece: Epoch) -> Epoch:
@@ -145,6 +157,7 @@ class Screen:
 
         earlier = tuple((until, bare(piece)) for until, piece in epoch.earlier)
         exempt = tuple(Exemption(rule, 0, END_OF_LOG, 0, END_OF_TIME) for rule in sorted(suspended))
+        exempt += tuple(each for each in lasting if each.rule not in suspended)
         result = replace(bare(epoch), earlier=earlier, exempt=exempt)
         return result if result.needs_screening() else None
 

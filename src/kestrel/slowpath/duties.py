@@ -7,6 +7,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from kestrel.counting.guarded import DefinitionFailed
 from kestrel.errors import Damaged
 from kestrel.files.slices import summaries
 from kestrel.files.transfer import Urgency
@@ -18,6 +19,7 @@ from kestrel.slowpath.host import Host
 from kestrel.slowpath.lost_files import Backfiller, missing, step_without
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import NeedsOlderFiles, Step, run_step, seal_ids
+from kestrel.slowpath.untried import at_fault, exempting
 from kestrel.storage.missing import Fetching
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.files import FileRef
@@ -54,6 +56,10 @@ async def step(node: Host, partition: Partition, patience: Patience) -> bool:
             cutover = await _run_step(node, partition, job, patience)
         except Damaged as error:
             node.replication.rejoin(partition, error)
+            raise
+        except DefinitionFailed as error:
+            if found := at_fault(timeline, error):
+                return await partition.propose(exempting(timeline, found))
             raise
         except Fetching as error:
             return await partition.propose(Missing(error.names))

@@ -20,6 +20,7 @@ from kestrel.archive.scan import END_OF_LOG, Part, Selection
 from kestrel.archive.series import ALL_KEYS, distinct, run_starts, split_key
 from kestrel.archive.tally import caps_clicks, count_parts, prime_parts, write_blocks
 from kestrel.counting.caught import Caught
+from kestrel.counting.columns import Columns
 from kestrel.counting.definition import COUNT_NAMES, Counter, Counts
 from kestrel.counting.epoch import IDENTITY, Epoch, Exemption, Schedule
 from kestrel.counting.explaining import Catcher
@@ -141,12 +142,21 @@ def screen_range(
 ) -> tuple[Exemption, ...]:
     """The further exemptions without which `count_range` could hang, crash or run out of memory."""
     margin = settings.dedup_minutes if own_ranges([(0, epoch)], start, end) else 0
-    selection, patience = Selection(Minutes(start, end).widen(margin), after, through), FAILED_CALLS
+    selection = Selection(Minutes(start, end).widen(margin), after, through)
+    batches = (selection.open(part).events() for part in selection.parts(store, files))
+    return screen_batches(batches, settings, epoch, after, through, start, end)
+
+
+def screen_batches(
+    batches: Iterable[Columns], settings: Settings, epoch: Epoch, after: int, through: int, start: int, end: int
+) -> tuple[Exemption, ...]:
+    """They hold the positions (after, through], and are to be counted in the minutes [start, end)."""
+    margin, patience = settings.dedup_minutes, FAILED_CALLS
     single: list[Exemption] = []
     given_up: list[Exemption] = []
     raised: dict[tuple[str, str], dict[int, int]] = defaultdict(lambda: defaultdict(int))
-    for part in selection.parts(store, files):
-        events = selection.open(part).events().exempting((*epoch.exempt, *given_up))
+    for batch in batches:
+        events = batch.exempting((*epoch.exempt, *given_up))
         for finding in screen(epoch, events, start, end, patience, margin):
             rule, records, failed_calls = finding
             patience = max(0, patience - failed_calls)

@@ -89,6 +89,14 @@ class Exempt(_Record, frozen=True):
     exemptions: tuple[tuple[int, Exemption], ...]
 
 
+class ExemptLogged(_Record, frozen=True):
+    """Exemptions, by epoch, of earlier records that no exact count includes. Every fold has to be built again."""
+
+    archived: int
+    switched: int
+    exemptions: tuple[tuple[int, Exemption], ...]
+
+
 class AcceptUnjudged(_Record, frozen=True):
     """An operator lets invoices bill the events that have so far passed the epoch's custom rules without a verdict."""
 
@@ -301,7 +309,7 @@ class Restore(_Record, frozen=True):
 
 
 _EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Staged | Activate | Switch | Forgo | Cancel
-_RuleRecord = Exempt | AcceptUnjudged
+_RuleRecord = Exempt | ExemptLogged | AcceptUnjudged
 _FileRecord = Rewrite | Emptied | Placed | Uploading | Uploaded | Deleted
 _LossRecord = Missing | Found | AcceptLoss | Backfill
 _RetentionRecord = Configure | Expire

@@ -117,6 +117,8 @@ class Timeline(Prefix):
             case records.Exempt():
                 self.announced = record.exemptions
                 return True
+            case records.ExemptLogged():
+                return self._exempt_logged(record)
             case records.Missing():
                 return self._miss(record)
             case records.Found():
@@ -466,6 +468,16 @@ class Timeline(Prefix):
     def _exempt(self, number: int, exemptions: Iterable[Exemption]) -> None:
         self.exempt[number] = (*self.exempt.get(number, ()), *exemptions)
         self._share_exemptions()
+
+    def _exempt_logged(self, record: records.ExemptLogged) -> bool:
+        if (record.archived, record.switched) != (self.archived, self.switched) or not record.exemptions:
+            return False
+        for number in sorted({number for number, _ in record.exemptions}):
+            self._exempt(number, own := [each for epoch, each in record.exemptions if epoch == number])
+            if then := self.accepted.get(number):  # That operator did not know of these.
+                unjudged.note(self.raised, number, (each for each in own if each.first <= then.position))
+        self.refolded = self.switched = self.position
+        return True
 
     def _note_raised(self, number: int, found: Sequence[Exemption]) -> list[Exemption]:
         """Takes out the reports of events on which a rule raised, and returns the real exemptions."""

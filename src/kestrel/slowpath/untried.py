@@ -1,0 +1,67 @@
+"""Exempts logged events that a plugin's definition can't count: no leader has tried them, or not in that batch."""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from kestrel import limits
+from kestrel.archive.scan import END_OF_LOG, Selection
+from kestrel.counting.epoch import IDENTITY, Exemption, Schedule
+from kestrel.counting.guarded import DefinitionFailed
+from kestrel.counting.schedule import epoch_ranges
+from kestrel.partition.partition import Partition
+from kestrel.settings import END_OF_TIME, Settings
+from kestrel.slowpath.replay import screen_batches
+from kestrel.slowpath.tail import select_tail
+from kestrel.storage.store import FileStore
+from kestrel.storage.wal import Located
+from kestrel.timeline.records import ExemptLogged, Record, encode_record
+from kestrel.timeline.timeline import Timeline
+
+Found = list[tuple[int, Exemption]]
+"""Each with its epoch's number."""
+
+
+def screen_tail(store: FileStore, settings: Settings, schedule: Schedule, tail: Located) -> Found:
+    found: Found = []
+    for events in select_tail(tail, Selection()):
+        first, last = events.position()[[0, -1]].tolist()
+        for start, end, epoch in epoch_ranges(schedule, *settings.dedup_reach(*events.span)):
+            if epoch.has_plugin():
+                exempt = screen_batches([events], settings, epoch, first - 1, last, start, end)
+                found += [(epoch.number, each) for each in exempt if not each.raised]
+    return found
+
+
+def exempting(timeline: Timeline, found: Iterable[tuple[int, Exemption]]) -> ExemptLogged:
+    return ExemptLogged(timeline.archived, timeline.switched, tuple(dict.fromkeys(found)))
+
+
+def exempt(partition: Partition, found: Found) -> None:
+    if found:
+        append_unserved(partition, exempting(partition.timeline, found))
+
+
+def append_unserved(partition: Partition, record: Record) -> None:
+    """If this replica leads. Without a fast path, it can't `propose`."""
+    if (leader := partition.replica.leader) and leader.accepting(now := partition.node.now()):
+        leader.append(now, leader.stamp(now), encode_record(record))
+        partition.node.replication.wake(partition)
+
+
+def at_fault(timeline: Timeline, error: DefinitionFailed) -> Found:
+    """The batch's records, under each epoch that calls the code on them, but none that an exact count includes."""
+    reach = timeline.settings.dedup_minutes if error.rule.endswith(IDENTITY) else 0
+    found: Found = []
+    for position, minute, advertiser in error.records:
+        if position <= timeline.archived and minute - reach < timeline.exact_until:
+            continue
+        for low, high, epoch in epoch_ranges(timeline.schedule, minute - reach, minute + 1 + reach):
+            if any(piece.plugin == error.rule.removesuffix(IDENTITY) for _, piece in epoch.pieces()):
+                found.append((epoch.number, Exemption(error.rule, position, position, low, high, advertiser)))
+    numbers = sorted({number for number, _ in found})
+    if len(found) + sum(len(timeline.exempt.get(number, ())) for number in numbers) <= limits.RULE_EXEMPTIONS:
+        return found
+    unarchived = Exemption(error.rule, timeline.archived + 1, END_OF_LOG, 0, END_OF_TIME)
+    inexact = replace(unarchived, first=0, start=timeline.exact_until)
+    return [(number, each) for number in numbers for each in (unarchived, inexact)]
