@@ -18,7 +18,7 @@ from kestrel.counting.versions import version
 from kestrel.settings import END_OF_TIME
 from tests.counting.traffic import MINUTE, NOW, any_columns, columns_of, counts_of, epoch, event
 
-NOTING, CARELESS, LAZY = 7240, 7252, 7242
+NOTING, CARELESS, LAZY, UNTYPED = 7240, 7252, 7242, 7324
 EVENTS = [event(id=str(n), type=kind, ip="10.0.0.1", user="u") for n, kind in enumerate(["impression", "click"] * 2)]
 
 _seen = []
@@ -114,6 +114,40 @@ def test_counting_gives_a_definition_what_its_trial_did(screen, seed):
 def test_a_definition_is_not_called_without_events(kind):
     none, schedule = columns_of(EVENTS).take(np.zeros(4, bool)), [(0, epoch(2, CARELESS, max_clicks_per_user=1))]
     assert kind().classify(none, schedule, none.click).tolist() == []
+
+
+@version(UNTYPED)
+class Untyped(AsLogged):
+    """Each method raises if all the values that it reads are absent."""
+
+    def blocked(self, events):
+        address, kind = untyped(events.text("ip")), untyped(events.text("extra").member("kind"))
+        return pc.or_kleene(pc.starts_with(address, "10."), pc.starts_with(kind, "0")).fill_null(False)
+
+    def clicker(self, clicks):
+        return pc.utf8_lower(untyped(clicks.text("user")))
+
+    @staticmethod
+    def identity(events):
+        return pc.utf8_lower(untyped(events.text("server")))
+
+
+def untyped(text):
+    return pa.array(text.to_arrow().to_pylist())
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_verdict_depends_on_whether_a_field_is_absent_from_its_whole_batch(seed):
+    kinds = [{}, {"ip": "10.0.0.1"}, {"kind": "0"}, {"user": "U"}, {"user": "u"}, {"server": "S"}, {"server": "s"}, {}]
+    events, random = [event(id=str(n), type="click", **each) for n, each in enumerate(kinds)], Random(seed)
+    counter, keys, schedule = Counter(), [], [(0, epoch(2, UNTYPED, max_clicks_per_user=1))]
+    while events:
+        size = random.randint(1, 3)
+        batch, events = any_columns(random, events[:size]), events[size:]
+        counter.add(batch, schedule)
+        keys += keys_under(Identity(Untyped.identity, "any"), batch, b"").tolist()
+    assert counts_of(counter.table()) == {("a", "c", MINUTE): (0, 5, 0, 3)}
+    assert [keys.index(each) for each in keys] == [0, 1, 2, 3, 4, 5, 5, 7]
 
 
 def test_an_absent_identity_is_the_id():

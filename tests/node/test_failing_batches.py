@@ -47,6 +47,12 @@ class FrailIdentity(Frail):
         fail(events, "identity")
         return pc.utf8_lower(events.text("id").to_arrow())
 
+@version(5)
+class Picky(AsLogged):
+    def blocked(self, events):
+        users = [each if each in ("u", "BOT") else None for each in events.text("user").to_arrow().to_pylist()]
+        return np.asarray(pc.equal(pc.utf8_lower(pa.array(users)), "bot").fill_null(False))
+
 @version(4)
 class Digests(AsLogged):
     def clicker(self, clicks):
@@ -140,7 +146,7 @@ def test_an_error_that_only_counting_meets_ends_no_node(start, monkeypatch, vers
 
 @pytest.mark.parametrize("when", ["live", "late"])
 def test_a_definition_may_raise_on_what_is_left_without_the_duplicates(start, when):
-    cluster, number = start(2)
+    cluster, number = start(5)
     minute = this_minute() if when == "live" else story.days_ago(1)
     save(cluster, first := click("e1", minute), click("e2", minute, user="BOT"))
     save(cluster, first, click("e3", minute, user=None))
@@ -149,6 +155,18 @@ def test_a_definition_may_raise_on_what_is_left_without_the_duplicates(start, wh
     if when == "late":  # A live one may pass in the larger batch of the next fold.
         assert billed_once_accepted(cluster, number, minute) == "3.00"
     assert all(map(cluster.running, range(3)))
+
+
+def test_a_field_may_be_absent_from_all_of_one_advertisers_events(start):
+    (cluster, number), minute = start(2), story.days_ago(1)
+    save(cluster, click("e1", minute, user=None, publisher=None), click("e2", minute, advertiser="a2"))
+    save(cluster, click("e3", minute, user=None), click("e4", minute, advertiser="a2"))
+    order(cluster, add={"block_servers": ["bad"]}, replay_from=minute)
+    assert ok(cluster.get(f"/v1/epochs/{number}/exemptions")) == {"exemptions": []}
+    assert len(cluster.get("/v1/log", period(minute)).body.splitlines()) == 2
+    assert audited_clicks(cluster, minute) == (2, 0)
+    invoice = ok(cluster.post("/v1/invoices", period(minute)))
+    assert invoice["total"] == "2.00" and cluster.cli("invoice", "verify", invoice["id"]).returncode == 0
 
 
 def test_a_clicker_may_be_any_bytes(start):

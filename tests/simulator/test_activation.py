@@ -15,6 +15,7 @@ from kestrel.errors import Unavailable
 from kestrel.settings import MINUTE_MS, Change, Settings
 from kestrel.slowpath.replay import count_range, preview
 from kestrel.slowpath.subtotals import subtotal_archive, subtotal_tail
+from kestrel.times import format_time
 from tests.simulator.run import simulate
 from tests.simulator.test_hard_times import jobs_go_through, leading, order, soon
 from tests.simulator.test_named_failures import SEED, Scene
@@ -81,7 +82,8 @@ async def test_an_order_notes_the_open_windows_that_it_does_not_replay(replay_fr
 
 
 @pytest.mark.parametrize(
-    ("raised", "closed", "first"), [(False, [], 990), (False, [995], 995), (True, [], 985), (True, [0], 985)]
+    ("raised", "closed", "first"),
+    [(False, [], 990), (False, [995], 995), (True, [], 985), (True, [0], 985), ("by 0.3.0", [], 985)],
 )
 async def test_an_order_that_no_leader_answers_reaches_no_closed_window(raised, closed, first):
     async def call(*_):
@@ -89,6 +91,10 @@ async def test_an_order_that_no_leader_answers_reaches_no_closed_window(raised, 
 
     change = Change(1, 120 * MINUTE_MS, 10_000 * MINUTE_MS, 0, closed_until=985)
     documents = {changes.KEY: msgspec.json.encode(change)} if raised else {}
+    if raised == "by 0.3.0":  # Its second change left the lateness as it was.
+        times = (995, "10m"), (998, "2h")
+        made = [{"at": format_time(at * MINUTE_MS + 500), "before": {"lateness": was}} for at, was in times]
+        documents[changes.KEY] = msgspec.json.encode(msgspec.to_builtins(change) | {"closed_until": 0, "history": made})
     node = SimpleNamespace(
         leaders=SimpleNamespace(call=call),
         view=SimpleNamespace(settings=Settings(1, lateness_ms=10 * MINUTE_MS), documents=documents),

@@ -10,6 +10,7 @@ from kestrel.errors import Invalid
 from kestrel.meta import codec
 from kestrel.meta.store import MetaStore
 from kestrel.settings import MINUTE_MS, Change, Settings
+from kestrel.times import parse_duration, parse_time
 
 KEY = "settings"
 CHANGEABLE = ("lateness_ms", "retention_ms")
@@ -41,6 +42,15 @@ def in_force(view: Known) -> Settings:
     """For display and early checks. Only a partition's timeline says which settings apply at a position."""
     change = newest(view.documents)
     return change.of(view.settings) if change else view.settings
+
+
+def closed_at_last_change(view: Known, now_ms: int) -> int:
+    """The first minute that was open then. For a change of 0.3.0, only the history beside it can say."""
+    if (change := newest(view.documents)) is None or change.closed_until:
+        return change.closed_until if change else 0
+    history = msgspec.json.decode(view.documents[KEY]).get("history", ())
+    times = ((min(parse_time(each["at"]), now_ms), parse_duration(each["before"]["lateness"])) for each in history)
+    return max((Settings(lateness_ms=lateness).closed_until(at) for at, lateness in times), default=0)
 
 
 async def were_made(meta: MetaStore) -> bool:

@@ -5,7 +5,7 @@ Those are exempt from it, and are judged by the built-in version that it extends
 
 from collections.abc import Callable, Iterator
 from functools import cached_property, partial
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import numpy as np
 import pyarrow as pa
@@ -14,11 +14,11 @@ from kestrel.counting.as_logged import AsLogged
 from kestrel.counting.columns import TEXT_FIELDS, Columns
 from kestrel.counting.epoch import Rules
 from kestrel.counting.rules import Definition
-from kestrel.counting.text import BOOL, INT64, Mask, Text
+from kestrel.counting.text import BOOL, INT32, INT64, Mask, Text
 from kestrel.errors import JobFailed, KestrelError
 from kestrel.shortage import is_shortage, require_spare_resources
 
-T = TypeVar("T")
+Values = TypeVar("Values", bound=Mask | pa.Array)
 
 
 class DefinitionFailed(JobFailed):
@@ -56,19 +56,53 @@ def for_plugin(events: Columns, some: Mask) -> Columns:
     return Columns(time, minute, click, text, position=taken.position, exempt=events.exempt)
 
 
-def call_plugin(name: str, function: Callable[[Columns], T], events: Columns, some: Mask) -> T:
-    """Raises `DefinitionFailed`, unless the machine may be to blame."""
-    try:
-        return function(for_plugin(events, some))
-    except (KestrelError, OSError):
-        raise
-    except Exception as error:
-        if is_shortage(error):
+def call_plugin(name: str, function: Callable[[Columns], Values], events: Columns, some: Mask) -> Values:
+    """Raises `DefinitionFailed`, unless the machine may be to blame.
+
+    Code that judges each record by itself may still raise on a column without any value, to which Arrow gives no
+    type. Every path cuts its batches differently, so such a batch gets its verdicts beside a record that lacks nothing.
+    """
+    errors = []
+    for batch in for_plugin, _beside_full_record:
+        try:
+            return cast(Values, function(batch(events, some))[: np.count_nonzero(some)])
+        except (KestrelError, OSError):
             raise
-        require_spare_resources()
-        taken = events.take(some)
-        fields = taken.position().tolist(), taken.minute.tolist(), taken.text("advertiser").to_arrow().to_pylist()
-        raise DefinitionFailed(name, repr(error)[:500], [*zip(*fields, strict=True)]) from error
+        except Exception as error:
+            if is_shortage(error):
+                raise
+            errors.append(error)
+    require_spare_resources()
+    taken = events.take(some)
+    fields = taken.position().tolist(), taken.minute.tolist(), taken.text("advertiser").to_arrow().to_pylist()
+    raise DefinitionFailed(name, repr(errors[0])[:500], [*zip(*fields, strict=True)]) from errors[0]
+
+
+class _FullExtra(Text):
+    """Its last record has every member."""
+
+    def member(self, name: str) -> Text:
+        return _filled(super().member(name), "0")
+
+
+def _filled(text: Text, value: str) -> Text:
+    if text.to_arrow().null_count < text.records:
+        return text
+    return Text.from_arrow(pa.array([*[None] * (text.records - 1), value], pa.string()))
+
+
+def _beside_full_record(events: Columns, some: Mask) -> Columns:
+    """With the first record once more, which is given a value for each field that they all lack."""
+    rows = some.nonzero()[0].astype(INT32)
+    longer = for_plugin(events.pick(np.append(rows, rows[0])), np.ones(len(rows) + 1, BOOL))
+    own = longer.text
+
+    def text(name: str) -> Text:
+        filled = _filled(own(name), {"ip": "192.0.2.1", "extra": "{}"}.get(name, "0"))
+        return _FullExtra(*filled) if name == "extra" else filled
+
+    longer.text = text
+    return longer
 
 
 def as_text(given: object, events: Columns, method: str) -> Text:

@@ -8,6 +8,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 from numpy.typing import NDArray
 
 from kestrel.counting.columns import Columns
@@ -31,8 +32,8 @@ class Identity(NamedTuple):
     exempt: tuple[tuple[int, int], ...] = ()
     """The positions [first, last] of the records that are known by their ids, and keep the built-in verdict."""
 
-    def texts(self, events: Columns) -> Text:
-        return as_text(self.function(events), events, "identity")
+    def texts(self, events: Columns) -> pa.Array:
+        return as_text(self.function(events), events, "identity").to_arrow()
 
     def exempts(self, position: NDArray[np.int64]) -> Mask:
         found: Mask = np.isin(position, [first for first, last in self.exempt if first == last])
@@ -84,9 +85,9 @@ def keys_under(identity: Identity, columns: Columns, salt: bytes, near: Mask | N
     if identity.exempt and len(columns):
         asked = asked & ~identity.exempts(columns.position())
     for some in by_type(columns, asked):
-        text, taken = call_plugin(identity.name, identity.texts, columns, some), columns.take(some)
-        present = np.asarray(text.to_arrow().is_valid())
-        keys[some.nonzero()[0][present]] = keys_of(taken, text, salt)[present]
+        texts, taken = call_plugin(identity.name, identity.texts, columns, some), columns.take(some)
+        present = np.asarray(texts.is_valid())
+        keys[some.nonzero()[0][present]] = keys_of(taken, Text.from_arrow(texts), salt)[present]
     return keys
 
 

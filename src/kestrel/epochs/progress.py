@@ -233,9 +233,9 @@ async def with_open_minutes(node: Host, order: Order) -> Order:
 
 def _first_open_by_clock(node: Host) -> int:
     """Never one that is known to have closed, whatever this clock shows or the lateness has become."""
-    now, change = node.api.now_ms() if node.api else now_ms(), changes.newest(node.view.documents)
+    now = node.api.now_ms() if node.api else now_ms()
     closed = [partition.timeline.closed_until for partition in node.partitions.values()]
-    return max(changes.in_force(node.view).closed_until(now), change.closed_until if change else 0, *closed)
+    return max(changes.in_force(node.view).closed_until(now), changes.closed_at_last_change(node.view, now), *closed)
 
 
 async def _listless_since(node: Host, request: AskListlessSince) -> int:
