@@ -24,11 +24,16 @@ delete merged objects that the copy still needed. The copy now leaves a mark wit
 keeps those objects until its retention passes them (`files/loans.py`). The copy removes the mark when it has all. One that a former
 leader left costs only storage. The original lists the marks every 30 s while it has something to delete.
 
-**What can't be fixed.** The original deletes objects that a copy needs which has not yet run with another `--archive`. Copying folders changes neither them nor
-the bucket, so the original can't tell whether a copy exists, and it must delete for retention. A clone with the same host
-name, path and inodes is not told apart either. Copies from before 0.4.0 are [bug 260](bug-260-old-copy-claims-the-bucket.md).
+A copy that runs under its original's `--archive` leaves the same mark, once its claim is refused. At first only one with another
+`--archive` did. Copies from before 0.4.0 are [bug 260](bug-260-old-copy-claims-the-bucket.md).
 
 **Tests.** `test_a_copy_deletes_nothing_of_a_stopped_original_until_it_is_given_the_objects` and
 `test_a_cluster_whose_disks_were_all_replaced_still_deletes` in `tests/bucket/test_archive.py`, and
 `tests/bucket/test_copies_of_clusters.py`.
 The half that remains is in `tests/known_bugs/test_009_original_deletes_copys_objects.py`, expected to fail.
+
+**Given up.** No fix is possible for a copy that has never run. Copying folders changes neither them nor the bucket, so the original can't
+tell whether a copy exists, and it must delete for retention. That also ends a mark's protection. Keeping every merged object until then
+would only put the loss off, and break the promise that a dropped object goes in two minutes. A clone with the same host name,
+path and inodes sees exactly what its original would see after a restart, so it can't be told apart either. Nor can a copy that has
+taken files under 0.3.0, which left no record of the original's folders.

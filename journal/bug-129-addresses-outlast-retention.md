@@ -22,10 +22,6 @@ its last write.
 A leader dates the objects that its log doesn't name in the same way, and deletes them once its floor has passed them
 (`files/strays.py`). As for any object, its cluster must own the prefix, and no copy of it may be running.
 
-A former `--archive` stays open, and no safe fix exists. A clone of the machines, with the same host names, paths and inodes, that is
-given another `--archive` leaves the same bytes everywhere as a cluster that has moved. The manual promises the clone's original
-that nothing is deleted there, also if the clone cuts its retention.
-
 ## Test
 
 `tests/storage/test_leftovers.py` and `tests/bucket/test_strays.py`. `tests/known_bugs/test_129_addresses_outlast_retention.py`
@@ -41,3 +37,11 @@ the owner would have deleted anyway.
 
 Each node lists two folders every ten seconds. A leader lists its objects once more at its start, and whenever the floor has risen
 by an hour.
+
+## Given up
+
+A former `--archive` stays open, and no fix is possible that keeps another promise: 0.3.0's manual says that a cluster which is given
+another `--archive` deletes nothing in the old one. That guards data. A clone of the machines, with the same host names, paths and
+inodes, that is given another `--archive` leaves the same bytes everywhere as a cluster that has moved, and its original may be
+stopped. Whatever the moved cluster deleted there, the clone would delete too. Going by the retention at the time of the move
+would not be safe either, since the original may have raised its own. This was reasoned, and not built.

@@ -14,13 +14,14 @@ from tests.s3 import S3
 from tests.serving.reading import save
 
 
-def test_a_copy_that_stops_before_it_has_fetched_its_objects_loses_none_to_a_merge(start_cluster, s3: S3, tmp_path):
+@pytest.mark.parametrize("suffix", ["-copy", None], ids=["another archive", "the same archive"])
+def test_a_copy_that_stops_before_it_has_its_objects_loses_none_to_a_merge(start_cluster, s3: S3, tmp_path, suffix):
     cluster = start_cluster(*QUICK, "--archive", s3.url)
     save(cluster, [event("e", "a0", time=START)])
     (file,) = offload(cluster)
     cluster.stop()
     shutil.copytree(cluster.dir, tmp_path / "copy")
-    with Cluster(tmp_path / "copy", *QUICK, "--archive", f"s3://{s3.name}-copy") as copy:
+    with Cluster(tmp_path / "copy", *QUICK, "--archive", f"s3://{s3.name}{suffix}" if suffix else s3.url) as copy:
         wait_until(lambda: any("/borrowed/0/" in key for key in s3.sizes()), "the copy's mark")
         copy.stop()
         cluster.start()
@@ -30,7 +31,7 @@ def test_a_copy_that_stops_before_it_has_fetched_its_objects_loses_none_to_a_mer
             save(cluster, [event(f"e{number}", "a0", time=START)])
         wait_until(lambda: file not in offload(cluster) and key_of(later) not in s3.sizes(), "a merge, and deletions")
         s3.server.client.create_bucket(Bucket=f"{s3.name}-copy")
-        copy.start()
+        copy.start("--archive", f"s3://{s3.name}-copy")
         wait_until(lambda: "-copy" in old_files(copy)[0]["object"], "the copy to fetch its object")
         assert len(story.raw_log(copy, START, END)) == 1
     assert cluster.cli("cluster", "set", "--retention", "2d", "--yes").returncode == 0

@@ -50,7 +50,7 @@ async def nothing(*_):
 
 def leader():
     partition = SimpleNamespace(number=0, timeline=SimpleNamespace(unheld=[DROPPED]), confirm=nothing, propose=nothing)
-    return Objects(partition, URL, nothing, nothing, SimpleNamespace(owned=True))
+    return Objects(partition, URL, nothing, nothing, SimpleNamespace(owned=True, is_refused=False))
 
 
 async def alarms(each):

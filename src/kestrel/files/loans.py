@@ -1,4 +1,4 @@
-"""A copy of a cluster that still fetches its original's objects says so in the original's bucket, in a way that lasts
+"""A copy of a cluster that still needs its original's objects says so in the original's bucket, in a way that lasts
 while it is stopped. The mark's name has the newest version that it needs, so one that is left behind runs out too."""
 
 import re

@@ -65,6 +65,8 @@ class Led(Protocol):
 
 class Claim(Protocol):
     owned: bool
+    is_refused: bool
+    """This cluster has been found to be a copy."""
 
     async def review(self) -> None: ...
 
@@ -215,11 +217,13 @@ class Objects:
 
     async def _sign_earlier(self) -> None:
         """The original then takes this cluster for a rival, and deletes nothing until the copying has ended."""
-        for url in self._earlier:
+        lenders = self._earlier | ({self.url} if self._ownership.is_refused else set())
+        for url in lenders:
             if self._loans.lacks(url):
                 await self._loans.take(url, [ref for ref in await self._held() if ref.bucket == url])
-            await Bucket(url).set(self._signature_name, self._signature)
-        await self._loans.end_all_but(self._earlier)
+            if url != self.url:
+                await Bucket(url).set(self._signature_name, self._signature)
+        await self._loans.end_all_but(lenders)
 
     async def _upload_all(self, refs: list[FileRef]) -> Unavailable | None:
         """Returns the last failure. One of the bucket's ends the attempt."""

@@ -59,7 +59,7 @@ class Ownership:
     """It lasts while this node leads the partition."""
 
     def __init__(self, partition: Partition, network: Network, url: str) -> None:
-        self.owned = False
+        self.owned = self.is_refused = False
         self._partition, self._network, self._url = partition, network, url
         self._name = f"owners/{partition.number}"
         self._listed: dict[str, str] = {}
@@ -78,7 +78,7 @@ class Ownership:
         if folders != self._listed:
             await self._partition.confirm()
             await Bucket(self._url).set(self._name, codec.encode(_Owners(folders)))
-        self.owned, self._listed = True, folders
+        self.owned, self.is_refused, self._listed = True, False, folders
         if len(answered) == len(route.nodes):
             self._voters = route.voters
 
@@ -93,6 +93,7 @@ class Ownership:
         if content and self._listed.items().isdisjoint(
             (await self._ask(tuple(self._listed), AskFolder(), str)).items()
         ):
+            self.is_refused = True
             raise Unavailable(
                 f"this seems to be a copy of the cluster that owns {self._url}, so it deletes nothing there; give it "
                 f"another --archive. If it was only moved, and no original is left, delete the object {where}"
@@ -107,6 +108,7 @@ class Ownership:
             raise Unavailable("too few replicas have answered")
         listed = await Bucket(self._url).listing(str(self._partition.number))
         if any(each.written < max(answers) for each in listed.values()):
+            self.is_refused = True
             raise Unavailable(
                 f"this cluster's folders were copied or changed just before its upgrade, so it deletes nothing in "
                 f"{self._url}. If it is a copy, give it another --archive. If not, put an empty object at {where}"
