@@ -11,6 +11,7 @@ examples:
 """
 
 import argparse
+import contextlib
 import sys
 import time
 from collections.abc import Callable, Sequence
@@ -127,7 +128,8 @@ def _undrain(client: Client, args: argparse.Namespace) -> None:
 
 def _remove(client: Client, args: argparse.Namespace) -> None:
     for name in _chosen(client, args):
-        client.call("DELETE", f"/v1/nodes/{segment(name)}")
+        with contextlib.suppress(NotFound):  # It was listed just now, so the answer to a first attempt was lost.
+            client.call("DELETE", f"/v1/nodes/{segment(name)}")
         say(f"Removed {name}. If it is started again, it joins again.")
 
 

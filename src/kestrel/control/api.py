@@ -155,7 +155,7 @@ async def _remove(node: "Host", request: Request) -> Response:
     health = (await node.control.health([name]))[name]
     if health == "up" or (health == "draining" and not await _emptied(node, [name])):
         raise Conflict(f"node {name} is running and is not drained yet; run `kestrel cluster drain {name}` first")
-    if not await node.view.meta.delete(MEMBERS + name, revision):
+    if not await node.view.meta.delete(MEMBERS + name, revision) and await node.view.meta.get(MEMBERS + name):
         raise Conflict(f"node {name} has just changed; look at `kestrel status`, and try again")
     return json_response({"node": name, "removed": True})
 
