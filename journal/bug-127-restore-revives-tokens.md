@@ -15,29 +15,39 @@ It took every token that the secret signed, and knew only the backup's revocatio
 ## Fix
 
 If the old namespace is still in the same etcd, the restore takes over its revocations (`backup/revoking.py`).
-If not, it ends every token that another cluster issued, except ingest tokens, and
-whatever those have issued on the new cluster. `--keep-tokens` leaves them valid.
-
-Only partly, then: ingest tokens, and admin tokens made straight from the secret, still come back.
+If not, it ends every token that another cluster issued. It also ends those that were made straight from the secret before the new
+cluster was created: these now carry their time, and one without it counts as old. Only the token that runs the restore is spared.
+Whatever the ended ones have issued on the new cluster ends too. `--keep-tokens` leaves them all valid.
 
 ## Test
 
-`tests/backup/test_lapsed_tokens.py`, and `test_a_token_revoked_after_the_backup_stays_revoked_if_etcd_has_survived` in
-`tests/backup/test_updates.py`. `tests/known_bugs/test_127_restore_revives_tokens.py` shows the rest. Two tests in
-`tests/backup/test_disasters.py` now pass `--keep-tokens`, since they expect an old admin token to work.
+`tests/backup/test_lapsed_tokens.py`, `tests/backup/test_tokens_from_the_secret.py`, and
+`test_a_token_revoked_after_the_backup_stays_revoked_if_etcd_has_survived` in `tests/backup/test_updates.py`. Tests that expect an
+old token to work pass `--keep-tokens`. `tests/known_bugs/test_127_restore_revives_tokens.py` shows what remains.
 
 ## Options and wrong guesses
 
 Take two tokens from before the backup, and revoke one after it. If only the backup and the secret survive, they are the same
-whichever it was, so a restore accepts both or neither. That was first taken to rule out any fix, but it holds for each kind
-apart. Ending ingest tokens would give every ad server 401 as the cluster opens, and a sender that doesn't retry that loses its
-events. A token made from the secret names no cluster and no time, so an old one looks like the one that runs the restore. A new
-secret ends both kinds.
+whichever it was, so a restore accepts both or neither.
 
-Dating the tokens that are made from the secret was weighed on paper, and not built. A restore could end those from before the
-backup. But a new cluster that is started before the last backup, as in a move, would lose its own admin token, and neither the
-tokens of 0.3.0 nor those made after the backup would be covered.
+Ingest tokens were spared at first, so that ad servers could go on. But a leaked one can add to any advertiser's bill, and both the
+Python client and the shipper recipe keep their events on 401. Refusing the restore until the operator has chosen would fail every
+script that restores under the old secret, also those that use no old token.
+
+The backup's time is too early a limit for tokens from the secret, and the restore's too late: it would end the new cluster's own.
 
 ## Cost
 
-After a restore without the old metadata, readers and admins need new tokens, unless the operator knows that none was revoked.
+After a restore without the old metadata, everyone needs a new token, ad servers too, unless the operator knows that none was
+revoked. A token from the secret is 15 bytes longer. On such a cluster, checking one takes up to 34 more look-ups, and one that is made on a
+machine whose clock is far behind is refused.
+
+## Given up
+
+No fix is possible in two cases, short of ending all tokens at every restore, or every token from the secret.
+
+An etcd whose folder was put back from a copy that is newer than the backup holds the same bytes as one that stopped at that moment
+with nothing revoked since. A new secret ends all tokens there.
+
+A token that was made from the secret after the new cluster had started, and was then revoked on the old one, whose store was then
+lost, looks like the new cluster's own.

@@ -16,10 +16,9 @@ hold.
 ## Fix
 
 A backup lists the issuer of each token that doesn't name it, and the restored cluster keeps that list for revocations and for its
-own backups (`cluster/lineage.py`). If the old namespace is still in the same etcd, the list is also read from there.
-
-That leaves a backup that 0.3.0 made, once its metadata store is gone. Nothing then records who issued which token, so no fix is
-possible. It concerns ingest tokens, and with `--keep-tokens` the others.
+own backups (`cluster/lineage.py`). If the old namespace is still in the same etcd, the list is also read from there
+([bug 329](bug-329-old-offspring-without-a-lost-backup.md)). If it isn't, the restore now ends all old tokens, ingest tokens too
+([bug 127](bug-127-restore-revives-tokens.md)), so by default none is left whose issuer is unknown.
 
 ## Test
 
@@ -32,3 +31,9 @@ Restoring the tokens' whole records would list them as valid under a new secret 
 ## Cost
 
 A backup reads the list of tokens, and its manifest grows by 38 bytes for each such token.
+
+## Given up
+
+That leaves `--keep-tokens` with a backup that 0.3.0 made, once its metadata store is gone, and a store that was lost before the
+upgrade. No fix is possible. If a root issued two admin tokens and one of them issued a third token, the same bytes survive whichever it was.
+Ending the root's whole family would end the tokens of every ad server with any one admin's; revoking the root does just that.

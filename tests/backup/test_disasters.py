@@ -87,7 +87,7 @@ def test_a_sender_sends_again_what_a_restore_lost(old, start_cluster, tmp_path):
             shutil.rmtree(path) if path.is_dir() else path.unlink()
         lose_store(doomed)
         doomed.start("--restoring")
-        run(doomed, "restore", old.folder)
+        run(doomed, "restore", old.folder, "--keep-tokens")
 
     async def send():
         async with AsyncClient(doomed.gateways[0], doomed.admin_token) as client, client.sender() as sender:

@@ -16,7 +16,7 @@ def issue(cluster, kind, token=None):
     return cluster.post("/v1/tokens", {"kind": kind}, token=token).json()["token"]
 
 
-def test_it_ends_the_old_clusters_tokens_but_lets_ad_servers_go_on(start_cluster, tmp_path):
+def test_it_ends_the_old_clusters_tokens(start_cluster, tmp_path):
     old, folder = start_cluster(*FLAGS), tmp_path / "backup"
     analyst, admin, sender = (issue(old, kind) for kind in ("analyst", "admin", "ingest"))
     run(old, "backup", folder)
@@ -36,7 +36,7 @@ def test_it_ends_the_old_clusters_tokens_but_lets_ad_servers_go_on(start_cluster
         for node in range(3):
             wait_until(
                 lambda node=node: (
-                    [new.get("/v1/token", token=token, node=node).status for token in tokens] == [401] * 4 + [200] * 3
+                    [new.get("/v1/token", token=token, node=node).status for token in tokens] == [401] * 5 + [200] * 2
                 ),
                 "the old tokens to end",
             )
@@ -81,11 +81,11 @@ def test_it_ends_the_tokens_of_an_earlier_restore_that_nothing_names(start_clust
     (tmp_path / "third").mkdir()
     shutil.copy(old.dir / "secret", tmp_path / "third")
     with Cluster(tmp_path / "third", *FLAGS, "--restoring") as third:
-        stolen = [leaked, child := issue(third, "admin", leaked), issue(third, "ingest", child)]
-        own = [admin := issue(third, "admin"), issue(third, "analyst", admin), sender]
+        stolen = [leaked, sender, child := issue(third, "admin", leaked), issue(third, "ingest", child)]
+        own = [admin := issue(third, "admin"), issue(third, "analyst", admin)]
         run(third, "restore", tmp_path / "backup")
-        wait_until(lambda: statuses(third, *stolen, *own) == [401] * 3 + [200] * 3, "the tokens to end")
+        wait_until(lambda: statuses(third, *stolen, *own) == [401] * 4 + [200] * 2, "the tokens to end")
         run(third, "backup", tmp_path / "backup", "--replace")
     with restored(old, tmp_path / "fourth", keep=["--keep-tokens"]) as fourth:
         own.append(issue(fourth, "analyst"))
-        wait_until(lambda: statuses(fourth, *stolen, *own) == [401] * 3 + [200] * 4, "the same tokens to stay")
+        wait_until(lambda: statuses(fourth, *stolen, *own) == [401] * 4 + [200] * 3, "the same tokens to stay")

@@ -6,15 +6,18 @@ import msgspec
 
 from kestrel.backup.destination import MANIFEST, envelope_of
 from kestrel.backup.folder import Folder
+from kestrel.cluster import identity
 from kestrel.cluster.config import open_meta
 from kestrel.cluster.issued import Issued
-from kestrel.cluster.records import TOKENS
+from kestrel.cluster.mirror import Mirror
+from kestrel.cluster.records import CLUSTER, LINEAGE, TOKENS
 from kestrel.http.tokens import Kind, Tokens
 from kestrel.meta import codec
 from kestrel.meta.sqlite import SqliteStore
 from tests.backup.story import FLAGS, run
 from tests.backup.test_lapsed_tokens import issue, restored, statuses
 from tests.cluster import Etcd, wait_until
+from tests.meta.test_recovery import FLAG, lose_store
 from tests.serving.reading import ok
 
 KEEP = ["--keep-tokens"]
@@ -37,7 +40,7 @@ def strip_lineage(folder) -> None:
     """As 0.3.0 would have written the backup."""
     _, manifest = Folder(folder).read()
     shared = msgspec.structs.replace(manifest.shared, lineage={})
-    (folder / MANIFEST).write_bytes(envelope_of(msgspec.structs.replace(manifest, shared=shared)))
+    (folder / MANIFEST).write_bytes(envelope_of(msgspec.structs.replace(manifest, shared=shared, namespace="")))
 
 
 def revoke(cluster, text, token=None):
@@ -71,3 +74,20 @@ async def test_a_surviving_etcd_makes_up_for_an_older_backup(start_cluster, tmp_
             assert statuses(new, *line) == [200] * 3
             ok(revoke(new, line[0]))
             wait_until(lambda: statuses(new, *line) == [401] * 3, "the line to end")
+
+
+async def test_they_end_after_a_recovery_of_the_metadata(start_cluster):
+    cluster = start_cluster(*FLAGS)
+    line = await old_line(cluster, SqliteStore(cluster.dir / "meta.sqlite"))
+    cluster.stop()
+    store = SqliteStore(cluster.dir / "meta.sqlite")
+    as_of_old = msgspec.structs.replace(await identity.read_cluster(store), created=0)
+    assert await store.commit({}, {CLUSTER: codec.encode(as_of_old)})
+    await store.close()
+    cluster.start()
+    wait_until(lambda: LINEAGE + "kept" in Mirror.read(cluster.node_dir(0)).items, "the lineage to be mirrored")
+    cluster.stop()
+    lose_store(cluster)
+    cluster.start(FLAG)
+    ok(revoke(cluster, line[0]))
+    wait_until(lambda: statuses(cluster, *line) == [401] * 3, "the line to end")

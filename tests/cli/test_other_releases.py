@@ -44,3 +44,9 @@ def test_a_newer_cluster_is_named_and_a_bug_stays_a_bug(answers, shared_cluster,
         main(["status"])
     answers["/metrics"] = own.replace(f'release="{version("kestrel-counts")}"'.encode(), b'release="9.1.0"')
     assert main(["status"]) == 1 and "runs Kestrel 9.1.0" in capsys.readouterr().err
+
+
+def test_no_backup_is_taken_of_a_cluster_that_records_no_marks(answers, tmp_path, capsys):
+    answers[""] = b'{"cluster":"c","settings":{},"time":0,"positions":[],"shared":{"orders":[],"revoked":[]}}'
+    assert main(["backup", str(tmp_path)]) == 1
+    assert "the cluster runs Kestrel older" in capsys.readouterr().err and not (tmp_path / "manifest.json").exists()

@@ -1,24 +1,28 @@
-"""A restore revives ingest tokens that were revoked after the backup."""
+"""A restore beside an etcd whose folder was put back revives the tokens that were revoked after that copy."""
 
 import shutil
 
-from tests.backup import story
-from tests.cluster import Cluster, wait_until
-from tests.known_bugs.clusters import QUICK
+from tests.backup.story import FLAGS, run
+from tests.backup.test_lapsed_tokens import issue, restored, statuses
+from tests.backup.test_old_offspring import revoke
+from tests.cluster import Etcd, wait_until
 from tests.known_bugs.expecting import known_bug, require, within
-from tests.serving.reading import ok
 
 
-@known_bug("the restored cluster knows only the backup's revocations")
+@known_bug("such an etcd looks as if nothing had been revoked")
 def test_a_revoked_token_stays_revoked_after_a_restore(start_cluster, tmp_path):
-    old = start_cluster(*QUICK)
-    leaked = old.post("/v1/tokens", {"kind": "ingest"}).json()
-    story.run(old, "backup", tmp_path / "backup")
-    ok(old.request("DELETE", f"/v1/tokens/{leaked['id']}"))
-    wait_until(lambda: old.get("/v1/token", token=leaked["token"]).status == 401, "the revocation")
-    old.stop()
-    (tmp_path / "new").mkdir()
-    shutil.copy(old.dir / "secret", tmp_path / "new")
-    with Cluster(tmp_path / "new", *QUICK, "--restoring") as new:
-        story.run(new, "restore", tmp_path / "backup")
-        require(within(4, lambda: new.get("/v1/token", token=leaked["token"]).status == 401), "the token works again")
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        old = start_cluster(*FLAGS, "--etcd", etcd.location)
+        leaked = issue(old, "ingest")
+        run(old, "backup", tmp_path / "backup")
+        etcd.pause(0)
+        shutil.copytree(tmp_path / "etcd/e0", tmp_path / "snapshot")
+        etcd.resume(0)
+        wait_until(lambda: revoke(old, leaked).status == 200, "the revocation")
+        old.stop()
+        etcd.kill(0)
+        shutil.rmtree(tmp_path / "etcd/e0")
+        (tmp_path / "snapshot").rename(tmp_path / "etcd/e0")
+        etcd.start(0)
+        with restored(old, tmp_path / "new", "--etcd", etcd.location) as new:
+            require(within(4, lambda: statuses(new, leaked) == [401]), "the token works again")

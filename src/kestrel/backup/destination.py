@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel.backup.wire import DEFAULT_NAMESPACE, Shared
+from kestrel.backup.wire import Shared
 from kestrel.errors import Conflict, Damaged, NotFound
 from kestrel.log.entry import Snapshot
 from kestrel.settings import Settings
@@ -39,7 +39,8 @@ class Manifest(Struct, frozen=True):
     """Files that the timelines list, but of which the cluster had no copy left."""
     marked: bool = False
     """Each partition's log has recorded its timeline's mark, as it does from format 3 on."""
-    namespace: str = DEFAULT_NAMESPACE
+    namespace: str = ""
+    """Formats before 3 name none."""
     ancestors: tuple[str, ...] = ()
 
 

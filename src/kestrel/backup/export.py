@@ -15,7 +15,7 @@ from kestrel.backup.host import Host
 from kestrel.backup.wire import BINARY, Outline, Shared, mark_of, parse_file, parse_number
 from kestrel.cluster import changes, lineage, revocations
 from kestrel.cluster.mirror import by_key
-from kestrel.cluster.records import REVOKED, SHARED
+from kestrel.cluster.records import CLUSTER, REVOKED, SHARED
 from kestrel.epochs import orders
 from kestrel.epochs.orders import Order
 from kestrel.errors import Conflict, Invalid, Unavailable
@@ -65,7 +65,11 @@ async def _get_outline(node: Host, request: Request) -> Response:
     view, began = node.view, times.now_ms()
     positions = await node.leaders.each(AskPosition, int)
     revoked = [each for item in await view.meta.list(REVOKED) for each in revocations.ids_in(item)]
-    shared = Shared(await stored_orders(node), revoked, view.cluster.definition, await lineage.read(view.meta))
+    await view.fetch(CLUSTER)
+    cluster = view.cluster
+    shared = Shared(
+        await stored_orders(node), revoked, cluster.definition, await lineage.read(view.meta), cluster.retired
+    )
     await changes.read(view)
     await view.meta.check()
     return json_response(

@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from kestrel.cluster.view import ClusterView
     from kestrel.files.files import Files
     from kestrel.http.api import Api
+    from kestrel.keyring import Keyring
     from kestrel.net.certificates import Certificates
     from kestrel.net.rpc import Network
     from kestrel.partition.partition import Partition
@@ -22,6 +23,7 @@ class Host(Protocol):
     config: NodeConfig
     view: ClusterView
     network: Network
+    keyring: Keyring
     leaders: Leaders
     wal: Wal
     files: Files

@@ -15,6 +15,7 @@ from kestrel.epochs.orders import Order
 from kestrel.errors import Unavailable
 from kestrel.limits import MIB
 from kestrel.timeline.files import FileRef
+from kestrel.times import now_ms
 
 CHUNK_BYTES = 2 * MIB
 REVOCATIONS_AT_ONCE = 50_000
@@ -71,6 +72,8 @@ class Restoration:
                 keep_tokens,
                 dict(lineage[start : start + REVOCATIONS_AT_ONCE]),
                 overtaken,
+                shared.retired,
+                now_ms() // 1000,
             )
             answer = await client.call("POST", "/v1/restore", begin, silence=4 * ANSWER_S)
             self.ended_tokens = answer.get("ended_tokens", False)

@@ -55,9 +55,11 @@ async def _begin(node: Host, request: Request) -> Response:
             "the backup was counted under other settings than this cluster's; "
             f"start a new cluster with {flags_of(begin.settings)}, or with the same under [counting] in machine.toml"
         )
-    verdict = await revoking.judge(node, begin)
+    verdict = await revoking.judge(node, begin, request.token)
     current, revision = await node.restore_lock.read()
     is_done = current is not None and current.stage == "done"
+    if not is_done:
+        revoking.require_fresh_secrets(node.keyring.secrets, verdict)
     if request.token:
         revoking.require_unharmed(request.token, verdict, node.view.cluster.id, is_done)
     if current and current.backup != begin.backup and await _may_follow_update(node, current, begin):

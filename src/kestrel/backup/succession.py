@@ -69,7 +69,8 @@ def shared_shortfall(old: Shared, new: Shared) -> str:
         now = epochs.get(order.epoch.number)
         if now is None or not (now.problem or now.expired or _continues(order, now)):
             return f"has lost epoch {order.epoch.number}, which the backup holds"
-    return "has lost revocations that the backup holds" if set(old.revoked) - set(new.revoked) else ""
+    lost = {*old.revoked, *old.retired} - {*new.revoked, *new.retired}
+    return "has lost revocations that the backup holds" if lost else ""
 
 
 def _continues(old: Order, new: Order) -> bool:

@@ -14,10 +14,12 @@ from kestrel.times import format_duration
 
 BINARY = "application/octet-stream"
 DEFAULT_NAMESPACE = "kestrel"
+NAMESPACE = "^[A-Za-z0-9._-]{0,100}$"
 ANCESTORS = 1000
 """Receipts outlast this many restores."""
 ClusterId = Annotated[str, Meta(max_length=64)]
 TokenId = Annotated[str, Meta(pattern="^[0-9a-f]{16}$")]
+Fingerprint = Annotated[str, Meta(max_length=64)]
 BackupId = Annotated[str, Meta(pattern="^[0-9a-f]{32}$")]
 
 
@@ -31,6 +33,8 @@ class Shared(Struct, frozen=True):
     """The version of the counting definition that epoch 1 names. Backups of 0.2.0 don't record it."""
     lineage: dict[str, str] = {}
     """By id, the issuer of each token that doesn't name it."""
+    retired: tuple[str, ...] = ()
+    """The fingerprints of former secrets."""
 
 
 class Outline(Struct, frozen=True):
@@ -40,7 +44,8 @@ class Outline(Struct, frozen=True):
     positions: list[int]
     """For each partition, a position that covers everything acknowledged before `time`."""
     shared: Shared
-    namespace: str = DEFAULT_NAMESPACE
+    namespace: str
+    """Required, so that no backup is taken of a cluster before 0.4.0: its logs would not record their marks."""
     ancestors: tuple[str, ...] = ()
     """The ids of the clusters that it was restored from, the latest first."""
 
@@ -50,14 +55,17 @@ class Begin(Struct, frozen=True):
     settings: Settings
     revoked: list[str] = []
     cluster: ClusterId = ""
-    namespace: Annotated[str, Meta(pattern="^[A-Za-z0-9._-]{1,100}$")] = DEFAULT_NAMESPACE
-    """Where that cluster kept its metadata, if it used etcd."""
+    namespace: Annotated[str, Meta(pattern=NAMESPACE)] = ""
+    """Where that cluster kept its metadata, if it used etcd and its backup says so."""
     ancestors: Annotated[tuple[ClusterId, ...], Meta(max_length=ANCESTORS)] = ()
     keep_tokens: bool = False
     """That cluster's tokens stay valid even if its later revocations can't be read."""
     lineage: dict[TokenId, TokenId] = {}
     overtaken: tuple[BackupId, ...] = ()
     """The backups that the same command began with, and whose files an update has deleted."""
+    retired: Annotated[tuple[Fingerprint, ...], Meta(max_length=10_000)] = ()
+    now: Annotated[int, Meta(ge=0)] | None = None
+    """In epoch seconds, by the clock that will date the operator's next tokens."""
 
 
 class Finish(Struct, frozen=True):

@@ -38,7 +38,7 @@ def run(args: argparse.Namespace) -> int:
     manifest = restoration.manifest
     facts = backup_progress.summary(manifest, restoration.files, restoration.transferred, time.monotonic() - began)
     if restoration.ended_tokens:
-        note("The old cluster's later revocations are unknown, so its tokens have ended, except ingest tokens.")
+        note("The old cluster's later revocations are unknown, so its tokens have ended. Issue new ones now.")
     if args.json:
         print_json({"outcome": outcome, **facts, "flags": flags_of(manifest.settings)})
         return 0

@@ -137,6 +137,9 @@ class CheckedStore(MetaStore):
     async def check_quorum(self) -> Quorum:
         return await self._store.check_quorum()
 
+    async def namespaces(self) -> tuple[str, ...]:
+        return await self._store.namespaces()
+
     async def read_clock(self) -> int | None:
         return await self._store.read_clock()
 

@@ -21,7 +21,7 @@ from kestrel.meta import codec
 from kestrel.meta.store import ABSENT, MetaStore
 from kestrel.settings import Settings
 from kestrel.storage.birth import born_ns
-from kestrel.times import format_duration
+from kestrel.times import format_duration, now_ms
 
 FILE_NAME = "identity"
 _SPARE_NAMES = 3
@@ -63,7 +63,8 @@ async def find_or_create(
         cluster_id, own = token_hex(8), settings or Settings()
         if choose_partitions:
             own = replace(own, partitions=await choose_partitions())
-        created = Cluster(cluster_id, own, proof(secrets[0], cluster_id), NEWEST, id_salt=token_bytes(16))
+        salt, now = token_bytes(16), now_ms() // 1000
+        created = Cluster(cluster_id, own, proof(secrets[0], cluster_id), NEWEST, id_salt=salt, created=now)
         await meta.commit({CLUSTER: ABSENT}, {CLUSTER: codec.encode(created), **along})
     if settings and choose_partitions:
         settings = replace(settings, partitions=cluster.settings.partitions)

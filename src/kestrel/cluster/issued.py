@@ -35,6 +35,8 @@ class Issued(Struct, frozen=True, gc=False):
     """2 adds `Token.between`."""
     cut_short: bool = False
     """It expires with its issuer, sooner than was asked for."""
+    issuer_made: int = 0
+    """See `Token.made`."""
 
 
 class Register:

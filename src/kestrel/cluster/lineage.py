@@ -1,5 +1,5 @@
-"""Who issued the tokens that don't say so themselves, as those of 0.3.0 may not. Backups carry this, since a revocation
-ends all that came from a token."""
+"""Who issued the tokens that don't say so themselves, as those of 0.3.0 may not. Backups and the nodes' mirrors
+carry this, since a revocation ends all that came from a token."""
 
 from collections import defaultdict
 from collections.abc import Mapping
@@ -13,6 +13,7 @@ from kestrel.meta import codec
 from kestrel.meta.store import MetaStore
 
 _IN_RECORD = 8192
+_KEPT = LINEAGE + "kept"
 
 
 class _Record(Struct, frozen=True):
@@ -20,7 +21,7 @@ class _Record(Struct, frozen=True):
 
 
 async def inherited(store: MetaStore) -> dict[str, str]:
-    """Each token's issuer, by id, as a restore gave them."""
+    """Each token's issuer, by id, as a restore or `keep` gave them."""
     records = [codec.decode(item.value, _Record, item.key) for item in await store.list(LINEAGE)]
     return {token: issuer for record in records for token, issuer in record.issuers.items()}
 
@@ -35,6 +36,13 @@ async def inherit(store: MetaStore, issuers: Mapping[str, str]) -> None:
     for start in range(0, len(new), _IN_RECORD):
         record = codec.encode(_Record(dict(new[start : start + _IN_RECORD])))
         await store.commit({}, {LINEAGE + xxhash.xxh3_128_hexdigest(record): record})
+
+
+async def keep(store: MetaStore) -> None:
+    """Once after an upgrade, since no node mirrors the list of tokens."""
+    if not await store.get(_KEPT):
+        await inherit(store, await read(store))
+        await store.commit({}, {_KEPT: codec.encode(_Record({}))})
 
 
 def descendants(token_id: str, issuers: Mapping[str, str]) -> list[str]:

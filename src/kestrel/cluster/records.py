@@ -22,6 +22,8 @@ REVOKED = SHARED + "revoked/"
 OUTDATED = SHARED + "outdated"
 """Present from when a node finds that the store has gone back, until it has been rebuilt."""
 RECOVERIES = SHARED + "recoveries"
+LINEAGE = SHARED + "lineage/"
+"""See `lineage.py`."""
 
 WITNESSES = "witness/"
 """Each partition's `Witness`. It changes often, so nobody watches it."""
@@ -31,9 +33,6 @@ RESTORED_TO = "restored-to/"
 
 TOKENS = "tokens/"
 """What was issued, for the list. No check depends on it, so nobody watches it."""
-
-LINEAGE = "lineage/"
-"""See `lineage.py`."""
 
 CLAIMS = "claims/"
 """The `Member` of a process that wants a name which is registered at another address. Nobody watches it."""
@@ -54,6 +53,8 @@ class Cluster(Struct, frozen=True):
     """The fingerprints of its former secrets."""
     id_salt: bytes | UnsetType = UNSET
     """Clusters that were created before release 0.4.0 have none."""
+    created: int = 0
+    """In epoch seconds. 0 if that was before release 0.4.0."""
 
     def of_new_timeline(self) -> Settings:
         return replace(self.settings, id_salt=self.id_salt)

@@ -5,7 +5,7 @@ import logging
 import secrets
 import shlex
 import time
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from msgspec.structs import replace
 
@@ -94,3 +94,11 @@ async def retire(view: ClusterView, old: str, new: str) -> None:
         and await view.commit({CLUSTER: item.revision}, {CLUSTER: codec.encode(rotated)})
     ):
         raise Conflict("another request has just changed the cluster's secret; look at `kestrel status`")
+
+
+async def inherit(view: ClusterView, retired: Set[str]) -> None:
+    """Takes over the fingerprints that a backed-up cluster had retired."""
+    while new := sorted(retired - set(view.cluster.retired)):
+        record = codec.encode(replace(view.cluster, retired=(*view.cluster.retired, *new)))
+        await view.commit({CLUSTER: view.revision_of(CLUSTER)}, {CLUSTER: record})
+        await view.fetch(CLUSTER)

@@ -13,6 +13,7 @@ from statistics import median
 
 from msgspec.structs import replace
 
+from kestrel.cluster import lineage
 from kestrel.cluster.config import NodeConfig, Role
 from kestrel.cluster.records import (
     CHALLENGE,
@@ -82,6 +83,7 @@ class Coordinator:
             tasks.create_task(self._keep_time())
             tasks.create_task(self._try_the_store())
             tasks.create_task(self._watch_quorum())
+            tasks.create_task(self._keep_lineage())
             while True:
                 await self._wake.wait()
                 self._wake.clear()
@@ -194,6 +196,13 @@ class Coordinator:
             self._measure_loads(tick_s)
             self._finder = None
             self._wake.set()
+
+    async def _keep_lineage(self) -> None:
+        """Only a cluster that an earlier release created can have issued tokens that don't name their issuers."""
+        while not self._view.cluster.created:
+            with contextlib.suppress(Unavailable, Damaged):
+                return await lineage.keep(self._view.meta)
+            await asyncio.sleep(REST_S)
 
     async def _try_the_store(self) -> None:
         """An idle cluster writes nothing, and would learn only at its next takeover that the store is full."""

@@ -106,7 +106,8 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
         # Under the issuer's own secret, so that whoever has a leaked one gains nothing that outlasts it.
         text = tokens.mint(order.kind, order.advertiser, origin, expires, issuer.secret, between)
         token = tokens.read(text)
-        await register.add(Issued(token, order.name, now_ms, issuer.id, cut_short=expires != asked), issuer)
+        record = Issued(token, order.name, now_ms, issuer.id, cut_short=expires != asked, issuer_made=issuer.made)
+        await register.add(record, issuer)
         answer = {"token": text, **_claims(token)} | ({"cut_short": True} if expires != asked else {})
         return json_response(answer, 201)
 

@@ -3,6 +3,7 @@
 import base64
 import hmac
 import secrets
+import time
 from collections.abc import Container
 from enum import StrEnum
 from typing import NamedTuple
@@ -20,11 +21,14 @@ _ID_DIGITS = 16
 OFFSPRING = "0" * _ID_DIGITS
 """A revocation of this and a token's id ends every token that came from that one."""
 LAPSED = "f" * _ID_DIGITS
-"""A revocation of this and a cluster's id ends every token that came from that cluster, except ingest tokens."""
+"""A revocation of this and a cluster's id ends every token that came from that cluster."""
 KNOWN = "e" * _ID_DIGITS
 STRANGERS = KNOWN * 2
-"""A revocation of this ends every token, except ingest tokens, that a cluster issued whose id is not listed among the
-revocations after `KNOWN`."""
+"""A revocation of this ends every token that a cluster issued whose id is not listed among the revocations after
+`KNOWN`."""
+OLDER = "d" * _ID_DIGITS
+"""Begins the revocations of `made_before`. They spare a token whose id follows `KNOWN`, until it has `LAPSED`."""
+_TIME_BITS = 34
 MOST_ANCESTORS = 200
 
 
@@ -56,6 +60,8 @@ class Token(NamedTuple):
     """The fingerprint of the one that signed it."""
     between: tuple[str, ...] = ()
     """The ids of its other ancestors, and of earlier clusters that issued those. Tokens of 0.3.0 name none."""
+    made: int = 0
+    """If it was made straight from the secret: when, in epoch seconds. Tokens of 0.3.0 don't say."""
 
     @property
     def ancestors(self) -> tuple[str, ...]:
@@ -72,12 +78,14 @@ class Token(NamedTuple):
     def is_among(self, revoked: Container[str]) -> bool:
         if self.id in revoked or self.origin in revoked:
             return True
-        if not (revoked and self.origin):
+        if not revoked:
             return False
+        if not self.origin:
+            return is_too_old(self.id, self.made, revoked)
         if any(OFFSPRING + each in revoked for each in self.ancestors):
             return True
         is_strange = STRANGERS in revoked and KNOWN + self.clusters[0] not in revoked
-        return self.kind != Kind.INGEST and (is_strange or any(LAPSED + each in revoked for each in self.clusters))
+        return is_strange or any(LAPSED + each in revoked for each in self.clusters)
 
     def origin_of_offspring(self, cluster: str) -> str:
         """A cluster that has an old secret accepts revoked tokens until a restore names them. Origins let the restore
@@ -93,6 +101,24 @@ class Token(NamedTuple):
         if self.origin.startswith(cluster):
             return *self.between, self.id
         return (self.origin[:_ID_DIGITS], *self.ancestors) if self.origin else ()
+
+
+def made_before(seconds: int) -> set[str]:
+    """The revocations that end the tokens which were made straight from the secret before that time.
+
+    Each names an aligned block of seconds, so that checking a token takes a few look-ups, however many there are.
+    """
+    return {OLDER * 2, *(_block(seconds ^ (1 << bits), bits) for bits in range(_TIME_BITS) if seconds >> bits & 1)}
+
+
+def is_too_old(token_id: str, made: int, revoked: Container[str]) -> bool:
+    if OLDER * 2 not in revoked or (KNOWN + token_id in revoked and LAPSED + token_id not in revoked):
+        return False
+    return any(_block(made, bits) in revoked for bits in range(_TIME_BITS))
+
+
+def _block(second: int, bits: int) -> str:
+    return f"{OLDER}{bits:02x}{second >> bits:014x}"
 
 
 class Author(Struct, frozen=True):
@@ -166,7 +192,8 @@ class Tokens:
             raise Invalid("an advertiser token needs an advertiser, and the other kinds take none")
         claims = [_PREFIX, kind, secrets.token_hex(8)]
         name = "" if advertiser is None else encode(check_name(advertiser, "advertiser").encode())
-        text = ".".join([*claims, name, origin, str(expires or ""), "-".join(between)]).rstrip(".")
+        made = "" if origin else str(int(time.time()))
+        text = ".".join([*claims, name, origin, str(expires or ""), "-".join(between), made]).rstrip(".")
         return self._signer.sign(text, secret or next(iter(self.keyring.secrets)))
 
     def read(self, text: str) -> Token:
@@ -178,9 +205,10 @@ class Tokens:
             raise Unauthorized(
                 "this cluster did not issue the token, or has retired its secret; ask an admin to run `kestrel token`"
             )
-        _, kind, token_id, name, origin, expires, ids, *_ = f"{claims}....".split(".")
+        _, kind, token_id, name, origin, expires, ids, made, *_ = f"{claims}.....".split(".")
         advertiser, between = decode(name).decode() or None, tuple(ids.split("-")) if ids else ()
-        return Token(token_id, Kind(kind), advertiser, origin, int(expires) if expires else None, secret, between)
+        end = int(expires) if expires else None
+        return Token(token_id, Kind(kind), advertiser, origin, end, secret, between, int(made or 0))
 
 
 def check_name(value: str, field: str) -> str:

@@ -33,6 +33,7 @@ _NO_GATEWAY = (
 # A member without a leader then refuses requests and ends its watches, instead of falling silent.
 _NEEDS_LEADER = {"Grpc-Metadata-Hasleader": "true"}
 _NEEDS_LOGIN = re.compile("invalid auth token|user name is empty|revision of auth store is old")
+_MOST_NAMESPACES = 1000
 
 
 class _Header(Struct):
@@ -231,6 +232,18 @@ class EtcdStore(MetaStore):
         """Each revision takes an entry of etcd's log. A restore keeps the revision, and begins that log anew."""
         status, _ = await self._request("maintenance/status", {})
         return status.raft_index < status.header.revision
+
+    async def namespaces(self) -> tuple[str, ...]:
+        """It reads one key of each, and skips the rest."""
+        names, start = [], b"/"
+        for _turn in range(_MOST_NAMESPACES):
+            reply, _ = await self._request("kv/range", {"key": start, "range_end": b"0", "limit": 1, "keys_only": True})
+            if not reply.kvs:
+                break
+            name, slash, _rest = reply.kvs[0].key[1:].partition(b"/")
+            names += [name.decode(errors="replace")] * bool(slash)
+            start = b"/" + name + (b"0" if slash else b"\0")
+        return tuple(names)
 
     async def _identify(self, urls: Collection[str]) -> dict[str, int | None]:
         """The id of the member at each URL. Only one that has a leader and has caught up answers such a read."""

@@ -96,6 +96,10 @@ class MetaStore(ABC):
         """Whether it shows that it has ever been restored from a snapshot."""
         return False
 
+    async def namespaces(self) -> tuple[str, ...]:
+        """All that share this store."""
+        return ()
+
     async def list(self, prefix: str) -> list[Item]:
         return (await self.snapshot(prefix)).items
 
