@@ -13,6 +13,6 @@
 - **Test:** `tests/loading/test_shipped_log.py`.
 - **Options and cost:** never cleaning JSON would change the names of files that earlier releases imported, and so count
   those again. Refusing every such name for an ingest token would refuse files that are only padded. With that token, each
-  such name costs a listing of one partition's advertisers. A cleaned campaign counts once, so it is not checked. Each
-  advertiser's minute with a padded id costs a read of its log. Refusing a shipped id, as with names, would come after earlier
+  such name costs a listing of one partition's advertisers. [Bug 315](bug-315-campaign-renamed.md) has campaigns, and
+  [bug 298](bug-298-padded-ids-of-many-advertisers.md) the cost of padded ids. Refusing a shipped id, as with names, would come after earlier
   parts were sent trimmed, and `--verbatim` would then count those again.

@@ -22,14 +22,14 @@ def former_id(partition, offset, place=0):
     return f"{sha256(b'events').hexdigest()[:16]}-{partition}-{offset}-{place}"
 
 
-async def consume(cluster, source, folder, token=None):
+async def consume(cluster, source, folder, token=None, make_ids=True):
     """Until all that was produced is committed."""
     async with AsyncClient(cluster.gateways, token or cluster.admin_token) as client:
         topic = Topic("events", {"bootstrap.servers": source.address, "group.id": "g", "session.timeout.ms": "6000"})
         with contextlib.closing(Rejects(folder / "rejects")) as rejects:
             stop, running = (
                 asyncio.Event(),
-                relay.Relay(topic, client.transport, Mapping(make_ids=True), rejects, 8, print),
+                relay.Relay(topic, client.transport, Mapping(make_ids=make_ids), rejects, 8, print),
             )
             task = asyncio.create_task(running.run(stop))
             try:

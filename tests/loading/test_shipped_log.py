@@ -1,12 +1,15 @@
 """`kestrel send` of a rotated log does not count shipped pixels again."""
 
 import json
+from urllib.parse import quote
 from uuid import uuid4
 
 import pytest
 
 from kestrel.cli.main import main
 from kestrel.client.transport import Transport
+from kestrel.errors import Unconfirmed
+from kestrel.names import clean_name
 from tests.cluster import event
 from tests.serving.reading import ok, save, this_minute
 
@@ -105,3 +108,48 @@ def test_padded_ids_of_many_advertisers_take_one_request(shared_cluster, tmp_pat
         span = {"advertiser": each["advertiser"], "from": minute, "to": minute + 60_000}
         ids = [json.loads(line)["event"]["id"] for line in shared_cluster.get("/v1/log", span).body.splitlines()]
         assert ids == (["e"] if number % 3 else ["e ", "e "])
+
+
+@pytest.mark.parametrize(("apart", "is_duplicate"), [(-5, True), (1, True), (5, True), (6, False)])
+def test_a_padded_retry_in_another_minute_keeps_its_id(shared_cluster, tmp_path, apart, is_duplicate):
+    log, name, minute = tmp_path / "events.ndjson", uuid4().hex, this_minute() - 7 * 60_000
+    save(shared_cluster, [event("e ", name, time=minute + 59_999)])
+    log.write_text(json.dumps(event("e ", name, time=(time := minute + apart * 60_000))) + "\n")
+    assert main(["send", str(log), "--dir", str(shared_cluster.dir)]) == 0
+    record = shared_cluster.get("/v1/log", {"advertiser": name, "from": time, "to": time + 60_000}).json()
+    assert (record["event"]["id"], record["verdict"]) == (("e ", "duplicate") if is_duplicate else ("e", "valid"))
+
+
+@pytest.mark.parametrize("form", ["ndjson", "csv", "set"])
+@pytest.mark.parametrize("known_by", ["counts", "rates", "nothing"])
+@pytest.mark.parametrize("field", ["advertiser", "campaign"])
+def test_a_name_with_counts_or_rates_as_written_is_not_cleaned(shared_cluster, tmp_path, capsys, field, known_by, form):
+    row = event("e1", uuid4().hex, time=this_minute())
+    row[field] += "e\u0301"
+    rates = {"currency": "USD", "cpm": "1", "campaigns": {row["campaign"]: {"cpm": "5"}}}
+    if known_by == "rates":
+        ok(shared_cluster.request("PUT", f"/v1/advertisers/{quote(row['advertiser'])}/rates", rates))
+    other = {} if known_by == "counts" else {field: clean_name(row[field])}
+    save(shared_cluster, [{**row, "id": "e0", **other}])
+    flags = ["--set", f"{field}={row.pop(field)}"] if form == "set" else []
+    table = f"{','.join(row)}\n{','.join(map(str, row.values()))}\n"
+    (log := tmp_path / "log").write_text(table if form == "csv" else json.dumps(row) + "\n")
+    status = main(["send", str(log), *flags, "--dir", str(shared_cluster.dir)])
+    assert (status, f"knows the {field}" in capsys.readouterr().err) == (
+        (0, False) if known_by == "nothing" else (1, True)
+    )
+
+
+def test_a_search_that_breaks_off_is_repeated_until_the_timeout(shared_cluster, tmp_path, monkeypatch):
+    async def lines(transport, request, *rest, real=Transport.lines):
+        async for line in real(transport, request, *rest):
+            yield line
+        if breaks:
+            raise breaks.pop()
+
+    log, breaks = tmp_path / "events.ndjson", [Unconfirmed("the gateway stopped answering")] * 2
+    log.write_text(json.dumps(event("e ", uuid4().hex)) + "\n")
+    monkeypatch.setattr(Transport, "lines", lines)
+    assert main(["send", str(log), "--dir", str(shared_cluster.dir)]) == 0 and not breaks
+    breaks += [Unconfirmed("the gateway stopped answering")] * 1000
+    assert main(["send", str(log), "--timeout", "1s", "--dir", str(shared_cluster.dir)]) == 1

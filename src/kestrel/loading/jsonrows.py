@@ -18,6 +18,7 @@ from kestrel.loading import jsontext, values
 from kestrel.loading.mapping import FIELDS, Mapping, advice_on
 from kestrel.loading.members import to_rows
 from kestrel.loading.paths import Ambiguous, in_json, name_for
+from kestrel.loading.respellings import Respellings
 from kestrel.loading.rows import Events, Faults, column_key, mask_of, shown
 
 SEARCHED_BYTES = 128 * MIB
@@ -116,15 +117,17 @@ def garbled(events: Events, names: tuple[str, ...], advice: str) -> dict[int, st
     }
 
 
-def cleaned(events: Events, respelled: set[str]) -> Events:
+def cleaned(events: Events, respelled: Respellings) -> Events:
     """The events with their fields spelled as mapping would spell them. Only the lines that change are parsed here."""
     columns, indexes, _ = events.decoded()
     changes: dict[int, dict[str, str]] = {}
     faults, padded = Faults(), np.zeros(len(indexes), np.bool_)
+    written, spelled = {}, {}
     places: frozenset[tuple[str, int]] = frozenset()
     for name in (name for name in FIELDS if name not in ("type", "time")):
         sent = columns.text(name).to_arrow()
         clean = values.one_spelling(name, pc.utf8_trim_whitespace(sent))
+        written[name], spelled[name] = sent, clean
         if name == "id":
             values.refuse_rewritten_numbers(name, clean, faults, whole_too=False)
             padded = mask_of(pc.not_equal(sent, clean))
@@ -132,10 +135,9 @@ def cleaned(events: Events, respelled: set[str]) -> Events:
             places = frozenset(zip(clean.filter(padded).to_pylist(), columns.minute[padded].tolist(), strict=True))
         if not clean.equals(sent):
             differs = mask_of(pc.not_equal(sent, clean))
-            if name == "advertiser":
-                respelled.update(sent.filter(differs).unique().to_pylist())
             for index, text in zip(indexes[differs].tolist(), clean.filter(differs).to_pylist(), strict=True):
                 changes.setdefault(index, {})[name] = text
+    respelled.note(written, spelled, faults)
     events = changed(events, changes)
     events.padded = places
     return events.without({int(indexes[row]): reason for row, reason in faults.reasons.items()})

@@ -4,12 +4,10 @@ import asyncio
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
-from contextlib import AsyncExitStack, closing, suppress
-from typing import Any
+from contextlib import AsyncExitStack, closing
 
 from kestrel.audit.marks import Marks
 from kestrel.client import AsyncClient, Denied
-from kestrel.client.asynchronous import LOG_SILENCE_S
 from kestrel.client.delivery import Parcel
 from kestrel.client.receipts import POLL_S, Receipts
 from kestrel.client.tasks import task_group
@@ -17,14 +15,13 @@ from kestrel.client.transport import Request
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading.duplicates import Duplicates
+from kestrel.loading.knownnames import KnownNames
 from kestrel.loading.lookalikes import Survey, leaving_out, refusal
 from kestrel.loading.rejects import Rejects
-from kestrel.loading.rows import Reject, shown
+from kestrel.loading.rows import Events, Reject
 from kestrel.loading.shipped import ShippedIds
 from kestrel.loading.source import Part, Source
 from kestrel.loading.turns import turn
-from kestrel.settings import DAY_MINUTES, MINUTE_MS
-from kestrel.times import now_ms, parse_time
 
 BODY_BYTES = 2 * MIB
 """Large enough to make a request's own cost nothing, and small enough not to delay live events behind it."""
@@ -76,9 +73,8 @@ class Loader:
         self._receipts = Receipts(client.transport, patience)
         self._duplicates = duplicates
         self._knows_window = False
-        self._unknown: set[str] = set()
-        self._listing = asyncio.Lock()
-        self._shipped = ShippedIds(client)
+        self._names = KnownNames(client.transport, patience)
+        self._shipped = ShippedIds(client.transport, patience)
         self._saved = 0
         self._unfinished: list[tuple[int, int]] = []
         self._next = (0, 1)
@@ -162,36 +158,21 @@ class Loader:
 
     async def _refuse_renaming(self, source: Source) -> None:
         """Events that another route has sent as written would count again under the cleaned name."""
-        async with self._listing:
-            for name in sorted(source.respelled - self._unknown):
-                if await self._is_known(name):
-                    raise Invalid(
-                        f"{source.name}: the cluster knows the advertiser {shown(name)} with its odd spaces or "
-                        "accents, and cleaning them would make another; pass --verbatim, or mend the name in the file"
-                    )
-                self._unknown.add(name)
+        await self._names.ask(source.respelled)
+        if self._names.known:
+            raise Invalid(f"{source.name}: {min(self._names.known).refusal} in the file")
 
-    async def _is_known(self, advertiser: str) -> bool:
-        """It needs only this advertiser's partition. An ingest token may not read counts, and asks a slower way."""
+    async def _converted(self, source: Source, part: Part) -> Events:
         try:
-            with suppress(Denied):
-                return await self._has_events(advertiser)
-            request = Request("GET", "/v1/uncleaned-name", {"advertiser": advertiser}, silence=LOG_SILENCE_S)
-            return bool((await self._client.transport.call(request, self._patience)).json()["known"])
-        except Invalid:  # Some names can't be sent.
-            return False
-
-    async def _has_events(self, advertiser: str) -> bool:
-        async def total(start: int, end: int) -> Any:
-            query: dict[str, Any] = {"advertiser": advertiser, "from": start, "to": end, "step": "total"}
-            return (await self._client.transport.call(Request("GET", "/v1/counts", query), self._patience)).json()
-
-        end = now_ms() // MINUTE_MS * MINUTE_MS + DAY_MINUTES * MINUTE_MS
-        floor = parse_time((await total(end - MINUTE_MS, end))["floor"])
-        return any(window["campaigns"] for window in (await total(floor + MINUTE_MS, end))["windows"])
+            return await self._shipped.restored(await asyncio.to_thread(part.convert))
+        except Denied as error:
+            raise Denied(
+                f"{source.name} has ids with spaces around them, and only the log can say if they were sent so: "
+                f"{error}. Pass --verbatim if a shipper has read this file, or else --map id=id to trim them"
+            ) from error
 
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
-        events = (await self._shipped.restored(await asyncio.to_thread(part.convert), source.name)).since(start[1])
+        events = (await self._converted(source, part)).since(start[1])
         if source in self._skipped:
             events = await asyncio.to_thread(leaving_out, events, self._skipped[source])
         await self._refuse_renaming(source)

@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 
 from kestrel.errors import Invalid
 from kestrel.loading import jsontext, values
+from kestrel.loading.respellings import Respellings
 from kestrel.loading.rowids import unhashed
 from kestrel.loading.rows import Events, Faults, Mask, Reject, Rows, column_key, mask_of, shown
 from kestrel.loading.timeformat import TimeFormat
@@ -16,6 +17,7 @@ from kestrel.loading.timeformat import TimeFormat
 REQUIRED = ("id", "type", "advertiser", "campaign", "time")
 NAMES = ("id", "advertiser", "campaign")
 FIELDS = (*REQUIRED, "user", "ip", "user_agent", "publisher", "server")
+_RESPELLED = "advertiser", "campaign"
 _TYPES = pa.array(["impression", "click"])
 _YES = pa.array(["1", "1.0", "true", "t", "yes", "y"])
 _NO = pa.array(["0", "0.0", "false", "f", "no", "n"])
@@ -46,8 +48,7 @@ class Mapping:
     make_ids: bool = False
     id_salt: str | None = None
     """Gives a file made ids of its own."""
-    respelled: set[str] = field(default_factory=set, compare=False, repr=False)
-    """The advertisers, as written, whose names have been cleaned so far."""
+    respelled: Respellings = field(default_factory=Respellings, compare=False, repr=False)
 
     def __post_init__(self) -> None:
         if "id" in self.constants:
@@ -135,17 +136,23 @@ class Mapping:
         fields = {
             name: pa.repeat(self._spelled(name, pa.array([value]))[0], count) for name, value in self.constants.items()
         }
+        names = {name: pa.repeat(value, count) for name, value in self.constants.items() if name in _RESPELLED}
         if rows.ids is not None:
             fields["id"] = rows.ids
         for name, keys in self.sources.items():
             if all(key in columns for key in keys):
                 decode = rows.decoders.get(name)
                 parts = [values.each(columns[key], decode) if decode else columns[key] for key in keys]
+                if name in _RESPELLED:
+                    parts = [values.as_text(name, part, faults) for part in parts]
+                    names[name] = parts[0] if len(parts) == 1 else pc.binary_join_element_wise(*parts, ":")
                 fields[name] = self._field(name, parts, faults)
         if self.click_column:
             fields["type"] = pa.repeat("impression", count)
         for name in REQUIRED:
             _require(name, fields[name], self.sources.get(name, ()), faults)
+        if not self.verbatim:
+            self.respelled.note(names, fields, faults)
         for name in () if self.verbatim else NAMES:
             if name not in self.constants:
                 values.refuse_rewritten_numbers(name, fields[name], faults)
@@ -170,10 +177,7 @@ class Mapping:
         return text
 
     def _spelled(self, name: str, text: pa.Array) -> pa.Array:
-        spelled = self._clean(text) if self.verbatim else values.one_spelling(name, self._clean(text))
-        if name == "advertiser" and not spelled.equals(text):
-            self.respelled.update(text.filter(pc.not_equal(text, spelled)).unique().to_pylist())
-        return spelled
+        return self._clean(text) if self.verbatim else values.one_spelling(name, self._clean(text))
 
     def _clean(self, text: pa.Array) -> pa.Array:
         if not self.verbatim:

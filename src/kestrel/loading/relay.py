@@ -8,7 +8,7 @@ again after a crash or a rebalance. Their events then count as duplicates.
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import accumulate, groupby, pairwise
@@ -18,12 +18,13 @@ import numpy as np
 from confluent_kafka import Message
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
-from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Parcel
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Transport
-from kestrel.errors import Invalid, KestrelError, Overloaded, Unavailable
+from kestrel.errors import Invalid
 from kestrel.limits import EVENTS_IN_BODY, MIB
+from kestrel.loading.asking import Asker
+from kestrel.loading.cleaning import CleaningGuard
 from kestrel.loading.former import FormerIds
 from kestrel.loading.kafka import Partition, Stretch, Topic
 from kestrel.loading.loader import BODY_BYTES
@@ -99,6 +100,17 @@ def _fits(piece: _Piece, size: int, count: int) -> bool:
     return size + len(piece.ndjson) <= BODY_BYTES and count + len(piece.sources) <= EVENTS_IN_BODY
 
 
+async def _unless(stop: asyncio.Event, work: Coroutine[None, None, Events]) -> Events | None:
+    """None if the work is given up, which has a while to end after the stop."""
+    task, stopping = asyncio.create_task(work), asyncio.create_task(stop.wait())
+    try:
+        await asyncio.wait([task, stopping], return_when=asyncio.FIRST_COMPLETED)
+        return task.result() if (await asyncio.wait([task], timeout=PAUSE_AFTER_S))[0] else None
+    finally:
+        task.cancel()
+        stopping.cancel()
+
+
 class Relay:
     def __init__(
         self,
@@ -123,11 +135,14 @@ class Relay:
         self._last_rejected: Message | None = None
         self._former: dict[str, FormerIds] = {}
         """By topic."""
+        self._asker = Asker(transport)
+        self._guard = CleaningGuard(transport, mapping.respelled, self._asker)
 
     @property
     def obstacle(self) -> str:
         """Why a request has had to be sent again."""
-        return next((str(parcel.obstacle) for parcel in self._sending if parcel.obstacle), "")
+        obstacles = *self._asker.obstacles.values(), *(parcel.obstacle for parcel in self._sending)
+        return next((str(each) for each in obstacles if each), "")
 
     async def run(self, stop: asyncio.Event) -> None:
         try:
@@ -183,7 +198,9 @@ class Relay:
                 if self._topic.cluster is None:
                     continue
             if held and not self.gate.reason:
-                self._pile(*await asyncio.to_thread(self._convert, held))
+                if (events := await _unless(stop, self._convert(held))) is None:
+                    break
+                self._pile(*await asyncio.to_thread(self._cut, held, events))
                 held = []
                 await self._announce()
         if error and any(stretch.messages for _, stretch in held):
@@ -192,14 +209,21 @@ class Relay:
             return Invalid(f"{error}. Earlier messages are not committed either: {first}")
         return error
 
-    def _convert(
-        self, stretches: list[tuple[Partition, Stretch]]
-    ) -> tuple[list[_Piece], list[tuple[Partition, Message, str]]]:
+    async def _convert(self, stretches: list[tuple[Partition, Stretch]]) -> Events:
         """All partitions in one call, since a call costs as much as some hundred messages."""
+
+        def convert() -> Events:
+            names = message_names(self._topic.cluster or "", stretches) if self._mapping.make_ids else []
+            values = [message.value() or b"" for _, stretch in stretches for message in stretch.messages]
+            return to_events(values, self._mapping, names)
+
+        return await self._guard.convert(convert)
+
+    def _cut(
+        self, stretches: list[tuple[Partition, Stretch]], events: Events
+    ) -> tuple[list[_Piece], list[tuple[Partition, Message, str]]]:
         messages = [message for _, stretch in stretches for message in stretch.messages]
         values = [message.value() or b"" for message in messages]
-        names = message_names(self._topic.cluster or "", stretches) if self._mapping.make_ids else []
-        events = to_events(values, self._mapping, names)
         edges = [0, *accumulate(len(stretch.messages) for _, stretch in stretches)]
         pieces = []
         starts = events.lines.searchsorted(edges)
@@ -269,21 +293,11 @@ class Relay:
         runs = [
             (former, b"".join(each.ndjson for each in run)) for former, run in groupby(pieces, attrgetter("former"))
         ]
-        backoff, takes_events = Backoff(math.inf), False
-        while True:
-            try:
-                parcel.body = b"".join([await former.restored(run) if former else run for former, run in runs])
-                break
-            except (Unavailable, Overloaded) as error:
-                parcel.obstacle, takes_events = error, False
-            except KestrelError:
-                if takes_events:  # So this is no outage, but a proxy that passes on nothing else.
-                    break
-                await (probe := Parcel.of([])).attempt(self._transport, patient=True)
-                parcel.obstacle, takes_events = probe.obstacle, probe.obstacle is None
-            if parcel.obstacle:
-                await self._transport.pause(parcel.obstacle, backoff)
-        parcel.obstacle = None
+
+        async def restored() -> bytes:
+            return b"".join([await former.restored(run) if former else run for former, run in runs])
+
+        parcel.body = await self._asker.ask(restored) or parcel.body
 
     def _reject(self, partition: Partition, message: Message, reason: str) -> None:
         """A message may hold thousands of events. Its content goes with the first of those rejected in a row."""

@@ -30,6 +30,7 @@ from kestrel.loading.jsonfile import read_json, read_ndjson, wrapped_array
 from kestrel.loading.jsonrows import garbled, mapped, with_needed_keys
 from kestrel.loading.mapping import NAMES, Mapping
 from kestrel.loading.parquet import Parquet
+from kestrel.loading.respellings import Written
 from kestrel.loading.rowids import RowIds
 from kestrel.loading.rows import Events, Rows
 from kestrel.loading.streams import Blocking, Concatenated
@@ -88,9 +89,9 @@ class Source:
             self.size = status.st_size if stat.S_ISREG(status.st_mode) else None
 
     @property
-    def respelled(self) -> set[str]:
-        """The advertisers, as written, whose names have been cleaned so far."""
-        return self._mapping.respelled
+    def respelled(self) -> set[Written]:
+        """The names that have been cleaned so far."""
+        return self._mapping.respelled.seen
 
     @property
     def warnings(self) -> list[str]:
