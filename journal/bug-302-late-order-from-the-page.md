@@ -16,8 +16,8 @@ queues, and can't see a wait in a proxy.
 
 ## Fix
 
-The page asks for the version with `If-Version: ?`, and names it (`shared/api.js`). If someone else got in between, nothing was
-changed, so it tries again up to three times. It still never repeats a request that got no answer.
+The page asks for the version with `If-Version: ?`, and names it (`shared/api.js`). Its first form
+tried again after any 412, which was bug 312. It still never repeats a request that got no answer.
 
 ## Test
 

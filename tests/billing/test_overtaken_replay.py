@@ -1,11 +1,14 @@
 """A cut of retention takes no credit from a replay that is staged or activated."""
 
+import time
+
 import pytest
 
 from tests.backup import story
 from tests.cluster import event, wait_until
 from tests.known_bugs.clusters import QUICK, clicks, order, polls
-from tests.serving.reading import ok, save
+from tests.node.test_wrong_clocks import Clock
+from tests.serving.reading import MINUTE, ok, save
 
 CUT = {"retention": "2d", "cut": True, "accept_loss": True}
 HOLD = """
@@ -84,3 +87,32 @@ def test_activation_is_refused_once_the_cut_has_waited_in_vain(start_cluster, tm
     reply = cluster.post(f"/v1/epochs/{number}/activate")
     assert reply.status == 409 and "whole credit" in reply.json()["detail"]
     ok(cluster.post(f"/v1/epochs/{number}/cancel"))
+
+
+def test_a_cut_waits_for_the_recount_that_a_block_owes_behind_a_staged_replay(start_cluster, tmp_path, monkeypatch):
+    (clock := Clock(tmp_path / "clock")).set(-5 * story.DAY)
+    with monkeypatch.context() as before:
+        for name, value in clock.env.items():
+            before.setenv(name, value)
+        cluster = start_cluster("--partitions", "1", "--lateness", "1s", "--ahead", "3m")
+    minute = (time.time_ns() // 10**6 - 5 * story.DAY) // MINUTE * MINUTE + 2 * MINUTE
+    ok(cluster.request("PUT", "/v1/advertisers/a1/rates", {"currency": "USD", "cpc": "1"}))
+    save(cluster, [*clicks(5, minute), *clicks(10, minute, publisher="bot")])
+    staged = order(cluster, "staged", add={"block_users": ["u"]}, replay_from=minute - story.DAY, activate=False)
+    cluster.pause(1, 2)
+    block = cluster.post("/v1/epochs", {"add": {"block_publishers": ["bot"]}}, node=0).json()["epoch"]
+    for offset, closed in (-5 * story.DAY + 5 * MINUTE, minute), (0, minute + 4 * story.DAY):
+        cluster.kill(0, 1, 2)
+        clock.set(offset)
+        cluster.restart(0, 1, 2, env=clock.env)
+        wait_until(lambda at=closed: ok(polls(cluster, at))["windows"][0]["kind"] == "exact", "windows to close", 120)
+    assert ok(polls(cluster, minute))["windows"][0]["epoch"] == 1
+
+    assert wait_until(lambda: ok(cluster.post("/v1/settings", CUT, timeout=60)), "the cut")["held_back"] == [0]
+    wait_until(lambda: f"it follows epoch {staged}" in str(cluster.status()["problems"]), "the warning")
+    ok(cluster.post(f"/v1/epochs/{staged}/cancel"))
+    story.reach(cluster, block, "active")
+    wait_until(lambda: polls(cluster, minute).status == 410, "the window to expire")
+    day = minute // story.DAY * story.DAY
+    period = {"advertiser": "a1", "from": day, "to": day + story.DAY}
+    assert wait_until(lambda: ok(cluster.post("/v1/invoices", period)))["total"] == "5.00"

@@ -105,3 +105,19 @@ def test_an_order_that_a_proxy_delivers_late_undoes_no_later_one(cluster, visit)
     (headers,) = held
     assert cluster.post("/v1/epochs/2/pause", headers=headers).status == 412
     assert epochs(cluster)[1]["state"] == "staged"
+
+
+def test_an_order_that_the_browser_sends_twice_undoes_no_later_one(cluster, visit):
+    assert cluster.post("/v1/epochs", {"rules": {"block_users": ["bot"]}, "activate": False}).status == 202
+    page, copies = visit(cluster, "/admin", token=cluster.admin_token), []
+
+    def send_twice(route):
+        if (version := route.request.headers["if-version"]).isdecimal() and not copies:
+            copies.append(cluster.post("/v1/epochs/2/pause", headers={"If-Version": version}).status)
+            copies.append(cluster.post("/v1/epochs/2/resume").status)
+        route.continue_()
+
+    page.route("**/v1/epochs/2/pause", send_twice)
+    press(row(page, 2), "Pause")
+    expect(page.locator("#failure")).to_contain_text("Another request has changed epoch 2")
+    assert copies == [200, 200] and epochs(cluster)[1]["state"] == "staged"

@@ -1,5 +1,6 @@
 """One wrong clock neither ends a token nor prolongs one."""
 
+import contextlib
 import time
 
 from kestrel.control.peer_clocks import KEPT_S, PeerClocks
@@ -39,4 +40,24 @@ def test_a_right_clock_stands_whatever_one_peer_says():
     assert clocks.bounds(uptime()) == ANY_TIME
     clocks.hear("right", now_ms(), 0.0, uptime())
     assert now_ms() <= clocks.bounds(uptime()).now_ms() <= now_ms()
-    assert clocks.bounds(uptime() + KEPT_S + 1) == ANY_TIME
+
+
+def test_the_last_two_peers_outlast_a_silence():
+    clocks = PeerClocks()
+    clocks.hear("gone", now_ms() + HOUR, 0.0, uptime() - 1)
+    for name in "a", "b":
+        clocks.hear(name, now_ms(), 0.0, uptime())
+    assert clocks.bounds(uptime()).most_s - clocks.bounds(uptime()).least_s > 3600
+    least_s, most_s = clocks.bounds(uptime() + 100 * KEPT_S)
+    assert least_s <= time.time() - uptime() <= most_s < least_s + 4
+
+
+def test_a_gateway_that_starts_with_a_wrong_clock_never_goes_by_it(start_cluster, tmp_path):
+    cluster, clock = start_cluster("--partitions", "1"), Clock(tmp_path / "clock")
+    token = cluster.post("/v1/tokens", {"kind": "analyst", "expires_in": "1h"}).json()["token"]
+    clock.set(2 * HOUR)
+    cluster.restart(0, env=clock.env)
+    while True:
+        with contextlib.suppress(ConnectionError):
+            assert cluster.get("/v1/token", token=token, node=0).status == 200
+            break

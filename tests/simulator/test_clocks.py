@@ -1,6 +1,8 @@
 """Wrong clocks, and windows that stay open. The oracle checks that log time never runs ahead of the true time."""
 
 import asyncio
+import itertools
+import random
 
 import pytest
 
@@ -136,6 +138,38 @@ def test_a_misdated_event_hides_none_of_its_batch():
             await scene.sender.offer(*(scene.event(f"{turn}-{time}", time) for time in times))
             await asyncio.sleep(0.5)
         assert doubt(world, scene.number) is Doubt.SENDERS_DIFFER
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("ahead_ms", [9000, 40_000, 3_600_000])
+@pytest.mark.parametrize("is_resent", [False, True])
+def test_events_from_between_the_right_time_and_the_wrong_one_hide_no_live_ones(ahead_ms, is_resent):
+    async def story(world):
+        scene = await restarted_ahead(world)
+        await soon(lambda: doubt(world, scene.number) is Doubt.LEAP)
+        odd = [scene.event(f"odd{number}", world.true_ms() + number * ahead_ms) for number in (1, 2)]
+        await scene.sender.offer(*odd)
+        for turn in range(200):
+            await scene.sender.offer(scene.event(f"live{turn}", world.true_ms()), *odd * is_resent)
+            await asyncio.sleep(0.5)
+        assert doubt(world, scene.number) is Doubt.SENDERS_DIFFER
+
+    simulate(SEED, story)
+
+
+def test_real_downtime_ends_by_itself_while_many_senders_resend_their_batches():
+    async def story(world):
+        scene, draw = await settled(world), random.Random(SEED)
+        kill_all(world)
+        stopped_ms, world.start_ms = world.true_ms(), world.start_ms + 3 * 3_600_000
+        restart_on(world, scene.number, {})
+        await soon(lambda: doubt(world, scene.number) is Doubt.LEAP)
+        began, times = world.loop.time(), [stopped_ms + draw.randrange(60_000) for _ in range(100)]
+        for time in itertools.takewhile(lambda _: doubt(world, scene.number), itertools.cycle(times)):
+            await scene.sender.offer(scene.event("old", time))
+            await asyncio.sleep(0.2)
+            assert world.loop.time() < began + 90
 
     simulate(SEED, story)
 

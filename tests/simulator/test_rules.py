@@ -102,18 +102,19 @@ def test_a_staged_epoch_holds_retention_only_so_long_and_can_still_be_activated(
         epoch = Epoch(2, Rules(("p1",)))
         order(world, epoch)
         await Sender(world).run(30)
-        timeline, view = leading(world, 0).timeline, leading(world, 0).node.view
+        partition = leading(world, 0)
+        timeline, view = partition.timeline, partition.node.view
         start = timeline.replay.start
-        await soon(lambda: any("is waiting for" in line for line in describe_hold(view, timeline)), 400)
+        await soon(lambda: any("is waiting for" in line for line in describe_hold(view, partition)), 400)
         assert timeline.floor == start
         await Sender(world).run(world.loop.time() + 150)
-        assert start < timeline.floor == timeline.replay.start and "is expiring" in describe_hold(view, timeline)[0]
+        assert start < timeline.floor == timeline.replay.start and "is expiring" in describe_hold(view, partition)[0]
         order(world, epoch, activated=True)
         await soon(lambda: not timeline.replay, 200)
         await asyncio.sleep(5)
         for advertiser in ADVERTISERS:
             assert await Reader(world).read(advertiser, True)
-        assert world.oracle.seen["epoch"] and not describe_hold(view, timeline)
+        assert world.oracle.seen["epoch"] and not describe_hold(view, partition)
 
     with patch.object(run, "RETENTION_MS", (180_000,)):
         simulate(0, story)

@@ -18,8 +18,9 @@ class PeerClocks:
             self._heard[name] = uptime_s, wall_ms / 1000 - uptime_s
 
     def bounds(self, uptime_s: float) -> ClockBounds:
-        """Of two peers one is right, so a right clock always lies within them."""
-        self._heard = {name: each for name, each in self._heard.items() if each[0] >= uptime_s - KEPT_S}
+        """Of two peers one is right, so a right clock always lies within them. The last two outlast any silence."""
+        latest = enumerate(sorted(self._heard.items(), key=lambda item: item[1], reverse=True))
+        self._heard = {name: each for rank, (name, each) in latest if rank < 2 or each[0] >= uptime_s - KEPT_S}
         if len(ahead := [each for _, each in self._heard.values()]) < 2:
             return ANY_TIME
         return ClockBounds(math.floor(min(ahead) - 0.5), math.ceil(max(ahead) + LONGEST_TRIP_S))

@@ -20,6 +20,7 @@ from kestrel.times import ANY_TIME, now_ms, until_tick, uptime
 log = logging.getLogger(__name__)
 
 PEERS = 6
+FIRST_CLOCKS_S = 2.0
 _CHOOSE_EVERY_S = 1.0
 
 
@@ -60,6 +61,12 @@ class Pulse:
 
     def on_change(self, callback: Callable[[], None]) -> None:
         self._callbacks.append(callback)
+
+    async def hear_clocks(self) -> None:
+        """Waits a moment for the first `clock_bounds`, if there are peers to give them."""
+        until = time.monotonic() + FIRST_CLOCKS_S
+        while self.clock_bounds == ANY_TIME and len(self._peers()) > 1 and time.monotonic() < until:
+            await asyncio.sleep(until_tick(TICK_S))
 
     async def run(self) -> None:
         chosen_at, children = float("-inf"), ChildrenTime()

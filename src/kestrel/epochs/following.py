@@ -10,10 +10,11 @@ import asyncio
 import pyarrow as pa
 
 from kestrel.changes.emptied import list_emptied
-from kestrel.counting.definition import COUNT_NAMES, supports_all
+from kestrel.cluster import changes
+from kestrel.counting.definition import COUNT_NAMES
 from kestrel.counting.epoch import Epoch
-from kestrel.counting.schedule import replay_end
 from kestrel.epochs import orders, retention, staging
+from kestrel.epochs.catching_up import missed_since
 from kestrel.epochs.holding import hold
 from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
@@ -107,6 +108,8 @@ class ReplayFollower:
     async def follow(self, node: Host, partition: Partition) -> bool:
         if replay := partition.timeline.replay:
             return await _advance(node, partition, replay)
+        if partition.timeline.has_first_floor and changes.newest(node.view.documents):
+            return False  # A replay would begin at a floor that is about to fall.
         if opening := await self.owed_catch_up(node, partition):
             return await partition.propose(opening)
         for order in orders.after(node.view, max(self._passed, partition.timeline.last_replay)):
@@ -137,21 +140,6 @@ def _is_taking_up_rules(node: Host, partition: Partition) -> bool:
     """Those may then owe a recount, which would wait behind a staged replay for as long as that waits."""
     is_stuck = partition.trouble.keys() & {RECOUNTING, ENFORCING}
     return not is_stuck and bool(orders.to_enforce_after(node.view, partition.timeline.in_force.number))
-
-
-def missed_since(partition: Partition, order: Order) -> int | None:
-    """The first of the windows that were open at the order's activation, if they closed before it was in force.
-
-    None also if they can't be counted under it, since a later epoch may have replaced it for that very reason.
-    """
-    timeline, number = partition.timeline, order.epoch.number
-    if not (order.activated and order.open_from):
-        return None
-    start = max(timeline.floor, order.open_from[partition.number % len(order.open_from)])
-    if start >= timeline.began.get(number, 0) or start >= replay_end(timeline.schedule, number):
-        return None
-    epoch = order.epoch.in_partition(partition.number)
-    return start if timeline.holds(epoch.list_files()) and supports_all([epoch]) else None
 
 
 async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:

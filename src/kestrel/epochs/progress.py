@@ -15,7 +15,8 @@ from kestrel.archive.sharing import ARCHIVE_PERIOD
 from kestrel.cluster import changes
 from kestrel.counting.epoch import Exemption
 from kestrel.epochs import orders
-from kestrel.epochs.following import ENFORCING, ReplayFollower, missed_since
+from kestrel.epochs.catching_up import missed_since
+from kestrel.epochs.following import ENFORCING, ReplayFollower
 from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
 from kestrel.epochs.staging import DUTY

@@ -2,7 +2,9 @@
 
 from kestrel.cluster.view import ClusterView
 from kestrel.epochs import orders
+from kestrel.epochs.catching_up import first_owed
 from kestrel.files.drafts import on_one_machine
+from kestrel.partition.partition import Partition
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.slowpath.duties import cut_floor, longest_hold
 from kestrel.timeline.epochs import Replay
@@ -23,11 +25,20 @@ def is_paused(order: orders.Order, timeline: Timeline, replay: Replay) -> bool:
     return order.paused and not ((replay.rounds or order.activated) and is_falling_behind(timeline, replay))
 
 
-def awaited_by_cut(view: ClusterView, timeline: Timeline) -> tuple[int, int]:
-    """The first minute that a cut must leave for now, and the epoch that has yet to stage it."""
+def first_awaited(view: ClusterView, partition: Partition) -> int:
+    """The first minute that must not expire for now."""
+    timeline = partition.timeline
+    owed = first_owed(view, partition, timeline.expirable())[0] if timeline.books else END_OF_TIME
+    return min(awaited_by_cut(view, partition)[0], max(owed, timeline.expirable() - longest_hold(timeline.settings)))
+
+
+def awaited_by_cut(view: ClusterView, partition: Partition) -> tuple[int, int]:
+    """The first minute that a cut must leave for now, and the epoch that has yet to recount it."""
+    timeline = partition.timeline
     cut, replay, waits = cut_floor(timeline), timeline.replay, [(END_OF_TIME, 0)]
     if not timeline.books or cut <= timeline.floor or timeline.expirable() - cut >= longest_hold(timeline.settings):
         return waits[0]
+    waits.append(first_owed(view, partition, cut))
     for due in orders.after(view, timeline.last_replay):
         if due.activated and not due.ended and due.replay_from is not None:
             waits.append((due.replay_from, due.epoch.number))
@@ -42,13 +53,16 @@ def awaited_by_cut(view: ClusterView, timeline: Timeline) -> tuple[int, int]:
     return min(waits) if min(waits)[0] < cut else waits[0]
 
 
-def describe_hold(view: ClusterView, timeline: Timeline) -> list[str]:
+def describe_hold(view: ClusterView, partition: Partition) -> list[str]:
     """For status. A replay that reaches back to the floor holds it from the start, which is not worth a warning."""
+    timeline = partition.timeline
     replay, most = timeline.replay, longest_hold(timeline.settings)
-    if number := awaited_by_cut(view, timeline)[1]:
+    if number := awaited_by_cut(view, partition)[1]:
+        first = replay.epoch.number if replay else number
+        advice = "let it finish" if first == number else f"it follows epoch {first}, so let that finish"
         return [
             f"the cut of retention waits, for {format_duration(most * MINUTE_MS)} at most, for the unfinished epoch "
-            f"{number}, whose credit invoices could not get otherwise; let it finish, or cancel it"
+            f"{number}, whose credit invoices could not get otherwise; {advice}, or cancel it"
         ]
     if replay is None or (held := timeline.expirable() - replay.start) <= min(HOLD_WARNING_MINUTES, most // 2):
         return []

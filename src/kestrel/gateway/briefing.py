@@ -53,6 +53,8 @@ class Briefing(Struct, frozen=True):
     takes_polls: bool = True
     """If not, connections that poll return to the node, which knows where they belong."""
     clock_bounds: ClockBounds = ANY_TIME
+    has_old_secrets: bool = False
+    """The node has had no time to look for a newer one."""
     with_metrics: bool = False
 
 

@@ -117,7 +117,8 @@ class Readers:
         addresses = {member.name: member.address for member in members}
         takes_polls = process in (self._polling.processes or self._streaming.processes)
         advice = self._server.avoided, self._node.overload.level, takes_polls, self._node.pulse.clock_bounds
-        return Briefing(view.settings, list(view.routes.values()), addresses, secrets, view.revoked, *advice)
+        routes, is_stale = list(view.routes.values()), self._node.keyring.is_stale()
+        return Briefing(view.settings, routes, addresses, secrets, view.revoked, *advice, has_old_secrets=is_stale)
 
     def _blank_briefing(self, _: Supervisor) -> Briefing:
         return Briefing(self._node.view.settings, [], {}, [], None)

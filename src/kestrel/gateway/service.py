@@ -86,6 +86,8 @@ class Front:
 
     async def run(self) -> None:
         config = self._node.config
+        if self._ingest is not None:
+            await self._node.pulse.hear_clocks()  # Tokens expire by them.
         try:
             await self.server.listener.listen(config.host, config.port)
         except OSError as error:

@@ -48,6 +48,7 @@ class BriefedView:
 
     def follow(self, briefing: Briefing) -> None:
         self.settings, self.clock_bounds = briefing.settings, briefing.clock_bounds
+        self.keyring.is_stale = lambda: briefing.has_old_secrets
         self.keyring.replace(briefing.secrets)
         self._addresses |= briefing.addresses
         self.revoked = self.revoked if briefing.revoked is None else briefing.revoked

@@ -22,6 +22,8 @@ PROBATION_S = 10.0
 DOWNTIME_MS = 7 * 86_400_000
 SENDERS_WATCHED_S, SENDERS_SILENT_S = 3.0, 60.0
 """Events' times count as a clock once they have kept pace for the first, and until they stand still for the second."""
+BAND_MS = 3000
+"""An event hides only the earlier ones of its band, so a misdated one can't hide the live ones for long."""
 SENDERS_HEEDED_S = 3600.0
 """A sender's clock can be wrong too, so senders hold a partition up no longer than this."""
 HEARSAY_S = 5.0
@@ -134,14 +136,24 @@ def _is_recent(sample: Sample, now: Now) -> bool:
     return now.monotonic - sample.answered <= SAMPLE_LIFE_S
 
 
+class _Pace(NamedTuple):
+    newest_ms: int
+    first_ms: int
+    since: float
+    """When the event of `first_ms` arrived, with which the newer ones have kept pace."""
+
+    def is_kept_by(self, time_ms: int, now: Now) -> bool:
+        return abs(time_ms - self.first_ms - 1000 * (now.monotonic - self.since)) <= 500 * SENDERS_WATCHED_S
+
+
 class Senders:
     """What the events that are refused after a long gap say of the time. A backlog's times stand still, or race."""
 
     def __init__(self, now: Now) -> None:
         self._until = now.monotonic + SENDERS_HEEDED_S
         self._newest_ms = 0
-        self._pace_since = (0, now.monotonic)
-        """An event's time and its arrival, with which all newer ones have kept pace."""
+        self._paces: dict[int, _Pace] = {}
+        """By band of events' times."""
         self._kept_pace_at = self._others_differed_at = float("-inf")
 
     @staticmethod
@@ -150,13 +162,15 @@ class Senders:
         return now.wall_ms + LEAP_MS
 
     def hear(self, time_ms: int, now: Now) -> None:
-        if not self._newest_ms < time_ms <= self.horizon(now):
+        band = time_ms // BAND_MS
+        if time_ms > self.horizon(now) or (band in self._paces and time_ms <= self._paces[band].newest_ms):
             return
-        self._newest_ms, (first_ms, since) = time_ms, self._pace_since
-        if abs(time_ms - first_ms - 1000 * (now.monotonic - since)) > 500 * SENDERS_WATCHED_S:
-            self._pace_since = time_ms, now.monotonic
-        elif now.monotonic - since >= SENDERS_WATCHED_S:
+        earlier = map(self._paces.get, range(band - int(1000 * SENDERS_SILENT_S) // BAND_MS, band + 1))
+        pace = next((each for each in earlier if each and each.is_kept_by(time_ms, now)), None)
+        if pace and now.monotonic - pace.since >= SENDERS_WATCHED_S:
             self._kept_pace_at = now.monotonic
+        self._paces[band] = pace._replace(newest_ms=time_ms) if pace else _Pace(time_ms, time_ms, now.monotonic)
+        self._newest_ms = max(self._newest_ms, time_ms)
 
     def contradict(self, claimed: int, now: Now) -> bool:
         is_clock = now.monotonic - self._kept_pace_at <= SENDERS_SILENT_S and now.monotonic < self._until

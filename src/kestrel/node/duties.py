@@ -11,7 +11,7 @@ from kestrel.billing.advertisers import Census
 from kestrel.configure.leader import follow_settings
 from kestrel.epochs import expiring, old_lists, old_orders
 from kestrel.epochs.following import ENFORCING, ReplayFollower, follow_rules
-from kestrel.epochs.retention import awaited_by_cut
+from kestrel.epochs.retention import first_awaited
 from kestrel.epochs.staging import DUTY
 from kestrel.files.replicator import replicate
 from kestrel.partition.screen import run_job
@@ -68,7 +68,7 @@ async def _repeat(node: Node, partition: Partition, name: str, duty: Duty, idle_
 
 
 async def _expire(node: Node, partition: Partition) -> bool:
-    return await expire(node, partition, awaited_by_cut(node.view, partition.timeline)[0])
+    return await expire(node, partition, first_awaited(node.view, partition))
 
 
 async def screen_events(node: Node, partition: Partition) -> bool:

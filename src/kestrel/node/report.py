@@ -43,7 +43,8 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload) -> Pa
         alarms.append(doubt.value)
     if (load := partition.pressure()).level >= 0.5:
         alarms.append(f"refusing {'all' if load.level >= 1 else 'late'} events: {load.reason}")
-    alarms += describe_exemptions(timeline) + describe_hold(partition.node.view, timeline) + describe_absences(timeline)
+    alarms += describe_exemptions(timeline) + describe_hold(partition.node.view, partition)
+    alarms += describe_absences(timeline)
     return replace(
         report,
         leading=True,

@@ -13,6 +13,7 @@ from kestrel import metrics
 from kestrel.counting.columns import Columns
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
+from kestrel.log.logtime import BAND_MS
 from kestrel.log.timing import Now
 from kestrel.net.session import Session
 from kestrel.partition.admission import Admitted, Pressure, Terms, admit
@@ -24,6 +25,7 @@ from kestrel.timeline.records import Exempt, encode_record
 ENTRY_BYTES = 2 << 20
 """Parts are joined up to this size, so that folding one entry never holds the loop for long."""
 SCREENED_BYTES = 4 << 20
+RUNS_HEARD = 8
 
 
 class Submission(NamedTuple):
@@ -85,8 +87,9 @@ class Intake:
         exempted: Exemptions = []
         for submission, exemptions in zip(queued, screened, strict=True):
             admitted = admit(part := submission.part, terms, clocks, load)
-            if senders and (newest := _newest_until(part, senders.horizon(now))) > time:
-                senders.hear(newest, now)
+            if senders and part.max_time > time:
+                for newest in _newest_of_runs(part, time, senders.horizon(now)):
+                    senders.hear(newest, now)
             if not admitted.written:
                 self.bytes -= part.size
                 self.answer(submission, admitted.result(None, 0, time))
@@ -158,8 +161,8 @@ def _among_written(exemptions: Exemptions, admitted: Admitted) -> Exemptions:
     return kept
 
 
-def _newest_until(part: Part, horizon: int) -> int:
-    if part.max_time <= horizon:
-        return part.max_time
+def _newest_of_runs(part: Part, after: int, until: int) -> list[int]:
+    """The last time in each of the latest few runs of close times. Any one of those may be misdated."""
     times = Columns.from_rows(part.rows).time
-    return int(times[times <= horizon].max(initial=0))
+    times = np.sort(times[(after < times) & (times <= until)])
+    return [int(time) for time in times[np.diff(times, append=until + BAND_MS) >= BAND_MS][-RUNS_HEARD:]]

@@ -6,7 +6,6 @@ const SILENCE_MS = 4000;
 const DOUBT_MS = 1100;
 const SIGN_OF_LIFE_MS = 400;
 const BETWEEN_MOVES_MS = 5000;
-const VERSION_TRIES = 3;
 
 /** Where the pages are served from, without the last slash. Behind a proxy it may have a path. */
 const ROOT = new URL(".", location.href).href.slice(0, -1);
@@ -87,16 +86,17 @@ export class Api {
 
   /**
    * Learns the version of what it changes and names it, so that it can't undo a later order if it arrives late.
+   * A browser may send it twice, so once that version has passed it only asks whether it holds.
    * Without an answer it is not repeated, since it may have taken effect. `body` may be JSON text already.
    */
   async post(path, body) {
     const options = { body: typeof body === "string" ? body : JSON.stringify(body), patience: 30_000, version: "?" };
-    for (let left = VERSION_TRIES; ; left--) {
+    for (;;) {
       try {
         return await this.#whole("POST", path, options);
       } catch (error) {
-        if (!(error.status === 412 && left)) throw error;
-        options.version = error.version;
+        if (error.status !== 412 || options.version === "=") throw error;
+        options.version = options.version === "?" ? error.version : "=";
       }
     }
   }

@@ -1,0 +1,39 @@
+"""The recount that an epoch owes to windows that were open at its activation, and closed before it was in force."""
+
+from kestrel.cluster.view import ClusterView
+from kestrel.counting.definition import supports_all
+from kestrel.counting.schedule import replay_end
+from kestrel.epochs import orders
+from kestrel.epochs.orders import Order
+from kestrel.partition.partition import Partition
+from kestrel.settings import END_OF_TIME
+
+
+def missed_since(partition: Partition, order: Order) -> int | None:
+    """The first of the windows that were open at the order's activation, if they closed before it was in force.
+
+    None also if they can't be counted under it, since a later epoch may have replaced it for that very reason.
+    """
+    timeline, number, start = partition.timeline, order.epoch.number, _open_from(partition, order)
+    if start >= timeline.began.get(number, 0) or start >= replay_end(timeline.schedule, number):
+        return None
+    epoch = order.epoch.in_partition(partition.number)
+    return start if timeline.holds(epoch.list_files()) and supports_all([epoch]) else None
+
+
+def first_owed(view: ClusterView, partition: Partition, before: int) -> tuple[int, int]:
+    """The earliest minute below `before` that is owed a recount, or will be, and the epoch that owes it."""
+    timeline = partition.timeline
+    for order in orders.after(view, timeline.schedule[0][1].number):
+        number, start = order.epoch.number, _open_from(partition, order)
+        if before <= start < END_OF_TIME and not order.history_only:
+            break
+        if start < before and (number > timeline.in_force.number or missed_since(partition, order) is not None):
+            return start, number
+    return END_OF_TIME, 0
+
+
+def _open_from(partition: Partition, order: Order) -> int:
+    if not (order.activated and order.open_from):
+        return END_OF_TIME
+    return max(partition.timeline.floor, order.open_from[partition.number % len(order.open_from)])
