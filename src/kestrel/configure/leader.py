@@ -5,6 +5,7 @@ import time
 from functools import partial
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel.billing.advertisers import with_live_counts
 from kestrel.billing.unbilled import Search, find_unbilled
@@ -15,7 +16,7 @@ from kestrel.partition.partition import Partition
 from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
-from kestrel.settings import Change
+from kestrel.settings import MINUTE_MS, Change
 from kestrel.timeline.records import Configure
 
 WAIT_S = 10.0
@@ -57,6 +58,8 @@ async def follow_settings(node: Host, partition: Partition) -> bool:
     if node.closed:
         return False
     if ordered and ordered.follows(logged):
+        if (timeline := partition.timeline).has_first_floor:  # It may be far below the lost log's.
+            ordered = replace(ordered, floor=max(ordered.floor, (timeline.time - ordered.retention_ms) // MINUTE_MS))
         return await partition.propose(Configure(ordered, lowers_floor=True))
     if logged and logged.follows(ordered):
         stored, revision = await changes.read(node.view)

@@ -272,10 +272,11 @@ class Partition:
     def _terms(self) -> Terms:
         """A cut of retention binds as soon as it is written. A longer one waits until the floor before it is known."""
         timeline, settings = self.timeline, self.timeline.settings
-        if (change := self._changing) and change.follows(timeline.change):
+        due = changes.newest(self.node.view.documents) if timeline.has_first_floor else None
+        if (change := self._changing or due) and change.follows(timeline.change):
             settings = min(settings, change.of(settings), key=lambda each: each.retention_ms)
-        may_fall = timeline.has_first_floor and changes.newest(self.node.view.documents) is not None
-        return Terms(settings, timeline.absent.values(), timeline.floor, timeline.closed_until, may_fall)
+        floor = max(each.floor for each in (timeline, timeline.change, change) if each)
+        return Terms(settings, timeline.absent.values(), floor, timeline.closed_until, due is not None)
 
     def _applied_own_term(self) -> bool:
         return self.state.position >= self.replica.route.start

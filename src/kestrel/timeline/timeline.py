@@ -577,7 +577,8 @@ class Timeline(Prefix):
         if self.archived < self.configured:  # Unarchived events may have been accepted under a longer retention.
             return self.floor
         owed = (each.start for each in self.absences() if each.owes_counts)
-        return min(self.exact_until, (self.archived_time - self.settings.retention_ms) // MINUTE_MS, *owed)
+        aged = (self.archived_time - self.settings.retention_ms) // MINUTE_MS
+        return min(self.exact_until, max(aged, self.change.floor if self.change else aged), *owed)
 
     def _book(self, record: records.Book) -> bool:
         books = self.books.get(record.advertiser, Books(opened=self.position))
