@@ -134,7 +134,7 @@ def test_a_pixel_is_logged_with_its_plain_names(site):
     browser, log = site.connect(), site.folder / "kestrel.ndjson"
     names = [("acme", "spring", "e1"), ("A/S", "Spring//Summer 50%", "a/b+c=="), ("Müller", "a?b", "e2")]
     publishers = {quote(each, safe=""): each for each in ("", "p1", "Daily News", "https://ü.example/a?b&c", '"\n')}
-    publishers |= {each: each for each in ("100%", "a%00", "a%2F..%2F..%2Fb")}
+    publishers |= {each: each for each in ("100%", "a%00")}
     expected = []
     for fields in names:
         advertiser, campaign, name = (quote(each, safe="") for each in fields)
@@ -151,13 +151,21 @@ def test_a_name_with_dots_between_slashes_counts_as_it_is(site):
     site.nginx(examples(PAGE, "nginx")[0])
     browser, served, advertiser = site.connect(), now_ms(), 'A/S "Ü"'
     campaigns = ["a/./b", "a/b/../c", "a/./././b+c %41,d", "7/../ü\\", "a/.../b", "../a", "a/..", "a/.b/c"]
-    publishers = {"": None, "Daily%20News": "Daily News", "100%": "100%"}
+    publishers = {"": None, "Daily%20News": "Daily News", "100%": "100%", "a%2F.%2F..%2F..%2Fb": "a/./../../b"}
+    campaigns += ["a/../../../../b", "../../..", "plain"]
     expected = [(each, f"{each}{written}", name) for each in campaigns for written, name in publishers.items()]
     expected += [("007", f"x/./{written}", name) for written, name in publishers.items()]
     for (campaign, key, _), written in zip(expected, itertools.cycle(publishers)):
         path = "/".join(quote(each, safe="") for each in (advertiser, campaign, str(served), key))
-        browser.request("GET", f"/impression/{path}.gif?publisher={written}", headers={"User-Agent": b'odd "\\ \xff'})
-        assert browser.getresponse().read().startswith(b"GIF"), campaign
+        target, body = f"/impression/{path}.gif?publisher={written}", b""
+        for _ in range(2):
+            if target:
+                browser.request("GET", target, headers={"User-Agent": b'odd "\\ \xff', "Cookie": "uid=u1"})
+                target, body = (response := browser.getresponse()).getheader("Location"), response.read()
+        assert body.startswith(b"GIF"), campaign
+    for target, status in ("/../x", 400), ("/click/a/%00/1/e.gif", 400), ("/again?x", 404), ("/click/a%2Fb", 404):
+        browser.request("GET", target)
+        assert (response := browser.getresponse()).read() and response.status == status, target
     site.syslog_ng()
     wait_until(lambda: site.impressions(advertiser) == len(expected), "all the pixels")
     events = [
@@ -165,6 +173,7 @@ def test_a_name_with_dots_between_slashes_counts_as_it_is(site):
     ]
     assert {(each["campaign"], each["id"], each.get("publisher")) for each in events} == set(expected)
     assert {(each["time"], each["ip"], each["user_agent"][:6]) for each in events} == {(served, "127.0.0.1", 'odd "\\')}
+    assert {each["user"] for each in events} == {"u1"}
 
 
 def test_a_run_of_pixels_with_long_headers_does_not_stop_the_shipper(site):
