@@ -25,14 +25,6 @@ An ingest token may not compare, so with one the import sends nothing, and says 
 working, and tells it nothing: whether a moved row is sent must depend on what others imported, and so each import would test a
 guess about their events.
 
-Two cases remain:
-
-- A row whose time was edited, and that has also moved. The same two files result if one event is deleted and the same user has
-  another, so no rule can tell. Nor can one if all times change, as under `--shift`: that is also the next day's report. A
-  campaign that is renamed throughout is another campaign's report.
-- Imports that run at once on different machines. That needs a lock in the cluster, with a lease that fences a paused importer's
-  sends. It was not built.
-
 ## Test
 
 `tests/loading/test_lookalikes.py`: rows deleted, sorted, edited and inserted, from files and pipes, at once, and with an ingest
@@ -56,3 +48,29 @@ token. `tests/known_bugs/test_125_row_edited_and_moved.py` is expected to fail.
 a busy machine, sending 600,000 rows of 200 files again took 28 s, and 7 s without comparing, in one run each. Memory grows with
 the rows. A pipe is sent only once it has ended. Files of different servers that have equal rows need a salt each, unless they
 are imported in one run. A stopped import holds up others of its advertisers and days.
+
+## Given up
+
+A case can't be decided if two histories with different right counts leave the same file and the same log. Any rule then bills one of
+them wrongly. Rows without ids have that in most of what remains:
+
+| The case | The other history |
+|---|---|
+| A row has moved, and its time was edited | That event was deleted, and the same user had another. |
+| A field has other values throughout | It is another campaign's report, or under `--shift` the next day's. Equal times were tried as evidence, and refused such reports ([bug 236](bug-236-converted-file-counts-again.md)). |
+| A row was edited among many inserted ones | It is one of the inserted, and shares its time with another file's event. Pairing those was tried, and dropped 8 to 14 of 200 new rows ([bug 279](bug-279-skip-drops-rows-of-a-shared-second.md)). |
+| A few rows without a rare value, or a scattered sample | A second server had equal events. Among 200 such rows in 40 seconds, any other server's would all find their like. |
+| An overlap of one or two rows, with times in seconds | The same user had two events in the second at which the log was cut. |
+| An edit at the edge, with times in seconds | It is the page's second ad. [Bug 314](bug-314-edit-at-the-edge-in-seconds.md) has the attempt. |
+
+The reverse can't be decided either. Two campaigns' files with equal times, one with a field more, are refused when imported apart.
+They are also one file that was exported again with that field and with campaigns' names for their numbers. The refusal stays, since
+it costs a salt, and the other guess would bill a whole file twice.
+
+Two cases have a fix left to try, and neither was built:
+
+- A copy with a field added, in the same run or merged with other files. Equal times and equal values in all shared fields would be
+  strong evidence. That needs a mark for each field that may be left out, and a new rule. Of the last changes to the rules, most
+  caused a new bug.
+- Imports that run at once on different machines. The data would decide if they took turns. That needs a lock in the cluster, with a
+  lease that fences a paused importer's sends, and so a condition on `POST /v1/events`.
