@@ -59,7 +59,7 @@ them wrongly. Rows without ids have that in most of what remains:
 | A row has moved, and its time was edited | That event was deleted, and the same user had another. |
 | A field has other values throughout | It is another campaign's report, or under `--shift` the next day's. Equal times were tried as evidence, and refused such reports ([bug 236](bug-236-converted-file-counts-again.md)). |
 | A row was edited among many inserted ones | It is one of the inserted, and shares its time with another file's event. Pairing those was tried, and dropped 8 to 14 of 200 new rows ([bug 279](bug-279-skip-drops-rows-of-a-shared-second.md)). |
-| A few rows without a rare value, or a scattered sample | A second server had equal events. Among 200 such rows in 40 seconds, any other server's would all find their like. |
+| A few rows without a rare value, or a scattered sample | A second server had equal events. Rows that hold only a type, a campaign and a second are often equal. |
 | An overlap of one or two rows, with times in seconds | The same user had two events in the second at which the log was cut. |
 | An edit at the edge, with times in seconds | It is the page's second ad. [Bug 314](bug-314-edit-at-the-edge-in-seconds.md) has the attempt. |
 

@@ -165,7 +165,8 @@ def test_a_name_with_dots_between_slashes_counts_as_it_is(site):
         assert body.startswith(b"GIF"), campaign
     for target, status in ("/../x", 400), ("/click/a/%00/1/e.gif", 400), ("/again?x", 404), ("/click/a%2Fb", 404):
         browser.request("GET", target)
-        assert (response := browser.getresponse()).read() and response.status == status, target
+        response = browser.getresponse()
+        assert response.read() and response.status == status, target
     site.syslog_ng()
     wait_until(lambda: site.impressions(advertiser) == len(expected), "all the pixels")
     events = [
