@@ -1,17 +1,15 @@
-"""Counts that an earlier release gave up together with their archive get no mark."""
+"""Counts that an earlier release gave up get no mark if their minutes expired before the upgrade."""
 
-import msgspec
-
-from kestrel.log.entry import Snapshot
-from kestrel.settings import Settings
-from kestrel.timeline.absences import Absence
-from kestrel.timeline.timeline import Timeline
+from kestrel.log.entry import Entry
+from kestrel.settings import MINUTE_MS
+from kestrel.timeline.records import Expire, encode_record
 from tests.known_bugs.expecting import known_bug, require
-from tests.timeline.test_old_losses import ARCHIVE
+from tests.timeline.test_old_losses import backfilled, of_0_3
 
 
-@known_bug("the checkpoint is the same whether or not the block was lost too")
-def test_minutes_without_a_block_or_an_archive_are_incomplete():
-    timeline = Timeline(Settings(), absent={ARCHIVE.name: Absence(ARCHIVE, 90, 210, accepted=True)})
-    state = msgspec.msgpack.decode(timeline.snapshot().state) | {"format": 3}
-    require(Timeline.restore(Snapshot(0, 0, msgspec.msgpack.encode(state))).incomplete_in(100, 200), "no mark")
+@known_bug("expiry took the absence and the span with it")
+def test_expired_minutes_that_lost_their_counts_are_incomplete():
+    timeline = backfilled(100, 200)
+    timeline.time = timeline.archived_time = now = timeline.settings.retention_ms + 1000 * MINUTE_MS
+    assert timeline.apply(Entry(1, 1, now, False, encode_record(Expire(500))))
+    require(of_0_3(timeline).incomplete_in(100, 200), "no mark")

@@ -26,7 +26,7 @@ def listed():
 def is_listed(events, sleep=0, mark=None):
     if mark:
         pathlib.Path(mark).write_text(str(os.getpid()))
-    time.sleep(sleep)
+    time.sleep(600 if os.path.exists(f"{__file__}.hangs") else sleep)
     return pc.equal(events["user"], listed())
 """
 
@@ -71,3 +71,17 @@ def test_events_are_saved_while_an_order_with_a_hanging_rule_is_checked(start, t
         wait_until(lambda: cluster.send([event("e1")]).status == 200)
         assert pathlib.Path("/proc", child).exists(), "the event has waited for the check"
         assert reply.result().status == 422
+
+
+def test_an_epoch_lifts_a_rule_that_has_come_to_hang_on_everything(start, tmp_path):
+    cluster, _ = start("nothing")
+    for cap in range(4):
+        order(cluster, rules={"custom": {"listed": {}}, "max_clicks_per_user": cap, "block_users": ["u"]})
+    (tmp_path / "slow.py.hangs").touch()
+    try:
+        number = order(cluster, rules={})
+        for node in range(3):
+            wait_until(lambda node=node: cluster.send([event("e1")], node=node, timeout=5).status == 200)
+            assert ok(cluster.get(f"/v1/epochs/{number}", node=node))["state"] == "active"
+    finally:
+        cluster.kill(0, 1, 2)

@@ -2,8 +2,10 @@
 
 import logging
 from collections.abc import Callable, Mapping
+from functools import lru_cache
 from typing import Any, NamedTuple, Self, TypeVar
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
@@ -18,6 +20,7 @@ log = logging.getLogger(__name__)
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
+CHECKED = 1024
 _BARE_EVENT = b'{"id": "1", "type": "click", "advertiser": "a", "campaign": "c", "time": "2020-01-01T00:00:00Z"}'
 _READABLE_AS = {
     int: (r"^-?[0-9]{1,18}$", pa.int64()),
@@ -134,6 +137,17 @@ class BoundRule:
         if result.type != pa.bool_() or len(result) != len(table):
             raise TypeError(f"it returned {len(result)} values of type {result.type}, not {len(table)} booleans")
         return np.asarray(result.fill_null(False))
+
+
+def bind_checked(name: str, parameters: Any) -> BoundRule:
+    """A node binds all its rules again at each new epoch, on its loop, so it calls each for that only once."""
+    _check(name, msgspec.json.encode(parameters))
+    return BoundRule(name, parameters)
+
+
+@lru_cache(maxsize=CHECKED)
+def _check(name: str, parameters: bytes) -> None:
+    BoundRule(name, msgspec.json.decode(parameters)).checked()
 
 
 def _column(events: Columns, field: str, kind: type) -> pa.Array:

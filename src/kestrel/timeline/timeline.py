@@ -40,10 +40,16 @@ class Timeline(Prefix):
             timeline.last_replay = timeline.last_epoch
         if timeline.format < 4:
             timeline.unnamed = True
-            given_up = (each for each in timeline.absent.values() if each.frozen and each.held)
-            timeline.incomplete = joined([*timeline.incomplete, *((each.start, each.end) for each in given_up)])
+            timeline._mark_old_losses()
         timeline.format, timeline.files = FORMAT, FileTable(timeline.files)
         return timeline
+
+    def _mark_old_losses(self) -> None:
+        """Only a backfill made spans of amendments, and it took frozen minutes only if they had lost their counts."""
+        given_up = [(each.start, each.end) for each in self.absent.values() if each.frozen and each.held]
+        backfilled = [(span.start, span.end) for span in self.spans if span.cause == "amendment"]
+        uncounted = [part for each in self.frozen() for part in inside(backfilled, *each)]
+        self.incomplete = joined([*self.incomplete, *given_up, *uncounted])
 
     def snapshot(self) -> Snapshot:
         # The files come last, so that their megabytes are copied only once.
