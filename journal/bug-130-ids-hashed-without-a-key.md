@@ -40,6 +40,10 @@ index, which hold only keys. Keeping 32 bits of the key for the advertiser would
 Salting old history was not built. Every index, in buckets and backups too, would have to be rewritten, or each late event probed
 under two keys. The runs would be lost at the switch, and folds would hold all their ids in memory. A slip there counts resends twice.
 
+**A fix is left to try,** so this is not given up: to salt the keys of the minutes from some later one on, and to look under both keys
+within `dedup-window` of it. It needs no index rewritten, but it changes every place that finds duplicates. There was no time to build
+it and to check it against the reference.
+
 ## Cost
 
 On one core, keys took 29 ns an event instead of 21 in batches of 4,000, and 132 instead of 41 in batches of 100. The cluster's record

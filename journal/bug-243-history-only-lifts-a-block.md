@@ -27,7 +27,7 @@ been activated. A whole rule set may still be activated, and `past_changes` is w
 ## Options and wrong guesses
 
 The first fix refused every such replay. A test of 0.3.0 failed, and was right: the contract exempts an overtaken replay. Only an
-edit promises more. An edit that 0.3.0 staged can't be told from a whole set, and is treated as one.
+edit promises more. For edits that 0.3.0 staged, see [bug 321](bug-321-old-edit-lifts-a-block.md).
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Bug 271: a cluster that a definition stopped under 0.3.0 stays stopped
+# Bug 271: a cluster that a definition stopped under 0.3.0 stayed stopped
 
 ## Who found it
 
@@ -6,30 +6,31 @@ A tester's model read it in the code, and the model that fixed epochs reproduced
 
 ## How it showed
 
-Under 0.3.0, one click on which `clicker` hung, or returned a list, stopped all saving. After the upgrade the nodes hung or ended
-in the same way.
+Under 0.3.0, one click on which `clicker` hung, or returned a list, stopped all saving. After the upgrade the nodes hung or ended in
+the same way.
 
 ## Cause
 
-Events are tried before they are written, so folds take every logged event for tried.
+Events are tried before they are written, so folds took every logged event for tried.
 
 ## Fix
 
-Open. Mending the plugin for that event and restarting freed both clusters within 10 s, with that click counted. No count or
-invoice had the event yet, so that is safe.
+Before a replica builds a fold under a plugin's definition, it tries the unarchived events that it inherited, in the sandbox. If any
+fails, the leader logs `ExemptLogged`, and the others wait for that. The record applies only while the archive has not moved, so it
+changes no exact count. It outdates every fold and step, and holds the invoices, also after an earlier `accept`. The trial is left
+out once the log shows that a leader of this release has served.
 
 ## Test
 
-`tests/known_bugs/test_271_untried_event_in_old_log.py`, expected to fail. A definition that begins to hang at a restart stands
-in for the old log.
+`tests/node/test_failing_batches.py`, where a plugin that is blind in its trial stands in for the old release, and
+`tests/timeline/test_exempting_logged_events.py`. Two clusters that 0.3.0 itself had stopped saved again 8 s (a list) and 26 s (a
+hang) after the upgrade, while a reader polled, with the right counts.
 
 ## Options and wrong guesses
 
-Neither option was built. Falling back to the built-in version whenever counting meets an error doesn't cover hangs, holds no
-invoice, and would turn a passing error into a wrong exact count. Trying the old log's tail first needs a leader that has no
-fold, and a record for which every other fold and step waits: a new phase in every upgrade with plugins, for a cluster that was
-down already.
+Falling back to the built-in version without a record would let the paths differ, and hold no invoice. Trying the tail at every
+rebuild would slow each takeover by a cold replica, for good.
 
 ## Cost
 
-None.
+One more kind of record. The first start after the upgrade is slower under a plugin's definition, by one pass over the log's tail.

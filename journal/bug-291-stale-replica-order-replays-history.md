@@ -22,7 +22,7 @@ That of bug 290, and the first test of `tests/node/test_rules_through_outages.py
 
 ## Options and wrong guesses
 
-A raise that 0.3.0 made has no such record. It matters only while the windows that it kept open have not closed.
+A raise that 0.3.0 made has no such record: see [bug 330](bug-330-old-raise-of-lateness.md).
 
 ## Cost
 
