@@ -13,6 +13,7 @@ PLANTED_BUGS = "tests/simulator/test_planted_bugs.py"
 SECONDS = {
     "tests/bucket/test_archive.py": 370,
     "tests/simulator/test_open_windows.py": 290,
+    "tests/node/test_failing_batches.py": 280,
     "tests/storage/test_failing_calls.py": 270,
     f"{PLANTED_BUGS}::test_a_planted_bug_breaks_a_promise[believing_the_leaders_monotonic_clock]": 210,
     "tests/history_check/test_short_run.py": 180,
