@@ -10,10 +10,12 @@ import pytest
 
 from kestrel.errors import Unavailable
 from kestrel.log.route import Route, Voter
-from kestrel.serving.source import Read
+from kestrel.serving.messages import Fetch
+from kestrel.serving.source import Confirm, Read
+from kestrel.times import uptime
 from tests.cluster import event
 from tests.serving.reading import MINUTE, save, this_minute
-from tests.serving.site import clicks, running_site
+from tests.serving.site import Reader, clicks, running_site
 from tests.serving.test_channel import on_virtual_clock
 
 
@@ -62,5 +64,83 @@ def test_each_such_poll_is_answered_within_a_second(tmp_path, monkeypatch, cache
                 answers = await asyncio.gather(site.poll("a2", after=cursor), *(site.poll(after=0) for _ in range(40)))
                 assert ({each.get("stale") for each in answers}, {*map(clicks, answers[1:])}) == ({True}, {1})
                 assert (answers[0]["cursor"] >= cursor, time.monotonic() - began < 1) == (True, True)
+
+    on_virtual_clock(story(), monkeypatch)
+
+
+def as_replica(site):
+    timeline = deepcopy(site.timeline)
+    state = SimpleNamespace(timeline=timeline, feed=deepcopy(site.state.feed))
+    return SimpleNamespace(state=state, timeline=timeline, fold=site.fold, leading=False)
+
+
+@pytest.mark.parametrize("lagging_s, current_s", [(0, 0.05), (0, 99)])
+def test_no_readers_cursor_holds_up_anothers(tmp_path, monkeypatch, lagging_s, current_s):
+    async def story():
+        with running_site(tmp_path) as site:
+            replicas = {"lagging": (as_replica(site), lagging_s)}
+            site.send("elsewhere", "a2")
+            replicas["current"], newest = (as_replica(site), current_s), site.timeline.position
+
+            async def without_a_leader(node, message, *_, **__):
+                replica, delay_s = replicas.get(node, (None, 99))
+                await asyncio.sleep(min(delay_s, 3))
+                if delay_s > 3:
+                    raise Unavailable("it is out of reach")
+                site.partitions = {0: replica}
+                return await site.handlers[type(message)](message)
+
+            async def wait_for_stream(after):
+                began = time.monotonic()
+                await site.open_stream(reader=(reader := Reader()), after=after)
+                await site.until(reader.messages)
+                assert reader.messages()[0]["cursor"] >= after
+                readers.append(reader)
+                return time.monotonic() - began
+
+            site.call, readers = without_a_leader, []
+            site.view.routes[0] = Route(0, (Voter("lagging"), Voter("current")))
+            await wait_for_stream(0)
+            ahead = asyncio.create_task(wait_for_stream(newest))
+            for _ in range(40):
+                assert await wait_for_stream(0) < 1
+                await asyncio.sleep(0.02)
+            assert not [reader for reader in readers if b"event: error" in reader.received]
+            assert ahead.cancel() if current_s > 3 else await ahead < 1
+
+    on_virtual_clock(story(), monkeypatch)
+
+
+def test_a_replicas_answer_that_was_overtaken_ends_no_stream(tmp_path, monkeypatch):
+    async def story():
+        with running_site(tmp_path) as site:
+            site.partitions = {0: as_replica(site)}
+            late = await site.handlers[Fetch](fetch := Fetch(0, 0, True, partition=0, at_least=0))
+            site.send("second")
+            await site.open_stream()
+            await site.until(site.messages)
+            for channel in site.reads.rounds.channels:
+                channel.take(fetch, late, uptime())
+            site.send("third")
+            await site.until(lambda: b"event: error" in site.received or clicks(site.messages()[-1]) == 3)
+            assert b"event: error" not in site.received
+
+    on_virtual_clock(story(), monkeypatch)
+
+
+def test_a_replica_answers_if_only_the_bulk_connection_to_the_leader_is_dead(tmp_path, monkeypatch):
+    async def story():
+        with running_site(tmp_path) as site:
+            call, site.partitions = site.call, {0: as_replica(site)}
+            site.view.routes[0] = Route(0, (Voter("other"),))
+
+            async def half_cut(node, message, *arguments, bulk=False):
+                if bulk and (isinstance(message, Confirm) or message.at_least is None):
+                    await asyncio.Event().wait()
+                return await call(node, message, *arguments)
+
+            site.call = half_cut
+            async with asyncio.timeout(1):
+                assert (await site.poll(after=0, top=1))["stale"]
 
     on_virtual_clock(story(), monkeypatch)

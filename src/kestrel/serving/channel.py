@@ -49,6 +49,8 @@ class Channel(ABC):
 
     def take(self, fetch: Fetch, update: Update, sent: float) -> None:
         """`sent` is an `uptime` before the update's snapshot."""
+        if update.by_replica and self._cache is not None and update.watermark.position < self._cache.mark.position:
+            return  # Another replica has answered meanwhile.
         cache, self._behind = self._cache, False
         if cache is not None and not cache.continues_with(update.watermark):
             self._start_over(cache.mark.position)

@@ -61,7 +61,8 @@ class Rounds:
         self._timer: asyncio.TimerHandle | None = None
         self._numbers = count()
         self._asked: dict[Channel, _Asked] = {}
-        self._stand_ins: dict[Channel, asyncio.Task[None]] = {}
+        self._stand_ins: dict[Channel, dict[int, asyncio.Task[None]]] = {}
+        """By the cursor that each asks for."""
         self._update_s, self._update_at, self._review_at, self._round_at = UPDATE_S, 0.0, 0.0, 0.0
         host.network.listen(Fetched, self._take)
         host.network.on_connect(self.wake)
@@ -129,12 +130,16 @@ class Rounds:
         """Asks the replicas who leads, and at length to stand in for readers with a cursor."""
         if overdue or channel not in self._asked:
             self._host.leaders.doubt(channel.partition)
-        if overdue and channel not in self._stand_ins and (cursors := channel.cursors()):
-            self._stand_ins[channel] = self._host.spawn(self._ask_replicas(channel, fetch, min(cursors)))
+        cursors = {max(cursor, fetch.since) for cursor in channel.cursors()} if overdue else set()
+        # A replica that lags answers the first at once, and none may have the second. So neither waits for the other.
+        due = cursors & {fetch.since} | set(sorted(cursors - {fetch.since})[:1])
+        stand_ins = self._stand_ins.setdefault(channel, {})
+        for cursor in due - stand_ins.keys():
+            stand_ins[cursor] = self._host.spawn(self._ask_replicas(channel, fetch, cursor))
 
     def _stop_waiting(self, channel: Channel) -> None:
         channel.unanswered_since = None
-        if stand_in := self._stand_ins.pop(channel, None):
+        for stand_in in self._stand_ins.pop(channel, {}).values():
             stand_in.cancel()
 
     def _wake_in(self, delay_s: float) -> None:
@@ -161,7 +166,7 @@ class Rounds:
 
     async def _ask_replicas(self, channel: Channel, fetch: Fetch, cursor: int) -> None:
         with contextlib.suppress(KestrelError):
-            update = await source.ask_replicas(self._host, fetch, Update, max(cursor, fetch.since))
+            update = await source.ask_replicas(self._host, fetch, Update, cursor, bulk=bool(fetch.large))
             self._asked.pop(channel, None)
             channel.take(fetch, update, uptime())
-        del self._stand_ins[channel]
+        del self._stand_ins[channel][cursor]

@@ -145,7 +145,7 @@ async def ask(node: Asker, read: Read, reply_type: type[T], after: int | None) -
         try:
             if after is not None:
                 with contextlib.suppress(Leaderless):
-                    return await ask_replicas(node, read, reply_type, after, needs_worker=True)
+                    return await ask_replicas(node, read, reply_type, after, needs_worker=True, bulk=True)
             await leaderless
             raise unanswered(read.partition, after)
         finally:
@@ -212,10 +212,15 @@ def unanswered(partition: int, after: int | None) -> Unavailable:
     return Unavailable(f"partition {partition} has no leader with a quorum{advice}")
 
 
-async def ask_replicas(node: Asker, read: Read, reply_type: type[T], at_least: int, needs_worker: bool = False) -> T:
-    """Waits until the leader is in doubt. Then asks every replica at once, so that paused ones cost no time."""
+async def ask_replicas(
+    node: Asker, read: Read, reply_type: type[T], at_least: int, needs_worker: bool = False, bulk: bool = False
+) -> T:
+    """Waits until the leader is in doubt. Then asks every replica at once, so that paused ones cost no time.
+
+    `bulk` names the connection by which the leader was asked. Either may be dead while the other works.
+    """
     patience = 0 if is_doubted(node, read.partition) else _CONFIRM_TIMEOUT_S
-    await _until_leaderless(node, read.partition, patience, needs_worker)
+    await _until_leaderless(node, read.partition, patience, needs_worker, bulk)
     route, read = node.view.routes.get(read.partition), replace(read, at_least=at_least)
     names = route.nodes if route else ()
     calls = [asyncio.create_task(node.network.call(name, read, reply_type, PATIENCE_S, bulk=True)) for name in names]
@@ -230,8 +235,8 @@ async def ask_replicas(node: Asker, read: Read, reply_type: type[T], at_least: i
         await asyncio.gather(*calls, return_exceptions=True)
 
 
-def _key_of(node: Asker, partition: int) -> Hashable:
-    return asyncio.get_running_loop(), id(node.leaders), partition
+def _key_of(node: Asker, partition: int, bulk: bool = False) -> Hashable:
+    return asyncio.get_running_loop(), id(node.leaders), partition, bulk
 
 
 def is_doubted(node: Asker, partition: int) -> bool:
@@ -240,12 +245,14 @@ def is_doubted(node: Asker, partition: int) -> bool:
     return since + _CONFIRM_TIMEOUT_S <= time.monotonic() <= until + DOUBT_S
 
 
-async def _until_leaderless(node: Asker, partition: int, patience: float, or_stalled: bool = False) -> None:
+async def _until_leaderless(
+    node: Asker, partition: int, patience: float, or_stalled: bool = False, bulk: bool = False
+) -> None:
     """A slow answer may be a heavy one, so only a failed check says that the leader is gone.
 
     All reads that wait share one check, or a busy leader would get several more calls a second for each.
     """
-    key = _key_of(node, partition)
+    key = _key_of(node, partition, bulk)
 
     async def check() -> bool | None:
         """The leader's reply, or None."""
@@ -253,7 +260,7 @@ async def _until_leaderless(node: Asker, partition: int, patience: float, or_sta
         since = since if time.monotonic() <= until + DOUBT_S else time.monotonic()
         _unconfirmed[key], has_failed = (since, math.inf), False
         try:
-            return await node.leaders.call(partition, Confirm(partition), bool, PATIENCE_S)
+            return await node.leaders.call(partition, Confirm(partition), bool, PATIENCE_S, bulk=bulk)
         except KestrelError:
             has_failed = True
             await asyncio.sleep(RETRY_S)

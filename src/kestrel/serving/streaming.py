@@ -185,7 +185,8 @@ class StreamChannel(Channel):
         self._pass_on(effects, cache)
         self._last_sent = len(effects.counted)
         for stream, is_confirmed in list(self._joining.items()):
-            if is_confirmed and (stream.after is not None or not update.by_replica):
+            is_reached = stream.after is not None and stream.after <= update.watermark.position
+            if is_confirmed and (is_reached or not update.by_replica):
                 del self._joining[stream]
                 if self._check(stream, partial(stream.begin, self.partition, cache)):
                     self._streams[stream] = self._owing[stream] = self._followed = None
