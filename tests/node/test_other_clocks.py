@@ -4,7 +4,9 @@ import contextlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from email.utils import formatdate
 
+from kestrel.client import Client
 from kestrel.log.logtime import PROBATION_S
 from kestrel.meta.etcd import EtcdStore
 from kestrel.names import partition_of
@@ -70,6 +72,36 @@ def test_clocks_that_another_partitions_senders_contradict_close_no_future_minut
         finally:
             done.set()
     assert_recovers(cluster, start, 1)
+
+
+def test_clocks_that_a_stuck_senders_own_contradicts_close_no_future_minute(start_cluster, tmp_path):
+    cluster, start = start_cluster("--partitions", "2"), this_minute()
+    save(cluster, [event("first")])
+    (clock := Clock(tmp_path / "clock")).set(3 * HOUR)
+    cluster.kill(0, 1, 2)
+    cluster.restart(0, 1, 2, env=clock.env)
+    wait_until(lambda: says(cluster, "they show a long pause"), "the doubt", 120)
+    with Client(cluster.gateways, cluster.admin_token, timeout=120) as client, ThreadPoolExecutor(1) as pool:
+        sending = pool.submit(client.send, [event("refused")])
+        try:
+            assert_waits(cluster, "senders' clocks")
+        finally:
+            clock.set(0)
+        sending.result()
+    assert_recovers(cluster, start, 2)
+
+
+def test_a_slow_sender_holds_up_no_downtime_that_another_senders_clock_confirms(start_cluster, tmp_path):
+    cluster, old = start_cluster("--partitions", "1"), [event("old")]
+    (clock := Clock(tmp_path / "clock")).set(3 * HOUR)
+    cluster.kill(0, 1, 2)
+    cluster.restart(0, 1, 2, env=clock.env)
+
+    def is_taken():
+        dates = "nonsense", *(formatdate(time.time() + ahead_s, usegmt=True) for ahead_s in (3 * 3600, 0))
+        return {cluster.post("/v1/events", old, headers={"Date": date}).status for date in dates} <= {200, 202}
+
+    wait_until(is_taken, "the gap to be believed", 50)
 
 
 async def test_the_time_of_etcd_takes_most_of_its_members(tmp_path):

@@ -10,6 +10,7 @@ import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Mapping
 from contextlib import asynccontextmanager, closing, contextmanager
 from dataclasses import dataclass, field, replace
+from email.utils import formatdate
 from typing import TYPE_CHECKING, Any
 from urllib.parse import quote, urlencode
 
@@ -29,6 +30,8 @@ if TYPE_CHECKING:
 CONNECT_S = 3.0
 ANSWER_S = 15.0
 """A request that has no answer for this long goes to another gateway, even if its own seems ready."""
+STUCK_S = 1.0
+"""After this long without a success, requests state the clock. Until then their heads stay alike, and so cheap."""
 
 Query = Mapping[str, str | int | None]
 
@@ -89,6 +92,7 @@ class Transport:
         self.access = access
         self.gateways = Gateways(access.gateways)
         self._patience = Patience()
+        self._failing_since = math.inf
         self._session: aiohttp.ClientSession | None = None
 
     async def close(self) -> None:
@@ -203,6 +207,8 @@ class Transport:
         began = time.monotonic()
         # aiohttp's own read timeout starts only once the body is sent, which a hung gateway never lets happen.
         limit = asyncio.timeout(request.silence + CONNECT_S)
+        self._failing_since = min(self._failing_since, began)
+        date = {"Date": formatdate(usegmt=True)} if began - self._failing_since > STUCK_S else {}
         try:
             async with limit:
                 with self._watching(gateway, lambda: None if limit.expired() else limit.reschedule(0)) as watchdog:
@@ -212,12 +218,14 @@ class Transport:
                         request.method,
                         url,
                         data=None if request.body is None else _payload(request.body),
-                        headers=request.headers,
+                        headers=request.headers | date,
                         timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_S, sock_read=request.silence),
                         allow_redirects=False,
                     )
             async with response:
                 self._patience.note(time.monotonic() - began, response.status)
+                if response.status not in (429, 503):
+                    self._failing_since = math.inf
                 self.gateways.answered(gateway, began, avoid=AVOID_HEADER in response.headers)
                 yield gateway, response
         except aiohttp.ClientConnectorCertificateError as error:

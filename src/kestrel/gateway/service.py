@@ -32,6 +32,7 @@ from kestrel.http.tokens import Tokens
 from kestrel.ingest.answers import Context
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts
+from kestrel.ingest.stated_clocks import StatedClocks
 from kestrel.overload import Level
 from kestrel.partition.saving import ANSWER_S, AskCanSave
 
@@ -52,7 +53,7 @@ class Front:
         self._ingest: Ingest | None = None
         self._readers: Readers | None = None
         self._acknowledged = Acknowledged(node.view, node.control.troubles)
-        self._reach = Reach(node.network)
+        self._reach, self._stated_clocks = Reach(node.network), StatedClocks(node.leaders)
         api.query_names = openapi.QUERY_NAMES
         api.route("GET", "/healthz", self._health, Access.PUBLIC)
         api.route("GET", "/readyz", self._readiness, Access.PUBLIC, probe=self._known_readiness)
@@ -68,7 +69,8 @@ class Front:
         retiring.install(api, node.keyring, view, lambda: node.control.status(all_nodes=True))
         self._readers = Readers(node, self.server)
         receipts = Receipts(node.keyring, node.leaders, view.cluster.id, node.restore_lock.source)
-        context, server = Context(view.settings, receipts.issue, node.rejections, self._acknowledged.note), self.server
+        notes, server = (self._acknowledged.note, self._stated_clocks.note), self.server
+        context = Context(view.settings, receipts.issue, node.rejections, *notes)
         self._ingest = Ingest(
             node,
             context,
@@ -99,6 +101,7 @@ class Front:
                 tasks.create_task(self._ingest.run())
                 tasks.create_task(self._node.rejections.run())
                 tasks.create_task(self._acknowledged.run())
+                tasks.create_task(self._stated_clocks.run())
                 tasks.create_task(Balance(self._node.network, self._peers, self.server).run())
             if self._readers is not None:
                 tasks.create_task(self._readers.run())

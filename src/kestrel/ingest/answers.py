@@ -37,6 +37,8 @@ class Context(NamedTuple):
     issue_receipt: Callable[[Mapping[int, Positions]], str]
     rejections: Rejections
     note_committed: Callable[[int, int, int], None] = lambda partition, position, time: None
+    note_date: Callable[[str], None] = lambda date: None
+    """Takes the `Date` of a request whose events were not all taken."""
 
 
 @dataclass(slots=True)
@@ -216,6 +218,8 @@ class RequestGroup:
             rejected,
             self._context.issue_receipt(positions) if positions else None,
         )
+        if (answer.refused or answer.unconfirmed) and (date := request.headers.get("date")):
+            self._context.note_date(date)
         _count_outcomes(answer, invalid_count - len(invalid.listed) + len(rejected))
         response = invalid.added_to(answer.response()) if invalid.written else answer.response()
         is_forgiven = request.flag("lenient") and not invalid.hide_events(answer.saved + len(answer.pending))

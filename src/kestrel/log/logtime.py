@@ -48,8 +48,9 @@ class Doubt(StrEnum):
     )
     LEAP = "clocks: they show a long pause, and events are refused until they have kept to that for a while"
     SENDERS_DIFFER = (
-        "clocks: they show a long pause, but live events are dated far earlier, so events are refused and answers are "
-        "marked stale. If the nodes' clocks are wrong, set them right; if they are right, restart with --trust-clocks"
+        "clocks: they show a long pause, but live events are dated far earlier, or senders' clocks say so. Events are "
+        "refused and answers are marked stale. If the nodes' clocks are wrong, set them right; if they are right, "
+        "restart with --trust-clocks"
     )
     STORE_DIFFERS = (
         "clocks: they show a long pause, but etcd's are far behind them, so events are refused and answers are "
@@ -184,7 +185,7 @@ class Senders:
         self._others_differed_at = now.monotonic
 
     def others_contradict(self, now: Now) -> bool:
-        return now.monotonic - self._others_differed_at <= HEARSAY_S
+        return now.monotonic - self._others_differed_at <= HEARSAY_S and now.monotonic < self._until
 
 
 class Watch:
@@ -237,7 +238,7 @@ class Watch:
         if log_time and reading.earliest - log_time > STEP_MS:
             faces = [own, *(face for sample, face in peers if _is_recent(sample, now))]
             doubt = self._question(log_time, reading.earliest, faces)
-            if self._probation is not None:
+            if self._probation is not None and reading.earliest - log_time > LEAP_MS:
                 self.senders = self.senders or Senders(now)
                 doubt = self._contradiction(self.senders, reading.earliest, now) or doubt
         else:

@@ -13,7 +13,8 @@ from typing import TYPE_CHECKING
 from msgspec import Struct
 
 from kestrel.errors import KestrelError
-from kestrel.log.logtime import HEARSAY_S, Watch
+from kestrel.ingest.stated_clocks import Stated
+from kestrel.log.logtime import HEARSAY_S, SENDERS_SILENT_S, Watch
 from kestrel.times import until_tick
 
 if TYPE_CHECKING:
@@ -29,14 +30,21 @@ class CompareSenders(Struct, frozen=True):
 
 
 def install(node: Node) -> None:
-    differed_at = -math.inf
+    differed_at = far_behind_at = alike_at = -math.inf
+
+    async def hear(stated: Stated) -> None:
+        nonlocal far_behind_at, alike_at
+        far_behind_at = time.monotonic() if stated.far_behind else far_behind_at
+        alike_at = time.monotonic() if stated.alike else alike_at
 
     async def compare(request: CompareSenders) -> bool:
         nonlocal differed_at
         if request.differ:
             differed_at = time.monotonic()
-        return time.monotonic() - differed_at <= HEARSAY_S
+        is_stated = alike_at < time.monotonic() - SENDERS_SILENT_S <= far_behind_at
+        return is_stated or time.monotonic() - differed_at <= HEARSAY_S
 
+    node.network.handle(Stated, hear)
     node.network.handle(CompareSenders, compare)
 
 
