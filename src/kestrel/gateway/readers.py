@@ -20,6 +20,7 @@ from kestrel.gateway.pools import Pool
 from kestrel.gateway.supervisor import Supervisor
 from kestrel.http.connection import Mover
 from kestrel.http.listener import usable_descriptors
+from kestrel.http.preconditions import NO_DELAY, Delay
 from kestrel.http.server import Server
 from kestrel.http.sockets import SocketBatch
 from kestrel.serving.known import POLLS, STREAMS, KnownPolls
@@ -123,16 +124,16 @@ class Readers:
     def _blank_briefing(self, _: Supervisor) -> Briefing:
         return Briefing(self._node.view.settings, [], {}, [], None)
 
-    def _send(self, connection: socket.socket, request: bytes, held_s: float) -> bool:
+    def _send(self, connection: socket.socket, request: bytes, delay: Delay) -> bool:
         first = self._streaming.processes[0]
         is_shared = not self._polling.processes and (first.connections < SHARED_CONNECTIONS or not self._polls_may_part)
         pool = self._streaming if is_shared or request.startswith(STREAMS) else self._polling
-        return _hand_over(pool, connection, request, held_s)
+        return _hand_over(pool, connection, request, delay)
 
 
-def _hand_over(pool: Pool[Supervisor], connection: socket.socket, data: bytes = b"", held_s: float = 0.0) -> bool:
+def _hand_over(pool: Pool[Supervisor], connection: socket.socket, data: bytes = b"", delay: Delay = NO_DELAY) -> bool:
     try:
         process = pool.choose()
     except OSError:
         return False
-    return process.connections < usable_descriptors() and process.send(connection, data, held_s)
+    return process.connections < usable_descriptors() and process.send(connection, data, delay)

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from kestrel.gateway.briefing import BRIEF_EVERY_S, Briefing, Line, Report, Setup
 from kestrel.http import handover
 from kestrel.http.handover import Adopt, Handover
+from kestrel.http.preconditions import NO_DELAY, Delay
 from kestrel.python import end_child, python_module, start_child
 from kestrel.times import until_tick
 from kestrel.workers.liveness import signs_of_life
@@ -54,9 +55,9 @@ class Supervisor:
         """With those on their way, or taken since its last report."""
         return self.report.connections + max(0, self._sent - self.report.adopted)
 
-    def send(self, connection: socket.socket, data: bytes = b"", held_s: float = 0.0) -> bool:
+    def send(self, connection: socket.socket, data: bytes = b"", delay: Delay = NO_DELAY) -> bool:
         """See `Handover.send`."""
-        if sent := self._accepts and self._handover.send(connection, data, held_s):
+        if sent := self._accepts and self._handover.send(connection, data, delay):
             self._sent, self.sent_at = self._sent + 1, time.monotonic()
         return sent
 

@@ -33,6 +33,7 @@ from kestrel.http.head import (
     without_upgrade,
 )
 from kestrel.http.messages import BadRequest, Request, Response, TooSlow
+from kestrel.http.preconditions import NO_DELAY, Delay
 from kestrel.http.relay import address_of
 from kestrel.http.responder import OPEN, Phase, Responder
 from kestrel.http.sockets import Socket, SocketBatch, unread_bytes
@@ -55,7 +56,7 @@ class Mover(NamedTuple):
 
     belongs_elsewhere: Callable[[bytes], bool]
     """By the request's first bytes."""
-    send: Callable[[socket.socket, bytes, float], bool]
+    send: Callable[[socket.socket, bytes, Delay], bool]
     """See `Handover.send`."""
     only_reads: bool
     """This process answers nothing else, so it takes a pipeline's requests one by one, and can part with it at any."""
@@ -78,11 +79,11 @@ class Connection(Socket):
         """Its first request has had its turn among the arrivals."""
         self._server, self._number, self.out = server, next(_numbers), Responder(server, self)
         self._unread = bytearray()
-        self._unread_since = self._read_at = 0.0
+        self._unread_since, self._read_at = (0.0, 0.0), 0.0
         self.queued_s = 0.0
         """How long the current request waited for the parser."""
-        self.held_s, self._held_bytes = 0.0, 0
-        """For how long another process may have held up the input in hand, and how much of that is yet to come."""
+        self.delay, self._held_bytes = NO_DELAY, 0
+        """How another process may have held up the input in hand, and how much of that is yet to come."""
         self._ended = self._refusing = False
         self._reads_to_stay = 0
         self._target = bytearray()
@@ -115,14 +116,14 @@ class Connection(Socket):
         """When the unfinished request began."""
         self._grew_at = 0.0
 
-    def begin(self, first: bytes, held_s: float) -> None:
-        if held_s:
-            self.held_s, self._held_bytes = held_s, len(first) + unread_bytes(self.raw)
+    def begin(self, first: bytes, delay: Delay) -> None:
+        if delay.waited_s:
+            self.delay, self._held_bytes = self._server.stalls.add_to(delay), len(first) + unread_bytes(self.raw)
         self.on_input(first) if first else self.settle()
 
     def in_hand_s(self) -> float:
         """Since any of the gateway's processes read the last input from a relay."""
-        return time.monotonic() - self._read_at + self.held_s
+        return time.monotonic() - self._read_at + self.delay.waited_s
 
     # What the socket reports
 
@@ -142,8 +143,8 @@ class Connection(Socket):
         self.waiting, self._read_at, mover = False, time.monotonic(), self._server.mover
         if self._held_bytes > 0:
             self._held_bytes -= len(data or b"")
-        elif self.held_s and self.idle and not self._unread:
-            self.held_s = 0.0
+        elif self.delay is not NO_DELAY and self.idle and not self._unread:
+            self.delay = NO_DELAY
         if data is None or self.closed:
             self.close()
         elif not data:
@@ -156,9 +157,10 @@ class Connection(Socket):
         elif not (mover is not None and self._should_move(mover, data) and self._move(mover, data, self._arrived())):
             self._take(data)
 
-    def _arrived(self) -> float:
-        """The earliest time at which the input that was just read may have reached this gateway."""
-        return self._server.stalls.date(0.0, is_exact=False)[0] - self.held_s
+    def _arrived(self) -> tuple[float, float]:
+        """As `Stalls.date`, for the input that was just read, and with its delay in other processes."""
+        arrived, stalled_s = self._server.stalls.date(0.0, is_exact=False)
+        return arrived - self.delay.waited_s, stalled_s - self.delay.stalled_s
 
     def on_congestion(self, congested: bool) -> None:
         self.out.set_congested(congested)
@@ -226,9 +228,10 @@ class Connection(Socket):
         self._reads_to_stay -= 1
         return self._reads_to_stay < 0 or b"/stream" in data[:32]
 
-    def _move(self, mover: Mover, data: bytes, arrived: float) -> bool:
+    def _move(self, mover: Mover, data: bytes, since: tuple[float, float]) -> bool:
         self.read_with(None)
-        if moved := not self.unsent_bytes and mover.send(self.raw, data, time.monotonic() - arrived):
+        delay = Delay(time.monotonic() - since[0], self._server.stalls.total_s() - since[1])
+        if moved := not self.unsent_bytes and mover.send(self.raw, data, delay):
             self.out.phase = Phase.GONE
             self.close()
         return moved

@@ -11,13 +11,14 @@ from collections import deque
 from collections.abc import Callable
 
 from kestrel import limits
+from kestrel.http.preconditions import NO_DELAY, Delay
 
 log = logging.getLogger(__name__)
 
 _MESSAGE_BYTES = 192 * limits.KIB
 """Room for one read behind the longest head."""
-_LEAD = struct.Struct("d")
-"""Since when the connection's input may have waited. All processes of a machine share the monotonic clock."""
+_LEAD = struct.Struct("ddd")
+"""When it was sent, and its `Delay` until then. All processes of a machine share the monotonic clock."""
 _AT_ONCE = 512
 _RETRY_S = 0.05
 _SHORTAGES = errno.ENOMEM, errno.ENOBUFS, errno.ETOOMANYREFS
@@ -27,8 +28,8 @@ def pair() -> tuple[socket.socket, socket.socket]:
     return socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
 
 
-Adopt = Callable[[socket.socket, bytes, float], None]
-"""Takes a connection, the bytes that come first, and the seconds for which its input may have been held up."""
+Adopt = Callable[[socket.socket, bytes, Delay], None]
+"""Takes a connection, the bytes that come first, and how its input may have been held up."""
 
 
 class Handover:
@@ -43,11 +44,11 @@ class Handover:
         self.adopted = 0
         self._watch()
 
-    def send(self, connection: socket.socket, data: bytes = b"", held_s: float = 0.0) -> bool:
+    def send(self, connection: socket.socket, data: bytes = b"", delay: Delay = NO_DELAY) -> bool:
         """Takes its descriptor. Returns False, and leaves the connection as it is, if there is no room."""
         if len(self._unsent) >= limits.CONNECTIONS:
             return False
-        self._unsent.append((_LEAD.pack(time.monotonic() - held_s) + data, connection.detach()))
+        self._unsent.append((_LEAD.pack(time.monotonic(), *delay) + data, connection.detach()))
         if len(self._unsent) == 1:
             self._flush()
         return True
@@ -92,7 +93,10 @@ class Handover:
 
     def _unpack(self, data: bytes, descriptor: int) -> None:
         os.set_inheritable(descriptor, False)
-        self._adopt(socket.socket(fileno=descriptor), data[_LEAD.size :], time.monotonic() - _LEAD.unpack_from(data)[0])
+        sent_at, waited_s, stalled_s = _LEAD.unpack_from(data)
+        on_the_way_s = time.monotonic() - sent_at  # Either process may have stood still meanwhile.
+        delay = Delay(waited_s + on_the_way_s, stalled_s + on_the_way_s)
+        self._adopt(socket.socket(fileno=descriptor), data[_LEAD.size :], delay)
 
     def _flush(self) -> None:
         if self._end.fileno() < 0:

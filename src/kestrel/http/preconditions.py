@@ -7,7 +7,9 @@ It writes even if nothing changes, since only a new version voids the requests t
 import asyncio
 import math
 import time
+from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 from kestrel import limits
 from kestrel.errors import Conflict, Invalid, Outdated, Unavailable
@@ -25,13 +27,26 @@ _BACKLOG_S = 1.0
 """What is read this soon after a stall may have been sent at its start."""
 
 
+class Delay(NamedTuple):
+    """Of input that one of a gateway's processes passes to another."""
+
+    waited_s: float = 0.0
+    """Since the earliest time at which it may have reached the gateway."""
+    stalled_s: float = 0.0
+    """For how much of that wait one of the processes stood still."""
+
+
+NO_DELAY = Delay()
+
+
 class Stalls:
     """Measures how long the event loop has stood still."""
 
     def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
         self.clock = clock
         self._total_s = 0.0
-        self._last = -math.inf, -math.inf
+        self._recent = deque([(-math.inf, -math.inf)], maxlen=math.ceil(STALLED_S / (2 * _TICK_S)) + 1)
+        """Enough of them to add up to `STALLED_S`."""
         self._ticked_at = math.inf
 
     async def run(self) -> None:
@@ -44,15 +59,25 @@ class Stalls:
         before, self._ticked_at = self._ticked_at, self.clock()
         if self._ticked_at - before > 2 * _TICK_S:
             self._total_s += self._ticked_at - before
-            self._last = before, self._ticked_at
+            self._recent.append((before, self._ticked_at))
         return self._total_s
 
     def date(self, waited_s: float, is_exact: bool) -> tuple[float, float]:
         """When a request that begins now arrived, and `total_s` at that time."""
-        total_s, (start, end), arrived = self.total_s(), self._last, self.clock() - waited_s
+        total_s, (start, end), arrived = self.total_s(), self._recent[-1], self.clock() - waited_s
         if not is_exact and arrived < end + _BACKLOG_S:
             arrived = min(arrived, start)
-        return arrived, total_s - max(0.0, end - max(start, arrived))
+        return arrived, total_s - self._since_s(arrived)
+
+    def add_to(self, delay: Delay) -> Delay:
+        """Input that another process held may have been waiting for this one, as a write does behind a read."""
+        self.total_s()
+        return Delay(
+            delay.waited_s, min(delay.waited_s, delay.stalled_s + self._since_s(self.clock() - delay.waited_s))
+        )
+
+    def _since_s(self, moment: float) -> float:
+        return sum([end - max(start, moment) for start, end in self._recent if end > moment])
 
 
 class Precondition:
@@ -65,18 +90,16 @@ class Precondition:
         waited_s: float,
         is_exact: bool,
         has_left: Callable[[], bool],
-        held_s: float = 0.0,
+        delay: Delay = NO_DELAY,
     ) -> None:
-        """`held_s` is its wait in the gateway's other processes, which counts as a stall."""
+        """`delay` is from before this process took the connection over."""
         self._named = header and header.strip()
         if self._named not in (None, ASK_VERSION, IF_DONE) and not (self._named and self._named.isdecimal()):
             raise Invalid(f"{VERSION_HEADER} must be the `version` of an earlier answer, or {ASK_VERSION} to learn it")
         self._stalls, self._has_left = stalls, has_left
         arrived, stalled_s = stalls.date(waited_s, is_exact)
-        self._arrived, self._stalled_s = (
-            min(arrived, stalls.clock() - held_s),
-            min(stalled_s, stalls.total_s() - held_s),
-        )
+        self._arrived = min(arrived, stalls.clock() - delay.waited_s)
+        self._stalled_s = min(stalled_s, stalls.total_s() - delay.stalled_s)
 
     async def await_close(self) -> None:
         """A client's close travels behind its body, so after a wait it may be a moment away."""

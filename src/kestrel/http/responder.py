@@ -308,7 +308,7 @@ class Responder:
 
         header = request.headers.get(VERSION_HEADER.lower())
         is_exact = self._server.relay is None and size <= DATED_BYTES and not self.socket.closed
-        return Precondition(header, self._server.stalls, self.socket.waited_s(), is_exact, has_left, self.socket.held_s)
+        return Precondition(header, self._server.stalls, self.socket.waited_s(), is_exact, has_left, self.socket.delay)
 
     def _open_feed(self, turn: Turn, request: Request, feed: Feed) -> None:
         try:

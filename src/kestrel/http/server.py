@@ -19,7 +19,7 @@ from kestrel.http.handshakes import Handshakes
 from kestrel.http.head import is_bulk
 from kestrel.http.listener import Listener, usable_descriptors
 from kestrel.http.messages import Response, problem
-from kestrel.http.preconditions import Stalls
+from kestrel.http.preconditions import NO_DELAY, Delay, Stalls
 from kestrel.http.relay import Relay
 from kestrel.http.sockets import SocketBatch, has_hung_up, waited_s
 from kestrel.http.spool import Spool
@@ -82,8 +82,10 @@ class Server:
         self._refusals: dict[str, bytes] = {}
         """By cause, since the last sweep."""
 
-    def adopt(self, client: socket.socket, first: bytes = b"", held_s: float = 0.0, has_queued: bool = False) -> None:
-        """`first` is what another process has read from it, and `held_s` how long its input may have waited there."""
+    def adopt(
+        self, client: socket.socket, first: bytes = b"", delay: Delay = NO_DELAY, has_queued: bool = False
+    ) -> None:
+        """`first` is what another process has read from it, and `delay` how its input has fared there."""
         if self.relay is not None and client.family != socket.AF_UNIX:
             self.relay.add(client)
         elif client.fileno() >= usable_descriptors():  # The kernel gives out the lowest free number.
@@ -92,7 +94,7 @@ class Server:
             self.listener.refuse(client, "too_many")
         else:
             self.connections.add(connection := Connection(self, client, has_queued))
-            connection.begin(first, held_s)
+            connection.begin(first, delay)
 
     async def run(self) -> None:
         """Serves the connections until cancelled, and then ends them."""

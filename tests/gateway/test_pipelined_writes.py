@@ -1,0 +1,53 @@
+"""A write behind a long read is carried out, unless its client has left or a process has stood still meanwhile."""
+
+import contextlib
+import json
+import socket
+import time
+
+import psutil
+import pytest
+
+from kestrel.http.preconditions import STALLED_S, Delay
+from kestrel.times import now_ms
+from tests.cluster import wait_until
+from tests.gateway.harness import Client, request
+from tests.gateway.test_late_writes import DOLLARS, RATES, Clock
+from tests.known_bugs.clusters import children, paused
+
+
+@pytest.mark.parametrize("trouble", [None, "client leaves", "node stalls", "serving stalls"])
+def test_a_write_behind_a_read_that_waits_for_a_quorum(start_cluster, trouble):
+    cluster, minute = start_cluster("--partitions", "1"), now_ms() // 60_000 * 60_000
+    poll = request("GET", f"/v1/counts?advertiser=a1&from={minute}&to={minute + 60_000}", token=cluster.admin_token)
+    price = request("PUT", RATES, token=cluster.admin_token, body=json.dumps(DOLLARS).encode())
+    with contextlib.closing(Client(cluster.port)) as client:
+        wait_until(lambda: client.send(poll).read().status == 200, "a poll")
+        stalled = {"node stalls": [psutil.Process(cluster.pid(0))], "serving stalls": children(cluster, 0, "serving")}
+        with paused([psutil.Process(cluster.pid(node)) for node in (1, 2)]):
+            client.send(poll + price)
+            if trouble == "client leaves":
+                client.socket.shutdown(socket.SHUT_WR)
+            with paused(stalled[trouble]) if trouble in stalled else contextlib.nullcontext():
+                time.sleep(STALLED_S + 0.2)
+        answers = b""
+        with contextlib.suppress(ConnectionError):  # A process that was taken for hung has lost its connections.
+            if client.input.peek(1):
+                client.read()
+                answers = client.read().body
+    if trouble is None:
+        assert answers and b"stalled node" not in answers
+    else:
+        assert b"stalled node" in answers or (not answers and trouble == "serving stalls")
+
+
+def test_only_stalls_count_of_a_wait_elsewhere_but_all_of_them():
+    clock = Clock()
+    clock.now += 3
+    clock.run(10)
+    assert clock.stalls.add_to(Delay(9, 0.5)) == (9, 0.5)
+    for _ in range(3):
+        clock.now += 0.6
+        clock.run(1)
+    assert clock.stalls.add_to(Delay(9, 0.5)) == pytest.approx((9, 2.5))
+    assert clock.stalls.add_to(Delay(2, 2)) == (2, 2)
