@@ -46,3 +46,10 @@ One run each, with that test's load. To accept and refuse cost about 60 µs, and
 
 While the gate is narrow, anyone's new connection may go unanswered, also a light sender's or a health probe's. Open ones are served.
 It widens 1.2 s after the crowd has gone, and tries that every 20 s.
+
+## Given up
+
+The work on [bug 113](bug-113-late-refusals.md) limited new connections in flight, and made refusals earlier and cheaper. That did not
+shorten this recovery: 11 of the test's 15 probes failed, and 10 without it, in one run each on a busy machine. The table above has the other
+attempts. A third of a slow core needs over 10 s to serve 6,000 waiting senders beside the new ones, and until it has, they keep coming
+back. Only less work for each connection would help, which means native code.

@@ -39,3 +39,16 @@ rest: a light sender at the flood's address needs about 2.4 s for a new connecti
 ## Cost
 
 A node that is starved and behind takes as few as 60 new TLS connections a second, also from honest senders that move to it.
+
+## A second attempt
+
+- The rate of handshakes had risen to 4,000 a second in any calm, so a flood began with hundreds. It now rises only while it is used.
+- A node with under 30% of a core takes fewer than 60 a second, down to 20.
+- While saving is slow, the first write on a new connection from a flooding address gets 429 at once, and keeps its connection. In two floods
+  of seed 11301, 105 of 117 and 88 of 149 requests then got a timely 429, where none had. Honest senders at that address pay one retry.
+
+## Given up
+
+The light sender at the flood's address did not gain: 24 of its 40 requests took over 3 s, against 26, in one run each on a busy machine.
+No fix is possible for that part. Before its handshake a connection shows only its address, so it can't be preferred, and a 429 can't
+be sent. To shake hands with all is what starved the node.

@@ -1,6 +1,6 @@
 # Bug 115: a crowd of readers that connects at once slows live counting
 
-**Status:** eased, and open.
+**Status:** fixed in the runs below. Its test depends on the machine, and so keeps its mark.
 
 ## Who found it
 
@@ -18,11 +18,14 @@ processes also leave a node about a tenth of the core.
 ## Fix
 
 Readers wait unopened, as senders do ([bug 111](bug-111-timeout-storm.md)), and take turns with them. One that has left is not handed over.
-In four runs on a busy machine, 0, 5, 10 and 10 requests took over 3 s. The second cause remains.
+In four runs on a busy machine, 0, 5, 10 and 10 requests took over 3 s.
+
+While a node waits for a core over 40% of the time and over 100 readers of a heavy token wait, it hands them over in a quarter of the
+usual time, oldest first. It then starts another serving process only once the others have eight times their usual connections.
 
 ## Test
 
-`tests/known_bugs/test_115_crowd_of_readers.py`, expected to fail. It depends on the machine, so it is not strict.
+`tests/gateway/test_arrivals.py` and `test_pools.py`. `tests/known_bugs/test_115_crowd_of_readers.py` has the whole case, and is not strict.
 
 ## Options and wrong guesses
 
@@ -30,9 +33,15 @@ With one serving process for each node, three runs of three passed, against one 
 The test confines nodes that had counted four cores at their start, so each starts three. The limit was not kept, since a node with spare
 cores needs those processes, and open streams never move to a later one.
 
-Left to try: start no serving process while the node waits for a core. Or pace handovers as
-[handshakes](bug-112-tls-connection-flood.md) are, which would also hold back pollers that open a connection for each request.
+Of 40 requests, so many took over 3 s on four cores of a busy machine:
+
+| Change | Each run |
+|---|---|
+| Neither | 31, 33, 33, 31, 34 |
+| No new process while the node is starved | 20, 16 |
+| Slower handovers | 7, 21 |
+| **Both** | 0, 0, 0 |
 
 ## Cost
 
-Not timed. `python -m benchmarks.front readers` was not run again.
+A crowd gets into a starved gateway more slowly, and may stay in fewer processes. Not timed: `python -m benchmarks.front readers` was not run again.

@@ -41,3 +41,9 @@ Refusing some requests although they could be saved within a second would tell s
 ## Cost
 
 None.
+
+## Given up
+
+No fix is possible for the queue in the senders, as the table shows: no request waited over 0.8 s in the cluster. The test's own
+failures are requests on new connections that get no answer in 3 s: 4 of 35 in one later run. Those belong to
+[bug 111](bug-111-timeout-storm.md) and [bug 113](bug-113-late-refusals.md).

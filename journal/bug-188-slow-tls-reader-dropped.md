@@ -46,3 +46,8 @@ So the reader's kernel decides, and some readers would be worse off. It was not 
 ## Cost
 
 A slow reader that stops is dropped after up to 45 s. One message in 5 s for each large answer.
+
+## Given up
+
+No fix is possible for what remains. While its window is shut, a slow reader's kernel sends the same packets as a stopped one's, and
+a stopped one must be dropped. Smaller segments were the one way to open it sooner, and failed as the table shows.

@@ -41,3 +41,9 @@ a slot before its answer would end the first delay too, but lifts the bound on r
 
 An overloaded gateway whose every 429 takes over 2 s is doubted sooner. While a partition is dead, a sender parses each event's
 advertiser.
+
+## Given up
+
+Freeing a fresh request's slot after 0.5 s without an answer was then tried. The bug's test passed. But against a gateway that takes 2.4 s
+for every answer, a sender had 20 requests in flight instead of 4. That breaks the documented `concurrency`, and multiplies the load on
+an overloaded cluster by five. Until its first answer a sender can't tell that from a dead partition, so the change was undone.

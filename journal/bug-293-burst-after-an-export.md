@@ -27,3 +27,5 @@ Using the average only while others wait would still judge a newcomer's own jobs
 ## Cost
 
 A flood that begins on an idle worker is judged only after its first turn.
+
+[Bug 338](bug-338-burst-on-a-worker-in-use.md) has since replaced this rule.

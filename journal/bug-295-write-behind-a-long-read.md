@@ -1,4 +1,4 @@
-# Bug 295: a write that is pipelined behind a long read gets 503
+# Bug 295: a write that was pipelined behind a long read got 503
 
 ## Who found it
 
@@ -7,24 +7,27 @@ A model that tested the fixes of serving and overload.
 ## How it showed
 
 Behind an export of 3 s, a write without a version was refused as having waited in a stalled node. 0.3.0 carried it out. Nothing
-is written.
+was written.
 
 ## Cause
 
-The fix of bug 239 hands over the whole time for which a serving process left the bytes unread, and that counts as a stall.
+The fix of bug 239 handed over the whole time for which a serving process had left the bytes unread, and that counted as a stall.
 
 ## Fix
 
-Open. Bug 239 was worse, so its fix stays.
+A handover carries the wait and, apart from it, how much of that a process stood still. The time between the processes counts as a
+stall. The receiver adds its own stalls during the wait, since the read may have been waiting for it. A process now remembers its
+last six stalls, where it knew one. A client that has left is still judged by the whole wait.
 
 ## Test
 
-`tests/known_bugs/test_295_write_behind_a_long_read.py`, expected to fail.
+`tests/gateway/test_pipelined_writes.py`: the write is carried out, but not if its client leaves or either process is paused.
+The tests of bugs 239 and 246 are unchanged.
 
 ## Options and wrong guesses
 
-No fix was tried, for lack of time. The handover could carry the time of arrival and the process's own stalls apart.
+With only the serving process's stalls, a write would land after a long pause of the node, whose answer the read had waited for.
 
 ## Cost
 
-None.
+16 bytes for each handover. A stall during the handover itself counts twice, though never for more than the whole wait.

@@ -234,3 +234,15 @@ def test_peers_are_on_other_machines_and_in_every_zone():
         peers = [member for member in members if member.name in choose_peers(me, members)]
         assert len({peer.machine for peer in peers} - {me.machine}) == 6
         assert {peer.zone for peer in peers} == set("abc")
+
+
+def test_a_node_with_just_under_a_third_of_a_core_is_no_slower_than_peers_with_just_over():
+    nodes = {name: Comparison() for name in "abc"}
+    for name, node in nodes.items():
+        node.compare_with({*nodes} - {name})
+    for step in range(50):
+        now = step * 0.25
+        for name, node in nodes.items():
+            for peer in node.tick(Tick(now, 0.15, 0.07 if name == "a" else 0.09, None)):
+                node.answered(peer, nodes[peer].answer(Ping(now)), now)
+    assert [node.slow for node in nodes.values()] == [None] * 3

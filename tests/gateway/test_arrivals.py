@@ -6,6 +6,7 @@ import pytest
 
 from kestrel.http.arrivals import Arrivals, client_of
 from kestrel.http.gate import Gate
+from kestrel.ingest.window import Window
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 from tests.gateway.harness import request
 
@@ -155,3 +156,37 @@ def test_a_pause_does_not_narrow_the_gate():
 def test_a_narrow_gate_tries_refusing_again():
     gate = Gate()
     assert review(gate, 0, 2, 2, True) and not review(gate, 2, 30, 0.1, True)
+
+
+def test_a_heavy_client_gets_in_only_while_there_is_room_and_is_told_early(loop):
+    loop.arrivals.has_room = lambda: len(loop.served) < 50
+    for number in range(400):
+        loop.add(number, client="heavy")
+    loop.add("light", client="light")
+    loop.run(other_work_s=0.02)
+    assert len(loop.served) == 50 and "light" in loop.served
+    assert len(loop.refused) == 351 and max(loop.refused.values()) < REFUSE_AFTER_S
+
+
+@pytest.mark.parametrize(("busy", "per_s", "room"), [(1, 10, 32), (1, 1000, 300), (0.5, 10, 8192)])
+def test_the_room_for_parsed_requests_follows_how_many_a_busy_node_answers(busy, per_s, room):
+    window = Window()
+    for step in range(100):
+        window.parsed += per_s // 10
+        window.finish(0, per_s // 10)
+        window.update(busy * step / 10, step / 10)
+    assert window.has_room_to_parse(room - 2) and not window.has_room_to_parse(room + 2)
+
+
+def test_a_starved_node_lets_a_crowd_of_readers_in_slowly_and_a_light_one_at_once():
+    seconds = []
+    for is_starved in False, True:
+        loop = Loop()
+        loop.arrivals.is_starved = lambda is_starved=is_starved: is_starved
+        loop.add("light", is_read=True, client="light")
+        for number in range(3000):
+            loop.add(number, is_read=True, client="crowd")
+        loop.run(other_work_s=0.02)
+        assert loop.served[0] == "light" and len(loop.served) == 3001
+        seconds.append(loop.now)
+    assert seconds[1] > 2 * seconds[0]

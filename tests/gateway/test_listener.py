@@ -5,6 +5,7 @@ import os
 import resource
 import socket
 import sys
+import time
 from contextlib import ExitStack, closing, suppress
 
 import pytest
@@ -63,7 +64,13 @@ def test_the_oldest_of_a_crowd_are_refused_and_the_newest_served(web, monkeypatc
     monkeypatch.setattr(arrivals, "_LONGEST_SLICE_S", 0.001)
     web.clients += (clients := [Client(web.port) for _ in range(400)])
     eventually(lambda: len(web.server.connections) == 400)
-    web.do(lambda: [client.send(request("POST", "/v1/echo", b"{}")) for client in clients])
+
+    def send():
+        for number, client in enumerate(clients):
+            time.sleep(0.05 * (number == 300))  # The kernel dates input only to some milliseconds.
+            client.send(request("POST", "/v1/echo", b"{}"))
+
+    web.do(send)
     statuses = [client.read().status for client in clients]
     assert set(statuses) == {200, 429} and statuses[:100].count(429) > statuses[-100:].count(429)
 
@@ -125,3 +132,19 @@ def test_the_kernel_holds_back_a_crowd_that_cannot_be_refused_in_time(web, monke
     eventually(lambda: is_served_with(17))
     monkeypatch.delattr(web.server.arrivals, "wait_s")
     eventually(lambda: is_served_with(usual))
+
+
+def test_in_overload_the_kernel_keeps_silent_connections_longer(web):
+    def deferred_s(is_overloaded):
+        web.server.is_overloaded = lambda: is_overloaded
+        web.server.listener._accept(listening := web.server.listener._sockets[0])
+        return listening.getsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT)
+
+    assert web.do(lambda: [deferred_s(each) for each in (False, True, False)]) == [1, 3, 1]
+
+
+def test_a_newcomer_that_is_turned_away_is_served_when_it_asks_again(web, monkeypatch):
+    monkeypatch.setattr(web.server.handshakes, "turns_away", lambda _: True)
+    client, write = web.connect(), request("POST", "/v1/echo", b"{}")
+    assert [client.send(write).read().status for _ in range(2)] == [429, 200]
+    assert web.connect().send(HELLO).read().status == 200

@@ -43,3 +43,10 @@ def test_unused_processes_end_but_for_the_first():
     assert not stopped
     pool.stop_unused(UNUSED_S + 1)
     assert (pool.processes, stopped) == ([first, second], [third])
+
+
+def test_without_a_core_for_it_the_next_process_starts_only_when_the_others_are_overfull():
+    pool = Pool(Process, print, each=100, cores=3, least=1)
+    for _ in range(850):
+        pool.choose(lacks_cores=True).connections += 1
+    assert [process.connections for process in pool.processes] == [800, 50]

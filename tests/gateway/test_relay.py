@@ -29,7 +29,9 @@ class Relayed:
             return True
 
         self.relay = Relay(self.files.server_context(), deliver)
-        with contextlib.closing(Listener(self.relay.add, str.encode, arrivals.arrivals_on_running_loop())) as listener:
+        with contextlib.closing(
+            Listener(self.relay.add, str.encode, arrivals.arrivals_on_running_loop(), bool)
+        ) as listener:
             self.port = await listener.listen("127.0.0.1", 0)
             self.ready.set()
             await self.relay.run()

@@ -5,7 +5,7 @@ import pytest
 
 from kestrel import limits
 from kestrel.errors import Overloaded
-from kestrel.workers.fair import FEW_JOBS, FairQueue, Haste
+from kestrel.workers.fair import FEW_JOBS, LAST_RESORT_S, FairQueue, Haste
 
 
 class Worker:
@@ -105,8 +105,9 @@ async def test_the_first_jobs_of_a_crowd_are_judged_as_its_later_ones():
     worker = Worker()
     await worker.finish([worker.ask("a", 0.2)])
     worker.open.clear()
-    await worker.finish([worker.ask("crowd", 0.2, Haste(is_heavy=number > 10)) for number in range(12)])
-    assert worker.served.count("crowd") == 3
+    rival = worker.ask("a", 0.2)
+    await worker.finish([rival, *(worker.ask("crowd", 0.2, Haste(is_heavy=number > 10)) for number in range(12))])
+    assert worker.served.count("crowd") == 2
 
 
 async def test_many_short_prompt_jobs_all_run():
@@ -136,7 +137,42 @@ async def test_a_burst_is_not_judged_by_an_export_that_ended_long_ago():
     assert await worker.finish(burst) == [None] * 20
 
 
-async def test_a_light_readers_few_jobs_wait_out_any_exports():
+@pytest.mark.parametrize("count", [3, 5, 12])
+async def test_a_light_readers_few_jobs_wait_out_any_exports(count):
     worker = Worker()
     exports = [worker.ask(f"exporter{number}", 2.4) for number in range(5)]
-    assert await worker.finish(exports + [worker.ask("light", 0.014, prompt=True) for _ in range(3)]) == [None] * 8
+    reads = [worker.ask("light", 0.014, prompt=True) for _ in range(count)]
+    assert await worker.finish(exports + reads) == [None] * (5 + count)
+
+
+@pytest.mark.parametrize(("trickle", "rivals"), [(0, 0), (3, 0), (3, 1)])
+async def test_a_burst_is_not_judged_by_an_export_that_has_just_ended_on_a_worker_in_use(trickle, rivals):
+    worker = Worker()
+    await worker.finish([worker.ask("exporter", 3)])
+    for _ in range(trickle):
+        worker.now += 0.8
+        await worker.finish([worker.ask("trickle", 0.014)])
+    worker.open.clear()
+    jobs = [worker.ask("trickle", 0.014) for _ in range(2 * rivals)]
+    jobs += [worker.ask("reader", 0.014, Haste(is_heavy=number > 16)) for number in range(50)]
+    assert await worker.finish(jobs) == [None] * len(jobs)
+
+
+async def test_only_a_crowd_loses_jobs_that_are_long_overdue():
+    worker = Worker()
+    outcomes = await worker.finish([worker.ask("crowd", 1, Haste(True, overdue_s=1)) for _ in range(20)])
+    assert outcomes.count(None) == worker.now <= LAST_RESORT_S + 2
+
+
+@pytest.mark.parametrize("count", [30, 60])
+async def test_a_burst_that_has_the_worker_to_itself_is_served_whole(count):
+    worker = Worker()
+    burst = [worker.ask("reader", 0.025, Haste(is_heavy=number > 16)) for number in range(count)]
+    assert await worker.finish(burst) == [None] * count
+
+
+@pytest.mark.parametrize(("names", "each"), [("a", 100), ("ab", 30)])
+async def test_a_crowd_that_has_lost_a_job_or_has_rivals_may_wait_only_briefly(names, each):
+    worker = Worker()
+    await worker.finish([worker.ask(name, 0.025, Haste(is_heavy=True)) for _ in range(each) for name in names])
+    assert 0.4 < worker.now < 0.7

@@ -3,6 +3,8 @@
 import asyncio
 from collections import Counter
 
+import pytest
+
 from tests.backup.story import DAY
 from tests.cluster import event, wait_until
 from tests.gateway.harness import request
@@ -10,15 +12,17 @@ from tests.known_bugs.floods import on_one_core
 from tests.serving.reading import MINUTE, save, this_minute
 
 
-async def test_each_long_read_gets_an_answer_or_a_refusal_within_ten_seconds(start_cluster):
+@pytest.mark.parametrize("differ", [False, True])
+async def test_each_long_read_gets_an_answer_or_a_refusal_within_ten_seconds(start_cluster, differ):
     cluster, end = start_cluster("--partitions", "1"), this_minute()
     names = [f"a{n}" for n in range(15)]
     for name in names:
         events = [event(f"{m}-{n}", name, f"c{n}", time=end - m * MINUTE) for m in range(1440) for n in range(10)]
         wait_until(lambda events=events: cluster.send(events).status == 202)
     save(cluster, [event("last", time=end - DAY)])
-    paths = [f"/v1/counts?advertiser={name}&from={end - DAY}&to={end}" for name in names]
+    starts = [end - DAY - differ * number * MINUTE for number in range(60)]
+    paths = [f"/v1/counts?advertiser={name}&from={start}&to={end}" for name in names for start in starts]
     gateways, reads = on_one_core(cluster), [request("GET", path, token=cluster.admin_token) for path in paths]
-    outcomes = await asyncio.gather(*(gateways.ask(read, 10) for read in reads for _ in range(60)))
+    outcomes = await asyncio.gather(*(gateways.ask(read, 10) for read in reads))
     statuses = Counter(each.status for each in outcomes)
     assert statuses.keys() <= {200, 429}, f"statuses after 10 s, where 0 is no answer: {statuses}"

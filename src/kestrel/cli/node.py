@@ -183,7 +183,7 @@ async def _serve(config: NodeConfig) -> None:
 
     # With the default thresholds, collections over thousands of connections' objects pause the loop for long.
     gc.freeze()
-    gc.set_threshold(50_000, 20, 100)
+    gc.set_threshold(10_000, 100, 100)
     sys.setswitchinterval(0.0005)  # The log's writer needs the interpreter lock a few times in each commit.
     keep_freed_buffers()
     serving = asyncio.create_task(run_node(config))

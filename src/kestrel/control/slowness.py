@@ -102,6 +102,8 @@ class Comparison:
         self._peers: dict[str, _Peer] = {}
         self._waits: deque[Waits] = deque(maxlen=_WINDOW)
         self._lates: deque[float] = deque([0.0], maxlen=_WINDOW)
+        self._core_waits: deque[float] = deque([0.0], maxlen=_WINDOW)
+        """Also while it was fed. Else of peers that share a core, one with just under a third would look slow."""
         self._harmed_at: dict[Resource, float] = {}
         """Since when each resource has had a harmful wait among those that are judged."""
         self._turn = 0
@@ -112,7 +114,7 @@ class Comparison:
         self._peers = {name: self._peers.get(name) or _Peer() for name in names}
 
     def answer(self, ping: Ping, wall_ms: int = 0) -> Pong:
-        worst: Waits = {}
+        worst: Waits = {Resource.PROCESSOR: max(self._core_waits)}
         for waits in self._waits:
             for resource, wait_s in waits.items():
                 worst[resource] = max(wait_s, worst.get(resource, 0.0))
@@ -129,7 +131,8 @@ class Comparison:
         self.cut_off = 2 * len(heard) < len(known)
         self._lates.append(tick.late_s)
         starved = tick.computed_s < _FED * (tick.planned_s + tick.late_s)
-        waits = {Resource.PROCESSOR: max(0.0, tick.late_s - tick.computed_s) if starved else 0.0}
+        self._core_waits.append(max(0.0, tick.late_s - tick.computed_s))
+        waits = {Resource.PROCESSOR: self._core_waits[-1] if starved else 0.0}
         if heard:
             waits[Resource.NETWORK] = max(0.0, median_low(trip_s for trip_s, _ in heard) - max(self._lates))
         if tick.late_s > _PAUSE_S:  # A sync that was under way has the pause in its time, and so has their mean.

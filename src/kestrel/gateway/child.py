@@ -32,7 +32,7 @@ def run(start: Start, line: str, handover: str) -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     gc.freeze()
-    gc.set_threshold(50_000, 20, 100)
+    gc.set_threshold(10_000, 100, 100)
     uvloop.run(_serve(start, socket.socket(fileno=int(line)), socket.socket(fileno=int(handover))))
 
 

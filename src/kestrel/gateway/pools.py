@@ -10,6 +10,8 @@ MOST_PROCESSES = 8
 UNUSED_S = 60.0
 _NEARLY = 0.8
 """The next process is started ahead of need, when all have this share of their connections."""
+_OVERFULL = 8
+"""Without a core for it, only at this multiple. It would take its time from the node."""
 
 
 class Process(Protocol):
@@ -31,10 +33,10 @@ class Pool(Generic[P]):
         self._most = max(1, min(MOST_PROCESSES, cores))
         self.processes = [start() for _ in range(least)]
 
-    def choose(self) -> P:
+    def choose(self, lacks_cores: bool = False) -> P:
         """The first that has room, or else the one with the fewest. One that is ready goes before any other."""
-        processes = self.processes
-        if len(processes) < self._most and all(process.connections >= _NEARLY * self._each for process in processes):
+        processes, full = self.processes, self._each * (_OVERFULL if lacks_cores else _NEARLY)
+        if len(processes) < self._most and all(process.connections >= full for process in processes):
             processes.append(self._start())
         ready = [process for process in processes if process.is_ready] or processes
         roomy = next((process for process in ready if process.connections < self._each), None)

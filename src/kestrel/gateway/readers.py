@@ -19,6 +19,7 @@ from kestrel.gateway.host import Host
 from kestrel.gateway.pools import Pool
 from kestrel.gateway.supervisor import Supervisor
 from kestrel.http.connection import Mover
+from kestrel.http.core_wait import CoreWait
 from kestrel.http.listener import usable_descriptors
 from kestrel.http.preconditions import NO_DELAY, Delay
 from kestrel.http.server import Server
@@ -46,6 +47,8 @@ class Readers:
         self._reads.install(server.api)
         server.polls = KnownPolls(self._reads, SocketBatch(server))
         server.mover = Mover(lambda data: data.startswith((POLLS, STREAMS)), self._send, only_reads=False)
+        core = CoreWait(resources.waited_s, time.monotonic())
+        server.arrivals.is_starved = lambda: core.is_starved(time.monotonic())
         self._tasks: dict[Supervisor, asyncio.Task[None]] = {}
         cores = resources.cores() - (Role.STORE in node.config.roles)
         serving, self._polls_may_part = partial(self._start, "serving"), cores > 1
@@ -128,12 +131,18 @@ class Readers:
         first = self._streaming.processes[0]
         is_shared = not self._polling.processes and (first.connections < SHARED_CONNECTIONS or not self._polls_may_part)
         pool = self._streaming if is_shared or request.startswith(STREAMS) else self._polling
-        return _hand_over(pool, connection, request, delay)
+        return _hand_over(pool, connection, request, delay, self._server.arrivals.paces_readers())
 
 
-def _hand_over(pool: Pool[Supervisor], connection: socket.socket, data: bytes = b"", delay: Delay = NO_DELAY) -> bool:
+def _hand_over(
+    pool: Pool[Supervisor],
+    connection: socket.socket,
+    data: bytes = b"",
+    delay: Delay = NO_DELAY,
+    lacks_cores: bool = False,
+) -> bool:
     try:
-        process = pool.choose()
+        process = pool.choose(lacks_cores)
     except OSError:
         return False
     return process.connections < usable_descriptors() and process.send(connection, data, delay)

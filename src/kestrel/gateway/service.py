@@ -78,8 +78,8 @@ class Front:
             lambda: len(server.connections) - server.streams,
             is_relayed=bool(server.relay),
         )
-        server.is_backed_up = self._ingest.is_backed_up
-        server.arrivals.is_swamped = self._ingest.is_swamped
+        server.is_backed_up, server.saves_slowly = self._ingest.is_backed_up, self._ingest.saves_slowly
+        server.arrivals.is_swamped, server.arrivals.has_room = self._ingest.is_swamped, self._ingest.has_room
         api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
         api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)
         api.route("GET", "/v1/dedup-window", self._dedup_window, Access.INGEST)

@@ -17,10 +17,13 @@ from msgspec import Struct
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
 _SHORTEST_SLICE_S, _LONGEST_SLICE_S = TARGET_S / 10, TARGET_S / 2
-_REFUSING_S = 2 * TARGET_S
+_REFUSING_S = 4 * TARGET_S
 """Refusals have a deadline, so up to this they get as long as all else took."""
 _BRISK_S = 0.1
 """Refusals begin earlier by as much as an iteration of the loop takes beyond this."""
+_HELD_S = REFUSE_AFTER_S / 2
+"""Requests that are held back come in bursts, which take a starved node the rest of the second to refuse."""
+_CROWD, _PACED_SHARE = 100, 0.25
 _MOSTLY_GONE = 5000
 """In so long a line the oldest have left, and hold descriptors."""
 _LIGHT_COUNT, _HALVING_S = 32, 0.5
@@ -72,8 +75,11 @@ class Line:
         self._counts[arrival.client] = count = self._counts.get(arrival.client, 0) + 1
         bisect.insort(self.heavy if count > _LIGHT_COUNT else self.light, arrival, key=_AT)
 
+    def is_heavy(self, client: Hashable) -> bool:
+        return self._counts.get(client, 0) > _LIGHT_COUNT
+
     def pop_newest(self, only_light: bool = False) -> Arrival | None:
-        while self.light and self._counts.get(self.light[-1].client, 0) > _LIGHT_COUNT:
+        while self.light and self.is_heavy(self.light[-1].client):
             bisect.insort(self.heavy, self.light.pop(), key=_AT)
         queue = self.light if self.light or only_light else self.heavy
         return queue.pop() if queue else None
@@ -81,9 +87,9 @@ class Line:
     def oldest_at(self) -> float:
         return min(self.light[0].at if self.light else math.inf, self.heavy[0].at if self.heavy else math.inf)
 
-    def pop_older(self, moment: float) -> Arrival | None:
-        for queue in self.light, self.heavy:
-            if queue and queue[0].at < moment:
+    def pop_older(self, moment: float, if_heavy: float = -math.inf) -> Arrival | None:
+        for queue, before in (self.light, moment), (self.heavy, max(moment, if_heavy)):
+            if queue and queue[0].at < before:
                 return queue.pop(0)
         return None
 
@@ -99,9 +105,16 @@ class Arrivals:
         """Whether requests wait again once they are parsed. Reading a heavy client's bulk would then be wasted."""
         self.is_swamped: Callable[[], bool] = lambda: False
         """Whether parsed requests are answered late for lack of CPU. Any more of a heavy client's would add to that."""
+        self.has_room: Callable[[], bool] = lambda: True
+        """For a heavy client's small request. A crowd of them would swamp the node before their lateness showed."""
+        self.is_starved: Callable[[], bool] = lambda: False
+        """Whether the processes that would serve a crowd of readers take the core that this one needs."""
 
     def __len__(self) -> int:
         return self._count
+
+    def paces_readers(self) -> bool:
+        return len(self._patient.heavy) > _CROWD and self.is_starved()
 
     def wait_s(self) -> float:
         """Of the oldest that can be refused."""
@@ -125,28 +138,33 @@ class Arrivals:
         clock, is_swamped = self._clock, bool(self._small.heavy or self._bulk.heavy) and self.is_swamped()
         is_held = is_swamped or (bool(self._bulk.heavy) and self.is_backed_up())
         slice_s, only_light, has_more = self._share.slice_s(began := clock()), is_held and not is_planned, True
+        is_paced = self.paces_readers()
         while has_more:
-            has_more = self._take(self._small.pop_newest(is_swamped and only_light))
-            has_more |= self._take(self._patient.pop_newest()) | self._take(self._bulk.pop_newest(only_light))
+            has_more = self._take(self._small.pop_newest((is_swamped and only_light) or not self.has_room()))
+            has_more |= self._take(self._patient.pop_newest(is_paced)) | self._take(self._bulk.pop_newest(only_light))
             only_light = is_held
             if clock() >= began + slice_s:
                 break
         if is_planned:
             urgent_s = min(max(slice_s, began - self._refused_at), _REFUSING_S)
-            reading_s = urgent_s if len(self._patient) > _MOSTLY_GONE else slice_s
+            reading_s = (urgent_s if len(self._patient) > _MOSTLY_GONE else slice_s) * (_PACED_SHARE if is_paced else 1)
             # A read needs the rest of its time to be refused by its handler.
             early_s = min(max(0.0, began - self._refused_at - _BRISK_S), REFUSE_AFTER_S / 2)
             self._take_overdue([self._patient], reading_s, REFUSE_AFTER_S / 2, False)
-            self._take_overdue([self._small, self._bulk], urgent_s, REFUSE_AFTER_S - early_s, True)
+            is_full = bool(self._small.heavy) and (is_swamped or not self.has_room())
+            self._take_overdue([self._small, self._bulk], urgent_s, REFUSE_AFTER_S - early_s, True, is_full)
             self._refused_at = clock()
         self._share.rested_at = clock()
         if self:
             self._plan(0 if has_more else _LONGEST_SLICE_S)
 
-    def _take_overdue(self, lines: list[Line], slice_s: float, patience_s: float, refusing: bool) -> None:
+    def _take_overdue(
+        self, lines: list[Line], slice_s: float, patience_s: float, refusing: bool, is_full: bool = False
+    ) -> None:
         until = self._clock() + slice_s
         while lines and (now := self._clock()) < until:
-            lines = [line for line in lines if self._take(line.pop_older(now - patience_s), refusing)]
+            moments = now - patience_s, now - _HELD_S if is_full else -math.inf
+            lines = [line for line in lines if self._take(line.pop_older(*moments), refusing)]
 
     def _take(self, arrival: Arrival | None, refusing: bool = False) -> bool:
         if arrival is not None:

@@ -85,6 +85,7 @@ class Connection(Socket):
         self.delay, self._held_bytes = NO_DELAY, 0
         """How another process may have held up the input in hand, and how much of that is yet to come."""
         self._ended = self._refusing = False
+        self._is_unused = True
         self._reads_to_stay = 0
         self._target = bytearray()
         self._fields: Fields = {}
@@ -262,8 +263,11 @@ class Connection(Socket):
         is_new, is_read = self._started_at is None and len(data) <= limits.HEADER_BYTES, data.startswith(b"GET ")
         is_known = is_new and is_read and self.idle and time.monotonic() < self._server.informed_until
         self.waiting, has_queued, self._has_queued = True, self._has_queued, False
+        is_first, self._is_unused = self._is_unused, False
         if is_known and self._take_poll(data):
             self.waiting = False
+        elif is_first and not is_read and self._server.handshakes.turns_away(self.raw):
+            self._take_arrival(data, refusing=True)
         elif is_new and not has_queued:
             take = partial(self._try, self._take_arrival, data)
             self._server.arrivals.add(take, is_read, self.waited_s(), client_of(data), is_bulk(data))

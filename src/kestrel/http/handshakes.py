@@ -5,6 +5,7 @@ starve the node until its peers took over. See `journal/bug-112-tls-connection-f
 """
 
 import asyncio
+import math
 import socket
 import time
 from collections.abc import Callable
@@ -12,15 +13,17 @@ from functools import partial
 
 from kestrel import resources
 from kestrel.http.arrivals import Arrival, Line
+from kestrel.http.core_wait import STARVED, CoreWait
 from kestrel.http.relay import address_of
 from kestrel.http.sockets import has_hung_up, waited_s
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
 _LEAST_PER_S, _MOST_PER_S = 60.0, 4000.0
+_SMALL_SHARE, _TRICKLE_PER_S = 0.3, 20.0
+"""A node that has less of a core than this lets even fewer through, in proportion."""
 _RISE_PER_S = 300.0
-_STARVED = 0.4
-"""The share of its time for which the node may wait for a core."""
-_REVIEW_S = 0.1
+_BURST_S = 0.1
+_SWAMPED_FOR_S = 3.0
 
 
 class Pace:
@@ -28,18 +31,18 @@ class Pace:
 
     def __init__(self, waited_s: Callable[[], float], is_overloaded: Callable[[], bool], now: float) -> None:
         """`waited_s` gives how long the node has waited for a core since it started."""
-        self._waited_s, self._is_overloaded = waited_s, is_overloaded
-        self._per_s, self._credit = 10 * _LEAST_PER_S, 0.0
-        self._reviewed, self._credited_at = (now, waited_s()), now
+        self._core, self._is_overloaded = CoreWait(waited_s, now), is_overloaded
+        self._per_s, self._credit = 10 * _LEAST_PER_S, 1.0
+        self._credited_at = now
 
     def allows(self, now: float) -> bool:
-        if (elapsed_s := now - self._reviewed[0]) >= _REVIEW_S:
-            before_s, self._reviewed = self._reviewed[1], (now, self._waited_s())
-            if self._reviewed[1] - before_s > _STARVED * elapsed_s and self._is_overloaded():
-                self._per_s = max(_LEAST_PER_S, self._per_s / 2)
-            else:
-                self._per_s = min(_MOST_PER_S, self._per_s + _RISE_PER_S * elapsed_s)
-        self._credit = min(self._credit + (now - self._credited_at) * self._per_s, _REVIEW_S * self._per_s)
+        if elapsed_s := self._core.review(now):
+            if self._core.share > STARVED and self._is_overloaded():
+                least = _LEAST_PER_S * min(1.0, (1 - self._core.share) / _SMALL_SHARE)
+                self._per_s = max(_TRICKLE_PER_S, least, self._per_s / 2)
+            elif self._credit < 1 or self._per_s < _RISE_PER_S:  # A rate that nobody has used proves nothing.
+                self._per_s = min(_MOST_PER_S, self._per_s + _RISE_PER_S * min(elapsed_s, 1.0))
+        self._credit = min(self._credit + (now - self._credited_at) * self._per_s, _BURST_S * self._per_s)
         self._credited_at = now
         return self._credit >= 1
 
@@ -50,8 +53,13 @@ class Pace:
 class Handshakes:
     """Light addresses go first. The newest and the oldest take turns, for the hasty and the patient."""
 
-    def __init__(self, begin: Callable[[socket.socket], None], is_overloaded: Callable[[], bool]) -> None:
-        self._begin = begin
+    def __init__(
+        self,
+        begin: Callable[[socket.socket], None],
+        is_overloaded: Callable[[], bool],
+        is_swamped: Callable[[], bool] = bool,
+    ) -> None:
+        self._begin, self._is_swamped, self._swamped_at = begin, is_swamped, -math.inf
         self._line, self._pace = Line(), Pace(resources.waited_s, is_overloaded, time.monotonic())
         self._timer: asyncio.TimerHandle | None = None
         self._oldest_next = False
@@ -65,6 +73,10 @@ class Handshakes:
         if self._timer is None:
             self._serve()
 
+    def turns_away(self, client: socket.socket) -> bool:
+        """Whether to refuse its first write. So few of a flood get that far that their token looks light."""
+        return time.monotonic() < self._swamped_at + _SWAMPED_FOR_S and self._line.is_heavy(address_of(client))
+
     def close(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
@@ -77,6 +89,8 @@ class Handshakes:
             oldest = line.pop_older(now - REFUSE_AFTER_S) if self._oldest_next else None
             if arrival := oldest or line.pop_newest():
                 arrival.take(False)
+        if line.heavy and self._is_swamped():
+            self._swamped_at = time.monotonic()
         self._timer = asyncio.get_running_loop().call_later(TARGET_S / 2, self._serve) if line else None
 
     def _take(self, client: socket.socket, refusing: bool) -> None:

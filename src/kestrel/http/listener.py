@@ -21,6 +21,8 @@ _FEW = 64
 """Behind a narrow gate, no more wait for the parser."""
 _SLICE_S = 2 * TARGET_S
 """The kernel's queue must stay short: it serves the oldest first, and nobody in it can be preferred or refused."""
+_DEFERRED_S = 1, 3
+"""The kernel keeps a connection until its request comes, and longer in overload. It is then far cheaper to refuse."""
 _LINGERING = 32
 """Closing a socket before its request has arrived resets it, so the latest refused ones stay open a moment."""
 _DRAINED_BYTES, _DRAIN_EVERY_S = 32 * limits.KIB, 0.2
@@ -41,11 +43,15 @@ def usable_descriptors() -> int:
 
 class Listener:
     def __init__(
-        self, take: Callable[[socket.socket], None], refusal: Callable[[str], bytes], arrivals: Arrivals
+        self,
+        take: Callable[[socket.socket], None],
+        refusal: Callable[[str], bytes],
+        arrivals: Arrivals,
+        is_overloaded: Callable[[], bool],
     ) -> None:
         """`refusal` gives the answer for a cause. `arrivals` is where those that it has taken wait."""
         self._take, self._refusal, self._arrivals = take, refusal, arrivals
-        self._gate = Gate()
+        self._gate, self._is_overloaded, self._defers_long = Gate(), is_overloaded, False
         self._sockets: list[socket.socket] = []
         self._refused: deque[socket.socket] = deque()
         self._spare: int | None = None
@@ -60,7 +66,7 @@ class Listener:
         for each in self._sockets:
             each.setblocking(False)
             each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)  # Its connections inherit that.
-            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)  # Most then come with their request.
+            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, _DEFERRED_S[False])
             each.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
             each.listen(_BACKLOG)
             self._watch(each)
@@ -126,6 +132,10 @@ class Listener:
         if self._gate.is_narrow != is_narrow:
             for each in self._sockets:
                 each.listen(_BACKLOG if is_narrow else _NARROW_BACKLOG)
+        if self._is_overloaded() != self._defers_long:
+            self._defers_long = not self._defers_long
+            for each in self._sockets:
+                each.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, _DEFERRED_S[self._defers_long])
 
     def _keep_spare(self) -> None:
         if self._spare is None:

@@ -36,8 +36,8 @@ log = logging.getLogger(__name__)
 _LINGER_S = 5.0
 """Closing a socket that has unread input resets it, and the client may lose the answer. So input is drained first."""
 
-_RELAYED_S = 0.15
-"""Assumed for a read's wait in a TLS relay, which is unknown."""
+_RELAYED_S = 0.25
+"""Assumed for the waits of a read and its answer in a TLS relay, which are unknown."""
 _PROBE_AFTER_S = 2.0
 _PATIENT_STEPS = 3
 """TCP shows a slow reader's progress in uneven steps. It may take this many times as long as for its slowest so far."""

@@ -59,9 +59,12 @@ class Server:
         self.arrivals = arrivals_on_running_loop()
         self.arrivals.is_backed_up = lambda: time.monotonic() < self._reading_behind_until or self.is_backed_up()
         self.is_overloaded: Callable[[], bool] = lambda: False
-        self._handshakes = Handshakes(self._begin_handshake, lambda: self.is_overloaded())
+        self.saves_slowly: Callable[[], bool] = lambda: False
+        self.handshakes = Handshakes(
+            self._begin_handshake, lambda: self.is_overloaded(), lambda: self.is_overloaded() and self.saves_slowly()
+        )
         take = self._take_plain if tls is None else self._take_encrypted
-        self.listener = Listener(take, self._refusal, self.arrivals)
+        self.listener = Listener(take, self._refusal, self.arrivals, lambda: self.is_overloaded())
         self.stalls = Stalls()
         self.wire = Wire()
         self.spool = Spool()
@@ -110,7 +113,7 @@ class Server:
         finally:
             loop.remove_reader(self.others.fileno())
             self.listener.close()
-            self._handshakes.close()
+            self.handshakes.close()
             for connection in list(self.connections):
                 connection.out.abort("shutdown")
             self.others.close()
@@ -199,10 +202,10 @@ class Server:
         self._reading.rested_at = time.monotonic()
 
     def _take_encrypted(self, client: socket.socket) -> None:
-        if client.fileno() >= usable_descriptors() or len(self._handshakes) >= limits.CONNECTIONS:
+        if client.fileno() >= usable_descriptors() or len(self.handshakes) >= limits.CONNECTIONS:
             client.close()
         else:
-            self._handshakes.add(client)
+            self.handshakes.add(client)
 
     def _begin_handshake(self, client: socket.socket) -> None:
         if not self.relay_elsewhere(client):

@@ -75,6 +75,8 @@ class Ingest:
         self._large = LargeBodies(context, node.overload, self._start_group, self._offer, self.dispatcher.overdue)
         self._router = Router(context.settings.partitions)
         self._arrived: tuple[list[Exchange], list[bytes]] = [], []
+        self._parsed = 0
+        """Requests from the parser since the last turn."""
         self._behind_large: dict[int, deque[tuple[Exchange, bytes, float]]] = {}
         """For each connection with a large body under way, its later requests that have been admitted, and when."""
         self._freed: list[int] = []
@@ -82,8 +84,8 @@ class Ingest:
         self._decoded: tuple[list[Exchange], list[int], dict[int, Invalid]] = [], [], {}
         self._groups: dict[RequestGroup, float] = {}
         """Those that have unanswered requests, each with when it began."""
-        self._inflight: dict[RequestGroup, int] = {}
-        """Those that the window counts, with their work. A few slow partitions don't keep it shut."""
+        self._inflight: dict[RequestGroup, tuple[int, int]] = {}
+        """Those that the window counts, with their work and parsed requests. Slow partitions don't keep it shut."""
         self._awaited_by: dict[Session, float] = {}
         self._next_turn: asyncio.Handle | None = None
         self._next_review: asyncio.Handle | None = None
@@ -112,9 +114,14 @@ class Ingest:
 
     def is_swamped(self) -> bool:
         """Whether admitted events take long to save while the node is short of CPU."""
-        if self._overload.level is not Level.EVENTS or not self._overload.standing:
-            return False
+        return self._overload.level is Level.EVENTS and self._overload.standing and self.saves_slowly()
+
+    def saves_slowly(self) -> bool:
         return any(self._groups.get(group, math.inf) < self._clock() - _SWAMPED_S for group in self._inflight)
+
+    def has_room(self) -> bool:
+        """For another request from the parser."""
+        return self._window.has_room_to_parse(self._parsed)
 
     def form_of(self, request: Request) -> Form:
         return bodies.form_of(request)
@@ -132,6 +139,7 @@ class Ingest:
                 self._start_large(exchange, body)
                 return
             exchange.pause_reading()
+        self._parsed += 1
         self._arrived[0].append(exchange)
         self._arrived[1].append(body)
         self._plan_turn()
@@ -188,6 +196,7 @@ class Ingest:
     def _turn(self) -> None:
         exchanges, arrived = self._arrived
         more = self.batch.read(exchanges, arrived, MOST_IN_A_TURN)
+        parsed, self._parsed = self._parsed, 0
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
         is_dear = len(self._awaited_by) >= MANY_LEADERS or self._overload.level is Level.EVENTS
         offered = sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
@@ -201,8 +210,9 @@ class Ingest:
             if metrics.is_sampled():
                 metrics.WAITS.kernel.observe(max(0.0, now - self._due_at) + self._admission.wait_s(now))
             group = RequestGroup(self._context, *decoded, self._router.drain(first_bytes=allowances))
-            self._inflight[group] = work
+            self._inflight[group] = work, parsed
             self._window.inflight += work
+            self._window.parsed += parsed
             batches = self._start_group(group, now)
             for batch in batches if held_s else ():
                 batch.stalled_s = held_s if batch.chunk.partition in self.dispatcher.overdue else 0.0
@@ -289,7 +299,7 @@ class Ingest:
     def _answer(self, partly_before: float = float("-inf")) -> None:
         """Answers the groups that have all their results, and what can be answered of those that began before then."""
         for group in [group for group in self._inflight if group.is_mostly_settled]:
-            self._window.finish(self._inflight.pop(group))
+            self._window.finish(*self._inflight.pop(group))
             if self._admission.has_waiting:
                 self._plan_turn(at_once=not self._inflight)
         for group in [group for group, began in self._groups.items() if not group.unsettled or began < partly_before]:

@@ -19,6 +19,8 @@ MOST_IN_A_TURN = 6 * MIB
 _OPENING = 8
 """The window is divided by this power of the share of its time in which the node has work."""
 MEMORY_S = 0.5
+_LEAST_PARSED, _PARSED_S = 32, 0.3
+"""A request that needs the parser costs many times its work, above all on a new connection. So they are counted."""
 
 
 class Room(NamedTuple):
@@ -30,12 +32,14 @@ class Room(NamedTuple):
 
 class Window:
     def __init__(self) -> None:
-        self.inflight = 0
-        self._rate = self._busy = self._runnable_s = 0.0
-        self._finished = 0
+        self.inflight = self.parsed = 0
+        self._rate = self._parsed_rate = self._busy = self._runnable_s = 0.0
+        self._finished = self._parsed_finished = 0
         self._updated_at = -math.inf
 
-    def finish(self, work: int) -> None:
+    def finish(self, work: int, parsed: int = 0) -> None:
+        self.parsed -= parsed
+        self._parsed_finished += parsed
         self.inflight -= work
         self._finished += work
 
@@ -44,13 +48,21 @@ class Window:
         elapsed_s = now - self._updated_at
         weight = -math.expm1(-elapsed_s / MEMORY_S)
         self._rate += weight * (self._finished / elapsed_s - self._rate)
+        self._parsed_rate += weight * (self._parsed_finished / elapsed_s - self._parsed_rate)
         self._busy += weight * (min(1.0, (runnable_s - self._runnable_s) / elapsed_s) - self._busy)
-        self._finished, self._runnable_s, self._updated_at = 0, runnable_s, now
+        self._finished, self._parsed_finished, self._runnable_s, self._updated_at = 0, 0, runnable_s, now
+
+    @property
+    def _opening(self) -> float:
+        return max(0.1, self._busy) ** -_OPENING
+
+    def has_room_to_parse(self, waiting: int) -> bool:
+        """`waiting` have been parsed since the last turn."""
+        return self.parsed + waiting < max(_LEAST_PARSED, self._parsed_rate * _PARSED_S) * self._opening
 
     @property
     def room(self) -> Room:
-        opening = max(0.1, self._busy) ** -_OPENING
-        size = max(BULK_BYTES, self._rate * TARGET_S) * opening
+        size = max(BULK_BYTES, self._rate * TARGET_S) * self._opening
         ordinary, bulk = (
             min(MOST_IN_A_TURN, each - self.inflight) for each in (max(LEAST_WORK, size), BULK_SHARE * size)
         )

@@ -12,6 +12,7 @@ import time
 from typing import TYPE_CHECKING, cast
 
 import msgspec
+from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.archive.query import TooMany, too_many
@@ -25,11 +26,13 @@ from kestrel.serving.held import HeldAnswers
 from kestrel.serving.host import Host
 from kestrel.serving.large import capture, write_large
 from kestrel.serving.render import NOTHING, SHORTEST_ROW_BYTES, Exact
+from kestrel.serving.sharing import Sharing
 from kestrel.serving.small import Layout, Sums, snapshot, write_small
 from kestrel.serving.stream import first_minute
 from kestrel.serving.tops import ChooseTop, Chosen
 from kestrel.serving.windows import Query, Top, check_readable, provisional_minutes
 from kestrel.settings import END_OF_TIME
+from kestrel.workers.fair import PROMPT
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
@@ -54,6 +57,7 @@ def install(node: Host) -> None:
 class DirectReads:
     def __init__(self, node: Host) -> None:
         self._node, self._held, self._sums = node, HeldAnswers(), Sums()
+        self._sharing = Sharing[tuple[Counts, float]]()
 
     async def read(self, read: ReadCounts) -> Counts:
         began, query = time.monotonic(), read.query
@@ -70,10 +74,22 @@ class DirectReads:
         is_top = query.top is not None and query.top.count <= SMALL_ROWS
         if not is_top:  # Also now, since a refusal that has waited is too late.
             self._held.check_room(query.advertiser)
-        async with self._node.workers.turn_in_group("scan", TOPS if is_top else EXPORTS, query.advertiser, read.haste):
-            if not is_top:
-                self._held.check_room(query.advertiser)
-            return await with_new_snapshots(lambda: self._large(partition, read, began))
+        key = partition, msgspec.msgpack.encode(replace(read, haste=PROMPT))
+
+        async def scan() -> tuple[Counts, float]:
+            async with self._node.workers.turn_in_group(
+                "scan", TOPS if is_top else EXPORTS, query.advertiser, read.haste
+            ):
+                if not is_top:
+                    self._held.check_room(query.advertiser)
+                share = self._sharing.begin(key)
+                counts = await with_new_snapshots(lambda: self._large(partition, read, began))
+                if counts.rest is None:  # Each piece can be taken only once.
+                    share((counts, began))
+                return counts, began
+
+        counts, first_began = await self._sharing.run(key, scan)
+        return replace(counts, waited_s=counts.waited_s + first_began - began)
 
     async def choose_top(self, request: ChooseTop) -> Chosen:
         timeline = (await source.partition_for(self._node, request, END_OF_TIME)).timeline

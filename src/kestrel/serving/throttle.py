@@ -33,13 +33,11 @@ CROWD, _STUCK_S = 16, 1.0
 class _Advertiser:
     kinds: dict[Hashable, "_Reads"] = field(default_factory=dict)
     present: int = 0
-    began: dict[object, float] = field(default_factory=dict)
-    """Of each running read, the oldest first."""
     held_until: float = -math.inf
 
     def is_stuck(self, now: float) -> bool:
         is_flooding = self.present >= CROWD and now < self.held_until
-        return is_flooding and now > next(iter(self.began.values()), now) + _STUCK_S
+        return is_flooding and any(reads.is_slow(now) for reads in self.kinds.values())
 
 
 @dataclass(slots=True)
@@ -48,16 +46,21 @@ class _Reads:
 
     advertiser: _Advertiser
     running: int = 0
+    began: dict[object, float] = field(default_factory=dict)
+    """Of each running read, the oldest first."""
     held_until: float = -math.inf
     answered: deque[float] = field(default_factory=lambda: deque(maxlen=MOST_RUNNING - LEAST_RUNNING))
     owed: dict[asyncio.Future[None], None] = field(default_factory=dict)
     """Too old to be refused. They go first."""
     new: dict[asyncio.Future[None], None] = field(default_factory=dict)
 
+    def is_slow(self, now: float) -> bool:
+        return now > next(iter(self.began.values()), now) + _STUCK_S
+
     def has_room(self, now: float) -> bool:
         while self.answered and self.answered[0] < now - _RECENT_S:
             self.answered.popleft()
-        if self.advertiser.is_stuck(now):
+        if self.advertiser.is_stuck(now) and not (self.owed and self.is_slow(now)):  # Those may share an answer.
             return self.running < LEAST_RUNNING
         is_held = now < self.held_until or self.new
         if self.owed:
@@ -115,17 +118,17 @@ async def _in_time(reads: _Reads, read: Callable[[Haste], Awaitable[T]], arrived
     is_retry = False
     while True:
         is_owed = await _enter(reads, arrived) or is_retry
-        reads.advertiser.began[key := object()] = now = time.monotonic()
+        reads.began[key := object()] = now = time.monotonic()
         is_heavy = now < reads.held_until or reads.advertiser.present > CROWD
         try:
-            answer = await read(Haste(overdue_s=now - arrived) if is_owed else Haste(is_heavy))
+            answer = await read(Haste(is_heavy, now - arrived if is_owed else 0.0))
             reads.answered.append(time.monotonic())
             return answer
         except Overloaded as error:
             refusal = error
             reads.hold()
         finally:
-            del reads.advertiser.began[key]
+            del reads.began[key]
             reads.leave()
         await asyncio.sleep(max(0.0, arrived + REFUSE_AFTER_S + _TIMER_ERROR_S - time.monotonic()))
         waited_s = time.monotonic() - arrived

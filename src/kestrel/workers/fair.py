@@ -16,12 +16,15 @@ from kestrel.overload import REFUSE_AFTER_S
 FEW_JOBS = 3
 """A client's first waiting jobs are refused only if it has a crowd."""
 LAST_RESORT_S = 6.0
-"""A job that is too old for a timely refusal is served, unless it has had to wait this long."""
+"""A job that is too old for a timely refusal is served, unless it is heavy and has had to wait this long."""
 _UNTRIED_S = 0.15
 """A client without a turn so far is judged by the others' turns, up to this length."""
 _HEAVY_WAIT_S = 0.5
-_FORGET_S = 1.0
-"""After so long without a job, the last ones say nothing about the next."""
+_BURST_WAIT_S = 2.0
+"""For a crowd that has the worker nearly to itself, and has lately lost no job. It is a burst so far, and no flood."""
+_REFUSED_LATELY_S = 1.0
+_HALVING_S = 0.1
+"""While the worker is idle, its last jobs say less and less about the next."""
 _REVIEW_S = REFUSE_AFTER_S / 2
 _REFUSAL = "too many long reads are waiting, and this one's advertiser has the most; try again shortly"
 
@@ -30,7 +33,7 @@ class Haste(NamedTuple):
     """Of a job that had better be refused than wait long."""
 
     is_heavy: bool = False
-    """Its client has a crowd, or has just been refused. Even its first job may then expect to wait half a second."""
+    """Its client has a crowd, or has just been refused. Even its first job may then be refused."""
     overdue_s: float = 0.0
     """The age of a request that can no longer be refused in time."""
 
@@ -50,6 +53,7 @@ class _Share:
     """When each job with haste came."""
     heavy_at: float = -math.inf
     """When its last heavy job came. The first of a crowd don't know that they belong to one."""
+    refused_at: float = -math.inf
 
 
 class FairQueue:
@@ -71,8 +75,8 @@ class FairQueue:
         self, client: str, prompt: Haste | None = None, ready: Callable[[], Awaitable[object]] | None = None
     ) -> AsyncIterator[None]:
         """A `prompt` job is refused if it would wait long. Its turn begins by awaiting `ready`, which is not timed."""
-        if self._free == self._slots and self._clock() > self._ended_at + _FORGET_S:
-            self._turn_s = 0.0
+        if self._free == self._slots:
+            self._turn_s *= 0.5 ** ((self._clock() - self._ended_at) / _HALVING_S)
         share = self._shares.get(client) or _Share(self._now)
         self._make_room(share)
         self._shares[client] = share
@@ -85,7 +89,7 @@ class FairQueue:
         began = review = None
         if prompt and not granted.done():
             share.prompt[granted] = came = self._clock() - prompt.overdue_s
-            share.heavy_at = came if prompt.is_heavy else share.heavy_at
+            share.heavy_at = max(came, share.heavy_at) if prompt.is_heavy else share.heavy_at
             self._shed(share)
             # By then the running job may have shown itself to be long.
             review = asyncio.get_running_loop().call_later(_REVIEW_S, self._shed, share)
@@ -122,7 +126,9 @@ class FairQueue:
     def _shed(self, share: _Share) -> None:
         """Refuses the client's newest jobs if they would wait too long, while they can still be told so in time."""
         now, running = self._clock(), self._running.values()
-        anyones_s = max([self._turn_s, *(now - began for _, began in running)])
+        rivals = self.waiting - len(share.waiting)
+        recent_s = self._turn_s if rivals or self._free + share.running < self._slots else 0.0
+        anyones_s = max([recent_s, *(now - began for _, began in running)])
         own_s = max(
             [share.turn_s or min(anyones_s, _UNTRIED_S), *(now - at for whose, at in running if whose is share)]
         )
@@ -132,24 +138,27 @@ class FairQueue:
             if own <= FEW_JOBS and not is_heavy:
                 return False
             rounds = max(own / self._slots_each, sum(min(length, own) for length in lengths) / self._slots)
-            return (
-                rounds * max(own_s, self._turn_s) > _HEAVY_WAIT_S if is_heavy else rounds * own_s > limits.READ_WAIT_S
-            )
+            if not is_heavy:
+                return rounds * own_s > limits.READ_WAIT_S
+            is_burst = own > FEW_JOBS >= rivals and now > share.refused_at + _REFUSED_LATELY_S
+            return rounds * max(own_s, recent_s) > (_BURST_WAIT_S if is_burst else _HEAVY_WAIT_S)
 
         for job in [*reversed(share.waiting)]:
             came = share.prompt.get(job, math.nan)
             own, is_heavy = len(share.waiting), came <= share.heavy_at
             if (now < came + REFUSE_AFTER_S and is_too_long(own, is_heavy)) or (
-                now > came + LAST_RESORT_S and job is not share.waiting[0] and (own > FEW_JOBS or is_heavy)
+                now > came + LAST_RESORT_S and job is not share.waiting[0] and is_heavy
             ):
                 share.waiting.remove(job)
                 job.set_exception(Overloaded(_REFUSAL))
+                share.refused_at = now
                 self.waiting -= 1
 
     def _make_room(self, share: _Share) -> None:
         """When the queue is full, the client with the most jobs in it loses its newest."""
         refusal = Overloaded(_REFUSAL)
         if len(share.waiting) >= limits.WAITING_READS_EACH:
+            share.refused_at = self._clock()
             raise refusal
         if self.waiting >= limits.WAITING_READS:
             heaviest = max(self._shares.values(), key=lambda each: len(each.waiting))
