@@ -12,6 +12,17 @@ Every count was right. Replays, full load and TLS were not timed.
 The median is 8% lower. The ranges overlap, and the slowest run waited 28 s for its host's processors, so the cost is not settled. The salt
 of bug 130 is the one known addition to the main path.
 
+The standard load, with its replay: `python -m benchmarks.front standard`, under the generator of 0f89810, in turn on such a machine. Every count was
+right, and nothing was refused.
+
+| Commit | Saved events per CPU-second | Freshness p99, ms | Acknowledgement p50 and p99, ms | Million replayed a second | Cores of audit workers |
+|---|---|---|---|---|---|
+| 0f89810 | 117,923; 120,612; 132,611 | 204; 206; 198 | 54, 95; 53, 91; 51, 84 | 18.3; 18.7; 19.7 | 0.05; 0.07; 0.04 |
+| aca1785 | 118,088; 110,005; 116,184 | 200; 210; 204 | 51, 94; 55, 92; 52, 88 | 19.0; 17.4; 18.8 | 0.25; 0.25; 0.23 |
+
+The median is 4% lower. The audit workers alone account for that. They also compare a replay's counts before its switch, and list the windows that
+it empties; which of their jobs grew was not examined. Seeding the history ran at 742,000 to 819,000 events/s, against 832,000 to 977,000.
+
 ## Checks
 
 | Check | Commit | Result |
@@ -25,6 +36,6 @@ of bug 130 is the one known addition to the main path.
 
 Both periods that the billing rig faulted lay under a staged replay that a cut of retention passed before it was activated. Kestrel
 gave the previewed credit, as bugs 48 and 231 ask, and the rig's model kept the old rules below the floor. The rig's timing varies, so its
-second run proved nothing. The corrected model has had no second reader.
+second run proved nothing. A model that tested billing accepted the corrected model, and the change to the test below.
 
 Only five of the simulator's first 200 seeds catch the planted bug `no_fence`, and the first is 81. Its test now begins there.
