@@ -1,6 +1,6 @@
 # Bug 113: refusals come late, and the history check passed a silent gateway
 
-**Status:** partly fixed. Seed 11205 has passed once. Seeds 11201 and 11301 still fail.
+**Status:** partly fixed. All three seeds still failed their last run, each in one flood: see [the second attempt](#a-second-attempt).
 
 ## Who found it
 
@@ -61,3 +61,42 @@ took a seventh, by the scheduler's weights. Live senders that share a flood's to
 
 The runs above had a last resort of 8.5 s. On a busy machine that left 35 of 900 reads of bug 114's test without an answer in 10 s, so it
 is 6 s now. The three seeds were not run again after that, nor after bugs 293 and 294.
+
+## A second attempt
+
+Each kind of late answer was traced in the record, and in a build that logged the loop's iterations.
+
+| Cause | Change |
+|---|---|
+| A starved node admitted hundreds of new connections before their lateness showed, and then took 2 s to save. | The window counts parsed requests. A heavy token gets what the node answers in 0.3 s, and at least 32. |
+| Bursts of 1,000 lay untouched for 0.5 s, and then took longer than that to refuse. | Requests that are held back are refused after 0.25 s, for up to 0.1 s of each iteration. |
+| A slow client's connection came before its request, and so was set up, parsed and torn down only to be refused. | In overload the kernel keeps it for 3 s, not 1. |
+| A collection of young objects stalled a node for up to 0.3 s. | They are collected at 10,000 objects, not 50,000. |
+| Of three nodes on one core, one called itself slow, and its partitions moved in mid-flood. By the code, peers with just over a third of the core reported no wait. | Peers report their wait whether or not they are fed. |
+| Overdue long reads queued for 6 s, at 0.1 to 0.4 s for each turn. | Equal ones share an answer (`serving/sharing.py`), and the gateway lets them through for that. A relay is assumed to take 0.25 s. |
+| A flood of handshakes began at full speed, and its few requests were admitted as light. | See [bug 112](bug-112-tls-connection-flood.md). |
+
+Every full run, on 4 to 8 cores of a busy machine, as violations of quick refusals. No count was wrong, and only the first run of 11201 had a takeover in a flood.
+
+| Seed | Before | While fixing | Last run |
+|---|---|---|---|
+| 11201 | 1,096 | | 42 long reads, refused after 6 to 8 s. It ran before the last changes to handshakes and pools. |
+| 11205 | 554 | 343 | No late 429. In the third flood of connections, 23 of 19,814 requests had no answer in 2 s. |
+| 11301 | 131 | 518; 1 | One 429 for a long read, after 1.5 s. |
+
+What remains:
+
+- The check's own load can fill the one core that a flood of connections leaves to three nodes. Under TLS, with one client for each gateway in
+  place of the flood, saving took up to 1.4 s. In the last run of 11205 it took 0.5 s before the flood's first request. A request that is admitted then can
+  outlast its client. Left to try: hold back a heavy token as soon as saving is slow, before the level of overload has risen.
+- A starved leader can need over 6 s for a round of long reads, as each turn spans several iterations of its loop. Reads that all differ gain nothing from
+  sharing. Left to try: send the `scan` worker its next job ahead.
+- The waits in a TLS relay are still only assumed.
+
+Letting all overdue reads past a stuck one was worse: quick ones then slowed the leader's loop, and 82 were refused late in one flood.
+
+The new tests are `tests/serving/test_sharing.py`, and the last ones of `test_arrivals.py`, `test_listener.py` and `tests/control/test_slowness.py`.
+`test_113_late_refusals.py` had 31 and 8 of 35 requests late, against 32 and 31.
+
+It costs throughput in a flood of connections: a swamped cluster saved 900 to 8,800 of a flood's requests, where it had saved 1,500 to 9,300, and refuses the others.
+In overload a connection that sends nothing is seen after 3 s.

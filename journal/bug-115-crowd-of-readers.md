@@ -40,7 +40,7 @@ Of 40 requests, so many took over 3 s on four cores of a busy machine:
 | Neither | 31, 33, 33, 31, 34 |
 | No new process while the node is starved | 20, 16 |
 | Slower handovers | 7, 21 |
-| **Both** | 0, 0, 0 |
+| **Both** | 0, 0, 0, 0, 0 |
 
 ## Cost
 

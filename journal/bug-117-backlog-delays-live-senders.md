@@ -38,3 +38,8 @@ that test had six refusals in the first 2 s of one run. With it, three runs had 
 ## Cost
 
 A refusal at that stage closes the connection, and is a problem rather than a list of indexes.
+
+## Still open
+
+After the second attempt at [bug 113](bug-113-late-refusals.md), `tests/known_bugs/test_117_backlog_delays_live_senders.py` passed three runs of four on a busy
+machine. In the other, 4 of 40 requests were late. Those were not traced, for lack of time, and no further fix was tried.
