@@ -53,3 +53,7 @@ The work on [bug 113](bug-113-late-refusals.md) limited new connections in fligh
 shorten this recovery: 11 of the test's 15 probes failed, and 10 without it, in one run each on a busy machine. The table above has the other
 attempts. A third of a slow core needs over 10 s to serve 6,000 waiting senders beside the new ones, and until it has, they keep coming
 back. Only less work for each connection would help, which means native code.
+
+The tester's script still holds, but no longer as well as above. In one run each on four cores, with and without that work, 634 and 327 events a second
+were saved from 32 s after the spike, amid thousands of refusals and time-outs a second. Both runs were already refusing before the spike, and saved only
+about 165 a second then. Why was not traced.
