@@ -8,7 +8,7 @@ from kestrel.epochs.orders import FIRST, Order, Past
 from kestrel.epochs.undo import Beginnings
 from tests.backup import story
 from tests.backup.story import DAY, HOUR
-from tests.cluster import wait_until
+from tests.cluster import Etcd, wait_until
 from tests.known_bugs.clusters import QUICK, order, polls
 from tests.node.test_wrong_clocks import Clock
 from tests.serving.reading import ok, this_minute
@@ -38,6 +38,24 @@ def test_orders_go_once_all_their_minutes_have_expired(start_cluster, tmp_path, 
     for name, value in clock.env.items():
         monkeypatch.setenv(name, value)
     story.run(cluster, "backup", tmp_path / "backup")
+
+
+def test_they_leave_etcd_too_after_real_downtime(start_cluster, tmp_path, monkeypatch):
+    (clock := Clock(tmp_path / "clock")).set(-3 * DAY)
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        with monkeypatch.context() as before:
+            for name, value in clock.env.items():
+                before.setenv(name, value)
+            cluster = start_cluster(*QUICK, "--retention", "1d", "--etcd", etcd.location)
+        for number in range(ORDERS - 1):
+            assert cluster.post("/v1/epochs", {"rules": {"block_users": [f"u{number}"]}}).status == 202
+        last = order(cluster, rules={})
+        cluster.kill(0, 1, 2)
+        cluster.restart(0, 1, 2)
+        wait_until(lambda: ok(polls(cluster, this_minute() - HOUR))["windows"][0]["kind"] == "exact", "closing", 120)
+        assert cluster.cli("cluster", "set", "--retention", "23h", "--yes").returncode == 0
+        kept = [1, last - 1, last]
+        wait_until(lambda: [each["epoch"] for each in ok(cluster.get("/v1/epochs"))["epochs"]] == kept, "expiry", 120)
 
 
 def test_an_order_stays_while_a_partition_a_later_order_or_an_operator_may_need_it():
