@@ -8,12 +8,25 @@ import time
 import psutil
 import pytest
 
-from kestrel.http.preconditions import STALLED_S, Delay
+from kestrel.http.preconditions import ABANDONED_S, STALLED_S, Delay
 from kestrel.times import now_ms
 from tests.cluster import wait_until
 from tests.gateway.harness import Client, request
 from tests.gateway.test_late_writes import DOLLARS, RATES, Clock
-from tests.known_bugs.clusters import children, paused
+from tests.known_bugs.clusters import children, paused, secure, with_startup_code
+
+NO_ADVICE = """
+import sys
+if "node" in sys.orig_argv:
+    from kestrel.http.server import Server
+    Server.avoid = lambda *_: None
+"""
+
+
+@pytest.fixture(autouse=True)
+def without_advice(tmp_path, monkeypatch):
+    """A node that finds itself cut off would close the connection with the read's answer, and never see the write."""
+    monkeypatch.setenv("PYTHONPATH", with_startup_code(tmp_path, NO_ADVICE)["PYTHONPATH"])
 
 
 @pytest.mark.parametrize("trouble", [None, "client leaves", "node stalls", "serving stalls"])
@@ -51,3 +64,20 @@ def test_only_stalls_count_of_a_wait_elsewhere_but_all_of_them():
         clock.run(1)
     assert clock.stalls.add_to(Delay(9, 0.5)) == pytest.approx((9, 2.5))
     assert clock.stalls.add_to(Delay(2, 2)) == (2, 2)
+
+
+@pytest.mark.parametrize("names_version", [False, True])
+def test_under_tls_it_needs_a_version_since_a_relay_may_hide_that_its_client_has_left(
+    start_cluster, tmp_path, names_version
+):
+    cluster, minute = start_cluster("--partitions", "1"), now_ms() // 60_000 * 60_000
+    context, headers = secure(cluster, tmp_path), {"If_Version": "?"} if names_version else {}
+    poll = request("GET", f"/v1/counts?advertiser=a1&from={minute}&to={minute + 60_000}", token=cluster.admin_token)
+    price = request("PUT", RATES, json.dumps(DOLLARS).encode(), cluster.admin_token, **headers)
+    with contextlib.closing(Client(cluster.port, context)) as client:
+        wait_until(lambda: client.send(poll).read().status == 200, "a poll")
+        with paused([psutil.Process(cluster.pid(node)) for node in (1, 2)]):
+            client.send(poll + price)
+            time.sleep(2 * ABANDONED_S)
+        client.read()
+        assert (b"stalled node" in client.read().body) != names_version

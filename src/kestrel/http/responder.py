@@ -21,7 +21,7 @@ from kestrel.hints import AVOID_COMMENT, VERSION_HEADER
 from kestrel.http.api import Endpoint
 from kestrel.http.head import Head
 from kestrel.http.messages import Download, Feed, Reply, Request, Response, chunk_of, problem
-from kestrel.http.preconditions import DATED_BYTES, Precondition
+from kestrel.http.preconditions import ABANDONED_S, DATED_BYTES, Precondition
 from kestrel.http.tokens import Token
 from kestrel.http.unzip import unzip
 from kestrel.overload import REFUSE_AFTER_S
@@ -303,12 +303,16 @@ class Responder:
             metrics.HANDLER_SECONDS.labels(endpoint.path).observe(time.monotonic() - started)
 
     def _precondition(self, request: Request, size: int) -> Precondition:
-        def has_left() -> bool:
-            return self.at_end or self.phase is Phase.GONE
+        """A TLS relay that stands still can't pass a close on. So after a wait, only a version makes a write safe."""
 
-        header = request.headers.get(VERSION_HEADER.lower())
-        is_exact = self._server.relay is None and size <= DATED_BYTES and not self.socket.closed
-        return Precondition(header, self._server.stalls, self.socket.waited_s(), is_exact, has_left, self.socket.delay)
+        def has_left() -> bool:
+            return self.at_end or self.phase is Phase.GONE or unseen_s >= ABANDONED_S
+
+        header, is_relayed = request.headers.get(VERSION_HEADER.lower()), self._server.relay is not None
+        unseen_s = self.socket.in_hand_s() if is_relayed and header is None else 0.0
+        is_exact = not is_relayed and size <= DATED_BYTES and not self.socket.closed
+        waited_s = max(self.socket.waited_s(), unseen_s)
+        return Precondition(header, self._server.stalls, waited_s, is_exact, has_left, self.socket.delay)
 
     def _open_feed(self, turn: Turn, request: Request, feed: Feed) -> None:
         try:
