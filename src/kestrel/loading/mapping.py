@@ -147,6 +147,9 @@ class Mapping:
                     parts = [values.as_text(name, part, faults) for part in parts]
                     names[name] = parts[0] if len(parts) == 1 else pc.binary_join_element_wise(*parts, ":")
                 fields[name] = self._field(name, parts, faults)
+                if name in _RESPELLED and name in self.values:  # The user has chosen a replaced name's spelling.
+                    is_replaced = pc.is_in(self._spelled(name, names[name]), pa.array(list(self.values[name])))
+                    names[name] = pc.if_else(is_replaced, fields[name], names[name])
         if self.click_column:
             fields["type"] = pa.repeat("impression", count)
         for name in REQUIRED:
