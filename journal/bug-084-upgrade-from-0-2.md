@@ -46,5 +46,8 @@ For an ingest token, the search above was tried, and gets 403. Such a consumer g
 and 0.3.0 leave the same commit in Kafka, and ingest answers a duplicate as it does a new event. Letting that token search would let
 any ad server test guesses about others' events, which `test_no_endpoint_tells_one_advertiser_of_another` forbids.
 
-One fix is left to try: the consumer sends both ids, and the gateway searches and chooses without saying which. That puts reads of
-the archive into the ingest processes, and an answer's delay would still show an advertiser's volume.
+Stopping at that 403 was tried too, and undone. It counts nothing twice, but a new group that 0.2.0 never touched then can't start:
+`test_an_ingest_token_still_consumes` failed. A group without a commit can't be spared, since 0.2.0 may have died before its first.
+
+One fix is left to try, and was not built: the consumer sends both ids, and the gateway searches and chooses without saying which.
+That puts reads of the archive into the ingest processes, and an answer's delay would still show an advertiser's volume.

@@ -67,7 +67,8 @@ The reverse can't be decided either. Two campaigns' files with equal times, one 
 They are also one file that was exported again with that field and with campaigns' names for their numbers. The refusal stays, since
 it costs a salt, and the other guess would bill a whole file twice.
 
-Two cases have a fix left to try, and neither was built:
+Two cases have a fix left to try, and neither was built. The first is one more guess from evidence, and the second changes the
+protocol of ingest:
 
 - A copy with a field added, in the same run or merged with other files. Equal times and equal values in all shared fields would be
   strong evidence. That needs a mark for each field that may be left out, and a new rule. Of the last changes to the rules, most

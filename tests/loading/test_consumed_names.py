@@ -26,10 +26,22 @@ async def test_events_that_came_by_another_route_count_once(shared_cluster, brok
 
 async def test_an_ingest_token_checks_advertisers_and_goes_on(shared_cluster, brokers, tmp_path):  # noqa: F811
     save(shared_cluster, [known := event("e1", f"{(name := uuid4().hex)} ")])
-    brokers.produce([known, event("e2 ", f" {name}", " c1")])
+    brokers.produce([known, event("e2", f" {name}", " c1")])
     await consume(shared_cluster, brokers, tmp_path, shared_cluster.token("ingest"), make_ids=False)
     assert counted(shared_cluster, name) == {"c1": (1, 0)}
     assert "--verbatim" in json.loads((tmp_path / "rejects").read_text())["reason"]
+
+
+async def test_an_ingest_token_rejects_what_another_route_may_have(shared_cluster, brokers, tmp_path):  # noqa: F811
+    name = uuid4().hex
+    earlier, later, twin = event("e1 ", name), event(" e2", name), event("e3", name, "c2 ")
+    save(shared_cluster, [earlier, twin])
+    brokers.produce([[earlier, later, twin, event("e4", name)]])
+    await consume(shared_cluster, brokers, tmp_path, shared_cluster.token("ingest"), make_ids=False)
+    save(shared_cluster, [later])
+    assert counted(shared_cluster, name) == {"c1": (3, 0), "c2 ": (1, 0)}
+    reasons = [json.loads(line)["reason"] for line in (tmp_path / "rejects").read_text().splitlines()]
+    assert ["--map id=id" in reason for reason in reasons] == [True, True, False]
 
 
 @pytest.mark.parametrize("odd", [event("e "), event("e", "a1 ")])

@@ -10,7 +10,7 @@ from kestrel.cli.main import main
 from kestrel.client.transport import Transport
 from kestrel.errors import Unconfirmed
 from kestrel.names import clean_name
-from tests.cluster import event
+from tests.cluster import event, wait_until
 from tests.serving.reading import ok, save, this_minute
 
 
@@ -118,6 +118,33 @@ def test_a_padded_retry_in_another_minute_keeps_its_id(shared_cluster, tmp_path,
     assert main(["send", str(log), "--dir", str(shared_cluster.dir)]) == 0
     record = shared_cluster.get("/v1/log", {"advertiser": name, "from": time, "to": time + 60_000}).json()
     assert (record["event"]["id"], record["verdict"]) == (("e ", "duplicate") if is_duplicate else ("e", "valid"))
+
+
+@pytest.mark.parametrize("known_by", ["live counts", "exact counts", "rates", "nothing"])
+def test_an_ingest_token_gives_a_campaign_no_twin(shared_cluster, tmp_path, monkeypatch, capsys, known_by):
+    monkeypatch.setenv("KESTREL_URL", shared_cluster.gateways[0])
+    monkeypatch.setenv("KESTREL_TOKEN", shared_cluster.token("ingest"))
+    name, minute = uuid4().hex, this_minute() - 5 * 3_600_000 * (known_by == "exact counts")
+    campaign = "spring " if known_by.endswith("counts") else "spring"
+    save(shared_cluster, [event("e", name, campaign, time=minute), event("e", f"{name}2", "spring ", time=minute)])
+    if known_by == "rates":
+        rates = {"currency": "USD", "cpm": "1", "campaigns": {"spring ": {"cpm": "5"}}}
+        ok(shared_cluster.request("PUT", f"/v1/advertisers/{name}/rates", rates))
+    if known_by == "exact counts":
+        span = {"advertiser": name, "from": minute, "to": minute + 60_000}
+        wait_until(lambda: any(each["campaigns"] for each in ok(shared_cluster.get("/v1/counts", span))["windows"]))
+    campaigns = [*(f"c{n} " for n in range(20)), "spring ", "long" + " " * 100]
+    lines = [json.dumps(event(f"e{n}", name, each)) + "\n" for n, each in enumerate(campaigns)]
+    (log := tmp_path / "events.ndjson").write_text("".join(lines))
+    status = main(["send", str(log)])
+    is_refused = known_by != "nothing"
+    assert (status, "knows the campaign 'spring '" in capsys.readouterr().err) == (is_refused, is_refused)
+
+
+@pytest.mark.parametrize("campaigns", ['["spring"]', '["a ", "spring"]', "[]", "a ", "[1]", json.dumps(["a "] * 9)])
+def test_an_ingest_token_may_ask_only_of_a_few_odd_campaigns(shared_cluster, campaigns):
+    query = {"advertiser": "acme", "campaigns": campaigns}
+    assert shared_cluster.get("/v1/uncleaned-name", query, token=shared_cluster.token("ingest")).status == 422
 
 
 @pytest.mark.parametrize("form", ["ndjson", "csv", "set"])

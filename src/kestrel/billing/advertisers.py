@@ -13,10 +13,8 @@ from kestrel.archive.block import read_range
 from kestrel.archive.series import split_key
 from kestrel.billing.books import books_of
 from kestrel.billing.money import RATES_KEY
-from kestrel.errors import Invalid, NotFound
-from kestrel.http.api import Access
+from kestrel.errors import NotFound
 from kestrel.http.messages import Request, Response, json_response
-from kestrel.names import clean_name, partition_of
 from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
@@ -47,7 +45,6 @@ def install(node: Host) -> None:
     node.network.handle(ListAdvertisers, partial(_list, node), stoppable=True)
     if node.api is not None:
         node.api.route("GET", "/v1/advertisers", partial(_get, node))
-        node.api.route("GET", "/v1/uncleaned-name", partial(_get_uncleaned, node), Access.INGEST)
 
 
 async def _get(node: Host, request: Request) -> Response:
@@ -57,16 +54,6 @@ async def _get(node: Host, request: Request) -> Response:
     )
     found = sorted(item for reply in replies for item in reply.has_rates.items())
     return json_response({"advertisers": [{"advertiser": name, "rates": rates} for name, rates in found]})
-
-
-async def _get_uncleaned(node: Host, request: Request) -> Response:
-    """An ingest token may ask, so this says nothing of a name that an import would leave as it is."""
-    name = request.required("advertiser")
-    if clean_name(name).rstrip("\0") == name:
-        raise Invalid("this name has no odd spaces or accents")
-    order = ListAdvertisers(partition_of(name, node.view.settings.partitions), only_rated=False)
-    listed = await source.ask_leader(node, order.partition, order, Advertisers, source.AUDIT_TIMEOUT_S)
-    return json_response({"known": name in listed.has_rates})
 
 
 async def _list(node: Host, request: ListAdvertisers) -> Advertisers:

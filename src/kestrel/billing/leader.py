@@ -164,7 +164,7 @@ class Clerk:
             pricing = drafting.Pricing(request.partition, books, request.by, _now(partition), is_sure, timeline.floor)
             pricing = replace(pricing, if_done=request.if_done)
             job = drafting.book_edits if request.edits else drafting.book_rates, pricing, PickleBuffer(request.body)
-            lane = _lane(partition, request.advertiser, len(request.body))
+            lane = lane_of(partition, request.advertiser, len(request.body))
             booking = await read_files(self._node, partition, lane, books.volumes, *job)
             if not (booking.record or booking.is_dry_run):  # A new version voids the requests that were given up.
                 booking = replace(booking, record=Book(request.advertiser, books.version, RATES_KEY, b""))
@@ -276,14 +276,14 @@ class Clerk:
             books = View.of(partition.timeline, advertiser)
             return await read_files(self._node, partition, lane, books.volumes, job, books, *arguments)
 
-        lane: Lane = "read" if advertiser == SHARED else _lane(partition, advertiser)
+        lane: Lane = "read" if advertiser == SHARED else lane_of(partition, advertiser)
         return await with_new_snapshots(attempt)
 
     async def _answer(
         self, partition: Partition, advertiser: str, job: Callable[..., documents.Pieces], *arguments: object
     ) -> Document:
         """An advertiser that asks for large answers again and again gets only its share of the worker."""
-        async with self._node.workers.turn(_lane(partition, advertiser), advertiser):
+        async with self._node.workers.turn(lane_of(partition, advertiser), advertiser):
             self._outbox.check_room(advertiser)
             return self._outbox.offer(advertiser, await self._read(partition, advertiser, job, *arguments))
 
@@ -316,7 +316,7 @@ class Clerk:
         return owner
 
 
-def _lane(partition: Partition, advertiser: str, more_bytes: int = 0) -> Lane:
+def lane_of(partition: Partition, advertiser: str, more_bytes: int = 0) -> Lane:
     return "read" if books_of(partition.timeline, advertiser).size + more_bytes <= SMALL_BOOKS_BYTES else "books"
 
 

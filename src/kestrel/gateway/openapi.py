@@ -85,7 +85,10 @@ OPERATIONS = {
         media_type=NDJSON,
     ),
     "GET /v1/uncleaned-name": Operation(
-        "Ask whether a name with odd spaces or accents is known", record(known=FLAG), required={"advertiser": NAME}
+        "Ask whether a name with odd spaces or accents is known",
+        record(known=FLAG, campaigns=array(NAME)),
+        required={"advertiser": NAME},
+        optional={"campaigns": said(TEXT, "A JSON array of up to 8 such names, to ask of in the advertiser's place.")},
     ),
     "GET /v1/counts": Operation(
         "Read counts",

@@ -22,10 +22,12 @@ class CleaningGuard:
         self._transport, self._respelled, self._asker = transport, respelled, asker
         self._names = KnownNames(transport, 0)
         self._shipped, self._shipped_until = ShippedIds(transport, 0), -math.inf
-        self._may_search = True
 
     async def convert(self, convert: Callable[[], Events]) -> Events:
-        """Rejects the events whose names the cluster knows as written, and restores the ids that it has so."""
+        """Rejects the events whose names the cluster knows as written, and restores the ids that it has so.
+
+        If the token may not search for those, it rejects the events whose ids are padded.
+        """
         events = await asyncio.to_thread(convert)
         if names := self._respelled.seen - self._names.asked:
             await self._asker.ask(lambda: self._names.ask(names))
@@ -34,8 +36,9 @@ class CleaningGuard:
                 self._respelled.refused = frozenset(self._names.known)
                 events = await asyncio.to_thread(convert)
         self._respelled.seen.clear()
-        if events.padded and self._may_search:
-            return await self._asker.ask(lambda: self._restored(events)) or events
+        if events.padded and not self._respelled.refuses_padding:
+            restored = await self._asker.ask(lambda: self._restored(events)) or events
+            return await asyncio.to_thread(convert) if self._respelled.refuses_padding else restored
         return events
 
     async def _restored(self, events: Events) -> Events:
@@ -47,7 +50,7 @@ class CleaningGuard:
         except Denied as error:
             if may_pass(error):
                 raise
-            self._may_search = False
+            self._respelled.refuses_padding = True
         if is_new:
             self._shipped_until = began + _KEPT_FOR * (time.monotonic() - began)
         return events

@@ -18,7 +18,7 @@ from kestrel.loading import jsontext, values
 from kestrel.loading.mapping import FIELDS, Mapping, advice_on
 from kestrel.loading.members import to_rows
 from kestrel.loading.paths import Ambiguous, in_json, name_for
-from kestrel.loading.respellings import Respellings
+from kestrel.loading.respellings import PADDING_REFUSAL, Respellings
 from kestrel.loading.rows import Events, Faults, column_key, mask_of, shown
 
 SEARCHED_BYTES = 128 * MIB
@@ -131,6 +131,8 @@ def cleaned(events: Events, respelled: Respellings) -> Events:
         if name == "id":
             values.refuse_rewritten_numbers(name, clean, faults, whole_too=False)
             padded = mask_of(pc.not_equal(sent, clean))
+            if respelled.refuses_padding:
+                faults.reasons |= dict.fromkeys(np.flatnonzero(padded).tolist(), PADDING_REFUSAL)
         if name == "advertiser":
             places = frozenset(zip(clean.filter(padded).to_pylist(), columns.minute[padded].tolist(), strict=True))
         if not clean.equals(sent):

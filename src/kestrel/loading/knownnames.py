@@ -5,12 +5,16 @@ import time
 from contextlib import suppress
 from typing import Any
 
+import msgspec
+
 from kestrel.client.asynchronous import LOG_SILENCE_S
 from kestrel.client.errors import Denied, may_pass
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Query, Request, Transport, segment
 from kestrel.errors import Expired, Invalid, NotFound
-from kestrel.loading.respellings import Written, is_odd
+from kestrel.limits import NAME_BYTES
+from kestrel.loading.respellings import Written
+from kestrel.names import CAMPAIGNS_IN_QUESTION, is_odd
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.times import now_ms, parse_time
 
@@ -39,6 +43,8 @@ class KnownNames:
                     advertiser, own = waiting.popitem()
                     with suppress(Invalid):  # Some names can't be sent.
                         self.known |= await self._odd_names(advertiser) & set(own)
+                        if not self._may_read:
+                            await self._ask_of_campaigns(advertiser, [name.campaign for name in own])
                     self.asked.update(own)
 
             async with task_group() as tasks:
@@ -53,7 +59,7 @@ class KnownNames:
         return names
 
     async def _names_of(self, advertiser: str) -> set[Written]:
-        """It needs only this advertiser's partition. An ingest token asks a slower way, and learns of no campaign."""
+        """It needs only this advertiser's partition. An ingest token asks a slower way, and apart for campaigns."""
         try:
             if self._may_read:
                 return await self._counted(advertiser) | await self._rated(advertiser)
@@ -63,6 +69,13 @@ class KnownNames:
             self._may_read = False
         is_known = is_odd(advertiser) and (await self._get("/v1/uncleaned-name", {"advertiser": advertiser}))["known"]
         return {Written(advertiser)} if is_known else set()
+
+    async def _ask_of_campaigns(self, advertiser: str, campaigns: list[str]) -> None:
+        names = [name for name in campaigns if 0 < len(name.encode()) <= NAME_BYTES]
+        for first in range(0, len(names), CAMPAIGNS_IN_QUESTION):
+            some = msgspec.json.encode(names[first : first + CAMPAIGNS_IN_QUESTION]).decode()
+            answer = await self._get("/v1/uncleaned-name", {"advertiser": advertiser, "campaigns": some})
+            self.known.update(Written(advertiser, name) for name in answer["campaigns"])
 
     async def _counted(self, advertiser: str) -> set[Written]:
         async def total(start: int) -> Any:

@@ -7,7 +7,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from kestrel.loading.rows import Faults, mask_of, shown
-from kestrel.names import clean_name
+from kestrel.names import is_odd
+
+PADDING_REFUSAL = (
+    "id has spaces around it, and this token may not search the log for whether it was sent so; pass --verbatim if "
+    "these events also come by another route, or else --map id=id to trim them"
+)
 
 
 class Written(NamedTuple):
@@ -25,15 +30,13 @@ class Written(NamedTuple):
         )
 
 
-def is_odd(name: str) -> bool:
-    return clean_name(name).rstrip("\0") != name
-
-
 class Respellings:
     def __init__(self) -> None:
         self.seen: set[Written] = set()
         self.refused: frozenset[Written] = frozenset()
         """Rows with these are rejected."""
+        self.refuses_padding = False
+        """Whether an event is rejected if its id would be trimmed without a flag that says so."""
 
     def note(self, written: Mapping[str, pa.Array], clean: Mapping[str, pa.Array], faults: Faults) -> None:
         """From any thread. Both have the columns `advertiser` and `campaign`."""

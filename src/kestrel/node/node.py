@@ -17,7 +17,7 @@ from kestrel.audit import endpoint as audit
 from kestrel.audit import rawlog
 from kestrel.audit.spotcheck import SpotChecks
 from kestrel.backup import service as backup
-from kestrel.billing import advertisers, filing
+from kestrel.billing import advertisers, filing, uncleaned
 from kestrel.billing import endpoints as invoices
 from kestrel.billing import leader as books
 from kestrel.breakdown import endpoint as breakdown
@@ -121,7 +121,7 @@ class Node:
             self.network, self.api, self.leaders, view.settings.partitions, self.leading, self.files.search
         )
         self._spot_checks = SpotChecks(self.name, self.partitions, partial(self.workers.run, "audit"))
-        for area in source, direct, publish, rawlog, audit, advertisers, books, configure, configuring:
+        for area in source, direct, publish, rawlog, audit, advertisers, uncleaned, books, configure, configuring:
             area.install(self)
         if self.api is not None:
             invoices.install(self, self.api)
