@@ -32,4 +32,4 @@ time of a batch would take one sender's consecutive batches for a clock.
 ## Cost
 
 After real downtime, many resent batches can look like a clock by chance, the first time that each arrives. If no live event
-comes, saving then resumes about a minute later.
+comes, saving then resumes later (bug 352).

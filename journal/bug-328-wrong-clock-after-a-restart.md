@@ -25,8 +25,7 @@ bounds, or has waited 2 s for them.
 ## Options and wrong guesses
 
 Answering 503 until there are bounds would stop every expiring token while two machines can't be reached, and for good on two
-machines. So a gateway that starts with a wrong clock while it reaches fewer than two peers still goes by that clock. That takes
-two faults at once.
+machines. So a gateway that starts with a wrong clock while it reaches fewer than two peers still goes by that clock. That is bug 353.
 
 ## Cost
 

@@ -57,7 +57,9 @@ def test_a_gateway_that_starts_with_a_wrong_clock_never_goes_by_it(start_cluster
     token = cluster.post("/v1/tokens", {"kind": "analyst", "expires_in": "1h"}).json()["token"]
     clock.set(2 * HOUR)
     cluster.restart(0, env=clock.env)
+    query = {"advertiser": "a1", "from": this_minute(), "to": this_minute() + MINUTE}
     while True:
         with contextlib.suppress(ConnectionError):
+            assert cluster.get("/v1/counts", query, token=token, node=0).status != 401
             assert cluster.get("/v1/token", token=token, node=0).status == 200
             break

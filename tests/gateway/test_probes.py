@@ -17,6 +17,7 @@ def node():
         api=None,
         certificates=None,
         network=None,
+        leaders=None,
         view=None,
         control=SimpleNamespace(leaving=False, troubles=None),
         pulse=SimpleNamespace(slow=None, delays_clients=False),

@@ -117,6 +117,8 @@ def test_a_restart_frees_a_log_with_an_untried_event(start, monkeypatch, failure
     def is_stopped():
         try:
             cluster.send(events, timeout=15)
+            for node in range(3):  # The gateway's own node may be spared.
+                cluster.get("/readyz", node=node, timeout=15)
         except OSError:
             return True
         return not all(map(cluster.running, range(3)))

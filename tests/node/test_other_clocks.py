@@ -113,3 +113,30 @@ async def test_the_time_of_etcd_takes_most_of_its_members(tmp_path):
         assert before <= await most.read_clock() / 1000 <= time.time()
         await few.close()
         await most.close()
+
+
+def test_retries_of_old_batches_do_not_prolong_a_real_outage(start_cluster, tmp_path):
+    cluster, stopped = start_cluster("--partitions", "1"), int(time.time() * 1000)
+    (clock := Clock(tmp_path / "clock")).set(3 * HOUR)  # It stands for three hours of downtime.
+    cluster.restart(0, 1, 2, env=clock.env)
+
+    def retry(seconds):
+        return cluster.send([event(f"e{seconds}", time=stopped + 1000 * seconds)])
+
+    wait_until(lambda: b"clocks" in retry(300).body or "long pause" in str(cluster.status()), "the doubt", 120)
+    for seconds in 300, 100, 102, 104, 106:
+        assert retry(seconds).status == 429
+        time.sleep(2 * (seconds < 106) * (seconds != 300))
+    wait_until(lambda: retry(100).status == 202, "the gap to be believed", 30)
+
+
+def test_a_right_date_does_not_prolong_a_real_outage(start_cluster, tmp_path):
+    cluster, batch = start_cluster("--partitions", "1"), [event("queued")]
+    (clock := Clock(tmp_path / "clock")).set(3 * HOUR)  # It stands for three hours of downtime.
+    cluster.restart(0, 1, 2, env=clock.env | {"TZ": "CET-1"})
+
+    def retry():
+        return cluster.post("/v1/events", batch, headers={"Date": formatdate(time.time() + HOUR * 3 / 1000)}).status
+
+    wait_until(lambda: retry() == 429, "a refusal", 120)
+    wait_until(lambda: retry() in (200, 202), "the gap to be believed", 30)

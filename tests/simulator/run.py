@@ -71,6 +71,7 @@ def _surroundings():
             patch("time.time", lambda: 0.0),
             patch("os.fsync", lambda descriptor: None),
             patch("kestrel.slowpath.step.read_located", iter),
+            patch("kestrel.slowpath.tail.read_located", iter),
             patch("kestrel.archive.runs.LEAST_IDS", 1),
             patch("kestrel.slowpath.subtotals.read_located", iter),
             patch("kestrel.billing.filing.UNFILED_BYTES", 300),

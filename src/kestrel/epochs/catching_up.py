@@ -6,7 +6,7 @@ from kestrel.counting.schedule import replay_end
 from kestrel.epochs import orders
 from kestrel.epochs.orders import Order
 from kestrel.partition.partition import Partition
-from kestrel.settings import END_OF_TIME
+from kestrel.settings import END_OF_TIME, MINUTE_MS
 
 
 def missed_since(partition: Partition, order: Order) -> int | None:
@@ -28,6 +28,8 @@ def first_owed(view: ClusterView, partition: Partition, before: int) -> tuple[in
         number, start = order.epoch.number, _open_from(partition, order)
         if before <= start < END_OF_TIME and not order.history_only:
             break
+        if order.replay_from is not None and timeline.settings.closed_until(order.replay_from * MINUTE_MS) >= before:
+            break  # It was ordered after that minute, and so were the thousands that may follow.
         if start < before and (number > timeline.in_force.number or missed_since(partition, order) is not None):
             return start, number
     return END_OF_TIME, 0

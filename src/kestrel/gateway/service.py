@@ -90,6 +90,8 @@ class Front:
         config = self._node.config
         if self._ingest is not None:
             await self._node.pulse.hear_clocks()  # Tokens expire by them.
+        if self._readers is not None:
+            self._readers.brief()
         try:
             await self.server.listener.listen(config.host, config.port)
         except OSError as error:

@@ -5,6 +5,7 @@ Whoever leads partition 0 collects that, for the leaders that doubt a long gap.
 
 import asyncio
 import contextlib
+from calendar import timegm
 from email.utils import parsedate_to_datetime
 
 from msgspec import Struct
@@ -30,7 +31,7 @@ class StatedClocks:
 
     def note(self, date: str) -> None:
         with contextlib.suppress(ValueError, OverflowError):  # It is only a hint, and no reason to reject events.
-            behind_ms = now_ms() - 1000 * parsedate_to_datetime(date).timestamp()
+            behind_ms = now_ms() - 1000 * timegm(parsedate_to_datetime(date).utctimetuple())
             far_behind, alike = self._stated.far_behind, self._stated.alike
             self._stated = Stated(far_behind or behind_ms > LEAP_MS, alike or abs(behind_ms) <= LEAP_MS)
             self._heard.set()

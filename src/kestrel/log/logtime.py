@@ -22,6 +22,8 @@ PROBATION_S = 10.0
 DOWNTIME_MS = 7 * 86_400_000
 SENDERS_WATCHED_S, SENDERS_SILENT_S = 3.0, 60.0
 """Events' times count as a clock once they have kept pace for the first, and until they stand still for the second."""
+HIDDEN_SILENT_S = 10.0
+"""The second of those, for times behind a newer one. A crowd's old batches keep such a pace by chance."""
 BAND_MS = 3000
 """An event hides only the earlier ones of its band, so a misdated one can't hide the live ones for long."""
 SENDERS_HEEDED_S = 3600.0
@@ -155,7 +157,7 @@ class Senders:
         self._newest_ms = 0
         self._paces: dict[int, _Pace] = {}
         """By band of events' times."""
-        self._kept_pace_at = self._others_differed_at = float("-inf")
+        self._is_clock_until = self._others_differed_at = float("-inf")
 
     @staticmethod
     def horizon(now: Now) -> int:
@@ -169,12 +171,13 @@ class Senders:
         earlier = map(self._paces.get, range(band - int(1000 * SENDERS_SILENT_S) // BAND_MS, band + 1))
         pace = next((each for each in earlier if each and each.is_kept_by(time_ms, now)), None)
         if pace and now.monotonic - pace.since >= SENDERS_WATCHED_S:
-            self._kept_pace_at = now.monotonic
+            silent_s = SENDERS_SILENT_S if time_ms > self._newest_ms else HIDDEN_SILENT_S
+            self._is_clock_until = max(self._is_clock_until, now.monotonic + silent_s)
         self._paces[band] = pace._replace(newest_ms=time_ms) if pace else _Pace(time_ms, time_ms, now.monotonic)
         self._newest_ms = max(self._newest_ms, time_ms)
 
     def contradict(self, claimed: int, now: Now) -> bool:
-        is_clock = now.monotonic - self._kept_pace_at <= SENDERS_SILENT_S and now.monotonic < self._until
+        is_clock = now.monotonic <= self._is_clock_until and now.monotonic < self._until
         return is_clock and not self.confirm(claimed)
 
     def confirm(self, claimed: int) -> bool:
