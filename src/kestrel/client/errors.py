@@ -16,6 +16,10 @@ class DeniedByProxy(Denied):
     """No gateway said so, and the token may be good."""
 
 
+class UnavailableAtProxy(Unavailable):
+    """It is no gateway's answer, and may mean only that a proxy passes no such request on."""
+
+
 def may_pass(error: BaseException) -> bool:
     """Whether a sender should try again. Only a gateway's own refusal of the token is final."""
     return isinstance(error, KestrelError | OSError) and type(error) is not Denied
@@ -64,8 +68,8 @@ def error_for(status: int, body: bytes, gateway: str) -> KestrelError:
         problem = msgspec.json.decode(body, type=_Problem)
     except msgspec.DecodeError:
         problem = _Problem()
-    if kind is Denied and not (problem.detail or problem.title):
-        kind = DeniedByProxy
+    if not (problem.detail or problem.title):
+        kind = DeniedByProxy if kind is Denied else UnavailableAtProxy if kind is Unavailable else kind
     if status == Outdated.status and problem.version is not None:
         return Outdated(problem.detail, problem.version)
     if problem.type.endswith("/cursor-ahead-of-the-log"):

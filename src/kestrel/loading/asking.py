@@ -6,6 +6,7 @@ from typing import TypeVar
 
 from kestrel.client.backoff import Backoff
 from kestrel.client.delivery import Parcel
+from kestrel.client.errors import UnavailableAtProxy
 from kestrel.client.transport import Transport
 from kestrel.errors import KestrelError, Overloaded, Unavailable
 
@@ -26,13 +27,14 @@ class Asker:
                 obstacle: KestrelError | None
                 try:
                     return await question()
-                except (Unavailable, Overloaded) as error:
-                    obstacle = error
-                except KestrelError:
-                    if takes_events:
+                except KestrelError as error:
+                    if isinstance(error, Unavailable | Overloaded) and not isinstance(error, UnavailableAtProxy):
+                        obstacle = error
+                    elif takes_events:
                         return None
-                    await (probe := Parcel.of([])).attempt(self._transport, patient=True)
-                    obstacle = probe.obstacle
+                    else:
+                        await (probe := Parcel.of([])).attempt(self._transport, patient=True)
+                        obstacle = probe.obstacle
                 takes_events = obstacle is None
                 if obstacle is not None:
                     self.obstacles[backoff] = obstacle
