@@ -56,4 +56,4 @@ back. Only less work for each connection would help, which means native code.
 
 The tester's script still holds, but no longer as well as above. In one run each on four cores, with and without that work, 634 and 327 events a second
 were saved from 32 s after the spike, amid thousands of refusals and time-outs a second. Both runs were already refusing before the spike, and saved only
-about 165 a second then. Why was not traced.
+about 165 a second then. That was [bug 342](bug-342-storm-below-capacity.md).

@@ -100,3 +100,5 @@ The new tests are `tests/serving/test_sharing.py`, and the last ones of `test_ar
 
 It costs throughput in a flood of connections: a swamped cluster saved 900 to 8,800 of a flood's requests, where it had saved 1,500 to 9,300, and refuses the others.
 In overload a connection that sends nothing is seen after 3 s.
+
+[Bug 342](bug-342-storm-below-capacity.md) later loosened both limits on small requests.

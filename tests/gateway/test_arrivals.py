@@ -108,15 +108,29 @@ def test_only_a_heavy_clients_bulk_is_refused_unparsed_while_parsed_events_wait(
     assert max(loop.refused.values()) < 1
 
 
-def test_a_heavy_clients_small_requests_are_refused_too_while_the_node_is_swamped(loop):
+def test_a_swamped_node_refuses_a_heavy_clients_bulk_and_serves_the_small_requests_that_it_has_room_for(loop):
     loop.arrivals.is_swamped = lambda: True
     for number in range(400):
-        loop.add(number, client="heavy")
+        loop.add(number, client="heavy", is_bulk=True)
     for number in range(400, 420):
-        loop.add(number, client="light")
+        loop.add(number, client="light", is_bulk=True)
+    for number in range(420, 500):
+        loop.add(number, client="heavy")
     loop.run(other_work_s=0.02)
-    assert set(range(400, 420)) < set(loop.served) and len(loop.refused) > 350
+    assert set(range(400, 500)) <= set(loop.served) and len(loop.refused) > 350
     assert max(loop.refused.values()) < 1
+
+
+def test_senders_that_retry_at_once_are_all_served_though_their_refusals_keep_the_node_swamped(loop):
+    loop.arrivals.is_swamped = lambda: True
+    for number in range(600):
+        loop.add(number, client="heavy")
+    while loop.ready and loop.now < 5:
+        loop.ready.pop()()
+        loop.now += 0.05
+        while loop.refused:
+            loop.add(loop.refused.popitem()[0], client="heavy")
+    assert sorted(loop.served) == list(range(600))
 
 
 def test_refusals_keep_their_deadline_in_a_busy_loop(loop):
@@ -168,7 +182,7 @@ def test_a_heavy_client_gets_in_only_while_there_is_room_and_is_told_early(loop)
     assert len(loop.refused) == 351 and max(loop.refused.values()) < REFUSE_AFTER_S
 
 
-@pytest.mark.parametrize(("busy", "per_s", "room"), [(1, 10, 32), (1, 1000, 300), (0.5, 10, 8192)])
+@pytest.mark.parametrize(("busy", "per_s", "room"), [(1, 10, 128), (1, 1000, 600), (0.5, 10, 32768)])
 def test_the_room_for_parsed_requests_follows_how_many_a_busy_node_answers(busy, per_s, room):
     window = Window()
     for step in range(100):

@@ -104,7 +104,10 @@ class Arrivals:
         self.is_backed_up: Callable[[], bool] = lambda: False
         """Whether requests wait again once they are parsed. Reading a heavy client's bulk would then be wasted."""
         self.is_swamped: Callable[[], bool] = lambda: False
-        """Whether parsed requests are answered late for lack of CPU. Any more of a heavy client's would add to that."""
+        """Whether parsed requests are answered late for lack of CPU. A heavy client's bulk would add to that.
+
+        Small requests don't wait for its end. Refusing them costs so much that their retries would keep it going.
+        """
         self.has_room: Callable[[], bool] = lambda: True
         """For a heavy client's small request. A crowd of them would swamp the node before their lateness showed."""
         self.is_starved: Callable[[], bool] = lambda: False
@@ -135,12 +138,11 @@ class Arrivals:
         """Takes a slice of time for the newest. Once in each iteration, it takes others for the overdue."""
         if not self:
             return
-        clock, is_swamped = self._clock, bool(self._small.heavy or self._bulk.heavy) and self.is_swamped()
-        is_held = is_swamped or (bool(self._bulk.heavy) and self.is_backed_up())
+        clock, is_held = self._clock, bool(self._bulk.heavy) and (self.is_swamped() or self.is_backed_up())
         slice_s, only_light, has_more = self._share.slice_s(began := clock()), is_held and not is_planned, True
         is_paced = self.paces_readers()
         while has_more:
-            has_more = self._take(self._small.pop_newest((is_swamped and only_light) or not self.has_room()))
+            has_more = self._take(self._small.pop_newest(not self.has_room()))
             has_more |= self._take(self._patient.pop_newest(is_paced)) | self._take(self._bulk.pop_newest(only_light))
             only_light = is_held
             if clock() >= began + slice_s:
@@ -151,7 +153,7 @@ class Arrivals:
             # A read needs the rest of its time to be refused by its handler.
             early_s = min(max(0.0, began - self._refused_at - _BRISK_S), REFUSE_AFTER_S / 2)
             self._take_overdue([self._patient], reading_s, REFUSE_AFTER_S / 2, False)
-            is_full = bool(self._small.heavy) and (is_swamped or not self.has_room())
+            is_full = bool(self._small.heavy) and not self.has_room()
             self._take_overdue([self._small, self._bulk], urgent_s, REFUSE_AFTER_S - early_s, True, is_full)
             self._refused_at = clock()
         self._share.rested_at = clock()

@@ -19,8 +19,11 @@ MOST_IN_A_TURN = 6 * MIB
 _OPENING = 8
 """The window is divided by this power of the share of its time in which the node has work."""
 MEMORY_S = 0.5
-_LEAST_PARSED, _PARSED_S = 32, 0.3
-"""A request that needs the parser costs many times its work, above all on a new connection. So they are counted."""
+_LEAST_PARSED, _PARSED_S = 128, 0.6
+"""A request that needs the parser costs many times its work, above all on a new connection. So they are counted.
+
+To refuse one costs nearly as much, so with less room their retries would keep a node from serving them.
+"""
 
 
 class Room(NamedTuple):
