@@ -1,7 +1,9 @@
 """Fraud rules written in Python, over Arrow columns."""
 
+import contextlib
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextvars import ContextVar
 from functools import lru_cache
 from typing import Any, NamedTuple, Self, TypeVar
 
@@ -13,6 +15,7 @@ from kestrel.counting.columns import SCHEMA, Columns
 from kestrel.counting.decode import Router
 from kestrel.counting.plugins import Registry
 from kestrel.counting.text import Mask
+from kestrel.counting.threads import plugin_threads
 from kestrel.errors import Invalid
 from kestrel.shortage import is_shortage, require_spare_resources
 
@@ -35,6 +38,7 @@ class _Rule(NamedTuple):
 
 
 _RULES: Registry[str, _Rule] = Registry("custom rule")
+_checking = ContextVar("checking", default=True)
 
 
 def rule(name: str, fields: Mapping[str, type]) -> Callable[[Function], Function]:
@@ -131,7 +135,8 @@ class BoundRule:
         return np.concatenate([one[0], other[0]]), one[1] + other[1]
 
     def _call(self, table: pa.Table) -> Mask:
-        result = self._function(table, **self._parameters)
+        with plugin_threads.watching():
+            result = self._function(table, **self._parameters)
         if not isinstance(result, pa.Array | pa.ChunkedArray):
             result = pa.array(result, pa.bool_())
         if result.type != pa.bool_() or len(result) != len(table):
@@ -141,8 +146,19 @@ class BoundRule:
 
 def bind_checked(name: str, parameters: Any) -> BoundRule:
     """A node binds all its rules again at each new epoch, on its loop, so it calls each for that only once."""
-    _check(name, msgspec.json.encode(parameters))
+    if _checking.get():
+        _check(name, msgspec.json.encode(parameters))
     return BoundRule(name, parameters)
+
+
+@contextlib.contextmanager
+def unchecked() -> Iterator[None]:
+    """Binds rules without calling them, for a process that leaves their first calls to its children."""
+    token = _checking.set(False)
+    try:
+        yield
+    finally:
+        _checking.reset(token)
 
 
 @lru_cache(maxsize=CHECKED)

@@ -15,6 +15,7 @@ from kestrel.counting.columns import TEXT_FIELDS, Columns
 from kestrel.counting.epoch import Rules
 from kestrel.counting.rules import Definition
 from kestrel.counting.text import BOOL, INT32, INT64, Mask, Text
+from kestrel.counting.threads import plugin_threads
 from kestrel.errors import JobFailed, KestrelError
 from kestrel.shortage import is_shortage, require_spare_resources
 
@@ -65,7 +66,8 @@ def call_plugin(name: str, function: Callable[[Columns], Values], events: Column
     errors = []
     for batch in for_plugin, _beside_full_record:
         try:
-            return cast(Values, function(batch(events, some))[: np.count_nonzero(some)])
+            with plugin_threads.watching():
+                return cast(Values, function(batch(events, some))[: np.count_nonzero(some)])
         except (KestrelError, OSError):
             raise
         except Exception as error:

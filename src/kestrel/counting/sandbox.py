@@ -22,10 +22,11 @@ import pyarrow as pa
 
 from kestrel import limits
 from kestrel.counting.columns import Columns
-from kestrel.counting.custom import BoundRule
+from kestrel.counting.custom import BoundRule, unchecked
 from kestrel.counting.epoch import IDENTITY, PLUGIN, Epoch, Exemption
 from kestrel.counting.identities import Identity, keys_under
 from kestrel.counting.rules import Definition
+from kestrel.counting.threads import plugin_threads
 from kestrel.counting.versions import definition_of, version_of
 from kestrel.errors import Invalid, Unavailable
 from kestrel.settings import END_OF_TIME
@@ -65,6 +66,8 @@ class Trial(NamedTuple):
     seconds: float = 0.0
     raised: Sequence[int] = ()
     """The rows on which the rule raised an ordinary error."""
+    threaded: bool = False
+    """Whether a plugin has started threads in the child."""
 
 
 class _Call(NamedTuple):
@@ -88,7 +91,8 @@ class Sandbox:
 
         New children inherit it with its lists compiled, and with whatever it loads at its first call.
         """
-        definition = definition_of(epoch).compile()
+        with unchecked():
+            definition = definition_of(epoch).compile()
         parameters = (key := id(definition)), [*epoch.rules.custom], caps
         if key not in _definitions:
             _definitions[key] = definition
@@ -110,12 +114,15 @@ class Sandbox:
             self._waste(name, trial)
 
     def _load(self, call: _Call) -> Trial:
-        """If the call passes when given time, it is made here too, and new children inherit what it loads."""
+        """If the call passes when given time, it is made here too, and new children inherit what it loads.
+
+        Threads can't be inherited. A child that has some is kept instead, and its successor loads for itself.
+        """
         began = time.monotonic()
-        if not (fault := self._run(call, FIRST_CALL_S).fault):
+        if not (trial := self._run(call, FIRST_CALL_S)).fault and not trial.threaded:
             self._end_child()
             _call(*call)
-        return Trial(fault, time.monotonic() - began)
+        return Trial(trial.fault, time.monotonic() - began)
 
     def _waste(self, name: str, trial: Trial) -> None:
         since, seconds = self._wasted_lately(name)
@@ -160,10 +167,7 @@ class Sandbox:
     def _require_sound_child(self, call: _Call, idle_s: float) -> None:
         control = call._replace(table=None)
         fault = self._run(control, CONTROL_S).fault
-        if fault is Fault.HUNG and not self._run(control, FIRST_CALL_S).fault:
-            # It is slow only to load its data. New children inherit that from here.
-            self._end_child()
-            _call(*control)
+        if fault is Fault.HUNG and not self._load(control).fault:  # It is slow only to load its data.
             fault = self._run(control, CONTROL_S).fault
         if not fault and idle_s:
             time.sleep(idle_s)
@@ -203,6 +207,7 @@ def _kills_for_memory() -> list[str]:
 
 
 def _fork() -> tuple[psutil.Process, Connection]:
+    plugin_threads.require_forkable()
     ours, theirs = multiprocessing.Pipe()
     if pid := os.fork():
         theirs.close()
@@ -213,8 +218,9 @@ def _fork() -> tuple[psutil.Process, Connection]:
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         with contextlib.suppress(OSError):
             Path("/proc/self/oom_score_adj").write_text("1000")
+        plugin_threads.started = False
         while True:
-            theirs.send(_call(*theirs.recv()))
+            theirs.send(_call(*theirs.recv())._replace(threaded=plugin_threads.started))
     finally:
         os._exit(1)
 
@@ -262,7 +268,8 @@ def _call(name: str, parameters: bytes, table: bytes | None) -> Trial:
         events = None if table is None else pa.ipc.open_stream(table).read_all()
         if name.startswith(PLUGIN):
             if events is not None:
-                _try_plugin(name, parameters, events)
+                with plugin_threads.watching():
+                    _try_plugin(name, parameters, events)
         elif (rule := _bind(name, parameters)) and events is not None:
             _, raised = rule.try_table(events)
     except Exception as error:

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager
 from typing import Any, Literal, TypeVar, cast, get_args
 
+from kestrel.counting.threads import CannotFork
 from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.partition.screen import may_screen
 from kestrel.resources import memory_file
@@ -224,9 +225,13 @@ class _Worker:
         try:
             if pace := PACES.get(self.lane):
                 await self.node.pacer.admit(pace)
-            process = self.running or await self._start()
-            async with self._yielding(process):
-                return cast(tuple[bool, Any], wire.unpack(await process.send(job)))
+            while True:
+                process = self.running or await self._start()
+                async with self._yielding(process):
+                    succeeded, value = wire.unpack(await process.send(job))
+                if not isinstance(value, CannotFork):  # No process says so of its first job.
+                    return succeeded, value
+                process.kill()
         except Unavailable as error:
             return False, error
         except (OSError, MemoryError, RuntimeError) as error:

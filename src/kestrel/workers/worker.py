@@ -21,6 +21,7 @@ import pyarrow as pa
 from kestrel.archive.index import index_name
 from kestrel.archive.lists import read_list
 from kestrel.counting.lists import read_lists_with
+from kestrel.counting.threads import plugin_threads
 from kestrel.errors import JobFailed, KestrelError, Unavailable
 from kestrel.shortage import is_shortage
 from kestrel.storage import disk
@@ -183,6 +184,7 @@ def _serve(lane: str, root: str, jobs: IO[bytes], replies: IO[bytes]) -> None:
         del job, value
         replies.flush()
         store.end_job()
+        plugin_threads.end_job()
         if lane == "compact":
             release_freed_memory()
 
