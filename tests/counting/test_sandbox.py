@@ -177,3 +177,21 @@ def test_a_rule_may_load_data_when_an_event_first_needs_it(monkeypatch):
 
 def test_a_rule_that_has_come_to_raise_on_the_bare_event_reports_its_rows(monkeypatch):
     assert _screen_once(monkeypatch, {"broken": {}}) == [("broken", [0, 1], 0)]
+
+
+@rule("caching", fields={"user_agent": str})
+def caching(events):
+    for agent in events["user_agent"].drop_null().to_pylist():
+        if agent not in _loaded:
+            time.sleep(0.6)
+            _loaded.append(agent)
+    return [False] * len(events)
+
+
+def test_slow_events_do_not_pass_as_loading_for_ever_if_their_verdicts_are_cached(try_rule, monkeypatch):
+    monkeypatch.setitem(globals(), "_loaded", [])
+    monkeypatch.setattr(sandbox, "FIRST_CALL_S", 2.0)
+    epoch = Epoch(2, Rules(custom={"caching": {}}))
+    found = [screening.screen(epoch, columns_of([event(user_agent=each)]), 0, END_OF_TIME, 40) for each in "abcdef"]
+    assert found[0] == []
+    assert found[-1] == [("caching", [0], 1)]

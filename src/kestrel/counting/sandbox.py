@@ -44,7 +44,7 @@ STALLED_S = 30.0
 DEFINITIONS = 16
 FIRST_EVENTS, FIRST_CALL_S = 1024, 8.0
 LOADS_EVERY_S = 60.0
-"""In this time, a definition is given `FIRST_CALL_S` until it has used that much to no avail."""
+"""In this time, a definition is given `FIRST_CALL_S` until it has used that much."""
 RULE_LOADS_EVERY_S = 3600.0
 """The same for a custom rule. A sender can often make one hang, and live events wait meanwhile."""
 
@@ -84,7 +84,7 @@ class Sandbox:
         self._child: tuple[psutil.Process, Connection] | None = None
         self._identities: set[str] = set()
         self._wasted: dict[str, tuple[float, float]] = {}
-        """By rule or definition: since when, and how many seconds of `_load` have not made a call quick."""
+        """By rule or definition: since when, and how many seconds `_load` has taken."""
 
     def bind(self, epoch: Epoch, table: pa.Table, caps: bool) -> tuple[int, list[str], bool]:
         """The parameters for trying its plugin's definition on the table, and its `clicker` too if it `caps`.
@@ -139,8 +139,9 @@ class Sandbox:
         if trial.fault is Fault.HUNG and call.table is not None and self._wasted_lately(call.name)[1] < FIRST_CALL_S:
             if not (loading := self._load(call)).fault:
                 trial = self._run(call, seconds)
-            if trial.fault:
-                self._waste(call.name, loading)
+            # A slow event looks like loading if its verdict is cached, so a load that helps is charged too:
+            # for one of its two runs.
+            self._waste(call.name, loading if trial.fault else Trial(None, loading.seconds / 2))
         return trial
 
     def attempt(self, name: str, parameters: Any, table: pa.Table | None, seconds: float) -> Trial:

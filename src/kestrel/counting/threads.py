@@ -33,7 +33,7 @@ class PluginThreads:
 
 def _count() -> int:
     """Includes those that native libraries start, and needs no descriptor."""
-    return os.stat("/proc/self/task").st_nlink  # noqa: PTH116
+    return os.stat("/proc/self/task").st_nlink
 
 
 plugin_threads = PluginThreads()

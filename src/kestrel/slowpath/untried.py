@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+import numpy as np
 from msgspec.structs import replace
 
 from kestrel import limits
@@ -20,6 +21,8 @@ from kestrel.timeline.timeline import Timeline
 
 Found = list[tuple[int, Exemption]]
 """Each with its epoch's number."""
+REQUEST_EVENTS = 32
+"""A definition that is too slow for a large batch may still have kept up with the small requests that it got."""
 
 
 def screen_tail(store: FileStore, settings: Settings, schedule: Schedule, tail: Located) -> Found:
@@ -29,6 +32,9 @@ def screen_tail(store: FileStore, settings: Settings, schedule: Schedule, tail: 
         for start, end, epoch in epoch_ranges(schedule, *settings.dedup_reach(*events.span)):
             if epoch.has_plugin():
                 exempt = screen_batches([events], settings, epoch, first - 1, last, start, end)
+                if any(each.first < each.last for each in exempt):
+                    rows = np.array_split(np.arange(len(events), dtype=np.int32), -(-len(events) // REQUEST_EVENTS))
+                    exempt = screen_batches(map(events.pick, rows), settings, epoch, first - 1, last, start, end)
                 found += [(epoch.number, each) for each in exempt if not each.raised]
     return found
 
