@@ -14,11 +14,13 @@ The fix of bug 323 took a call that was quick when repeated for one that loads d
 
 ## Fix
 
-All time for loading counts against the 8 s of an hour, or of a minute for a definition, also if it helps.
+Partly. All time for loading counts against the 8 s of an hour, or of a minute for a definition, also if it helps.
+That did not end the outage: on a busy machine, with events of 5.5 s, another sender still waited 103 s in one run. Why was not traced.
 
 ## Test
 
 `test_slow_events_do_not_pass_as_loading_for_ever_if_their_verdicts_are_cached` in `tests/counting/test_sandbox.py`.
+What remains is in `tests/known_bugs/test_358_cached_slow_events.py`.
 
 ## Options and wrong guesses
 
