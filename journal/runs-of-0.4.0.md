@@ -33,6 +33,12 @@ it empties; which of their jobs grew was not examined. Seeding the history ran a
 | The billing testers' rig, with faults and cuts, seed 14201 | 460faa9, then fa67582 | Failed for two periods, then passed |
 | The same with its model corrected, and more staged replays | a4c1b6c | Passed: 256 invoices, 23 cuts |
 | The exact testers' fuzzer with its model corrected, three seeds | About 253ce7e | No wrong count |
+| History check with disasters on etcd (seed 41, 720 s, 19 faults) | 4d39c76 | Passed |
+| All 111 scripts of the known bugs, once each | aca1785 | 106 hold |
+| Those of the clients and of operating, once each | af1e1eb | All 31 hold |
+
+Of the five that did not hold, those of bugs 12 and 25 still showed their bugs; 12's has held since. `k19_preview_and_spend` and `bad_inode_on_leader` were
+replaced by tests, and so was [bug 32's](bug-032-orders-kept-for-ever.md).
 
 Both periods that the billing rig faulted lay under a staged replay that a cut of retention passed before it was activated. Kestrel
 gave the previewed credit, as bugs 48 and 231 ask, and the rig's model kept the old rules below the floor. The rig's timing varies, so its

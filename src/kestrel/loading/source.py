@@ -41,7 +41,7 @@ FORMATS = ("ndjson", "json", "csv", "tsv", "w3c", "parquet")
 _ENCODING_ADVICE = "name the file's --encoding, or pass --replace-bad-bytes"
 _IF_WHOLE = "if it is whole, add a line end and run this again"
 _UNENDED = f"has no line end, so it may be half written, and would get another id once it is whole; {_IF_WHOLE}"
-_GROWING = "has no line end, and the file is still being written; run this again once it is whole"
+_GROWING = "has no line end, and the file is still being written; run this again once it is whole, or add a line end"
 _UNPACKERS: dict[bytes, Callable[[Any], Any]] = {
     b"\x1f\x8b": gzip.open,
     b"BZh": partial(Concatenated, bz2.BZ2Decompressor),
