@@ -11,7 +11,6 @@ examples:
 """
 
 import argparse
-import contextlib
 import sys
 import time
 from collections.abc import Callable, Sequence
@@ -128,8 +127,11 @@ def _undrain(client: Client, args: argparse.Namespace) -> None:
 
 def _remove(client: Client, args: argparse.Namespace) -> None:
     for name in _chosen(client, args):
-        with contextlib.suppress(NotFound):  # It was listed just now, so the answer to a first attempt was lost.
+        try:
             client.call("DELETE", f"/v1/nodes/{segment(name)}")
+        except NotFound:  # The answer to a first attempt may have been lost.
+            if name in [node.name for node in _status(client).nodes]:
+                raise
         say(f"Removed {name}. If it is started again, it joins again.")
 
 
