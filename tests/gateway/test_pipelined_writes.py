@@ -29,6 +29,14 @@ def without_advice(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", with_startup_code(tmp_path, NO_ADVICE)["PYTHONPATH"])
 
 
+def price_in_force(cluster):
+    def read():
+        reply = cluster.get(RATES)
+        return reply.status in (200, 404) and reply
+
+    return wait_until(read, "the rates").json().get("cpc")
+
+
 @pytest.mark.parametrize("trouble", [None, "client leaves", "node stalls", "serving stalls"])
 def test_a_write_behind_a_read_that_waits_for_a_quorum(start_cluster, trouble):
     cluster, minute = start_cluster("--partitions", "1"), now_ms() // 60_000 * 60_000
@@ -50,8 +58,10 @@ def test_a_write_behind_a_read_that_waits_for_a_quorum(start_cluster, trouble):
                 answers = client.read().body
     if trouble is None:
         assert answers and b"stalled node" not in answers
+        assert price_in_force(cluster) == DOLLARS["cpc"]
     else:
         assert b"stalled node" in answers or (not answers and trouble == "serving stalls")
+        assert price_in_force(cluster) is None
 
 
 def test_only_stalls_count_of_a_wait_elsewhere_but_all_of_them():
