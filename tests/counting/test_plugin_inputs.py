@@ -63,6 +63,9 @@ def load(events, method):
         time.sleep(600)
     if "slow" in servers:
         time.sleep(0.6)
+    for server in {each for each in servers if each and each.startswith("cached")} - _loaded:
+        time.sleep(0.6)
+        _loaded.add(server)
     if method in servers and method not in _loaded:
         time.sleep(0.6)
         _loaded.add(method)
@@ -175,6 +178,10 @@ def test_loading_beside_an_event_at_fault_exempts_only_that(screen):
     rules = epoch(2, LAZY, max_clicks_per_user=1)
     assert screen(rules, [event()]) == []
     assert [each.records for each in screen(rules, clicks("blocked", "raises", "blocked"))] == [[1], [1]]
+
+
+def test_a_slow_event_is_exempted_although_the_definition_caches_its_verdict(screen):
+    assert [each.records for each in screen(epoch(2, LAZY), clicks("sound", "cached"))] == [[1], [1]]
 
 
 @pytest.mark.parametrize("server", ["hangs", "slow"])

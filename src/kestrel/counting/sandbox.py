@@ -47,6 +47,8 @@ LOADS_EVERY_S = 60.0
 """In this time, a definition is given `FIRST_CALL_S` until it has used that much."""
 RULE_LOADS_EVERY_S = 3600.0
 """The same for a custom rule. A sender can often make one hang, and live events wait meanwhile."""
+FEW_EVENTS = 32
+"""A call on so few is slow only if one of them is, not because small costs add up."""
 
 _definitions: dict[int, Definition] = {}
 
@@ -75,6 +77,8 @@ class _Call(NamedTuple):
     parameters: bytes
     table: bytes | None
     """None only binds the rule, which calls it on an event without optional fields."""
+    made_up: bool = False
+    """Nobody sent these events, so errors on them mean nothing."""
 
 
 class Sandbox:
@@ -119,10 +123,41 @@ class Sandbox:
         Threads can't be inherited. A child that has some is kept instead, and its successor loads for itself.
         """
         began = time.monotonic()
-        if not (trial := self._run(call, FIRST_CALL_S)).fault and not trial.threaded:
+        trial = self._run(call, FIRST_CALL_S)
+        if trial.seconds > limits.RULE_CALL_S and not trial.fault:
+            if self._is_slow_for_each_value(call, max(FIRST_CALL_S - trial.seconds, CONTROL_S)):
+                trial = Trial(Fault.HUNG)
+            elif trial.threaded and not self._child:
+                trial = self._run(call, FIRST_CALL_S)
+        if not trial.fault and not trial.threaded:
             self._end_child()
             _call(*call)
         return Trial(trial.fault, time.monotonic() - began)
+
+    def _is_slow_for_each_value(self, call: _Call, seconds: float) -> bool:
+        """Whether the child, which has just made this slow call, is slow again on values that differ a little.
+
+        Then it has cached verdicts, not loaded data, and each such event would stop every node that counts it.
+        Slowness must show twice, since the first new values may need other data. Those may take `seconds`.
+        """
+        if call.table is None:
+            return False
+        table = pa.ipc.open_stream(call.table).read_all()
+
+        def run(events: pa.Table, seconds: float) -> Trial:
+            return self._run(call._replace(table=_serialize(events), made_up=True), seconds)
+
+        for field in table.column_names:
+            if field == "type" or table[field].type != pa.string():
+                continue
+            trial = run(altered := _alter(table, field), seconds)
+            if trial.fault:
+                return trial.fault is Fault.HUNG
+            if trial.seconds > limits.RULE_CALL_S:  # No further field is tried: each might take as long.
+                altered = _alter(altered, field)
+                pieces = (altered[at : at + FEW_EVENTS] for at in range(0, len(altered), FEW_EVENTS))
+                return any(run(piece, limits.RULE_CALL_S).fault is Fault.HUNG for piece in pieces)
+        return False
 
     def _waste(self, name: str, trial: Trial) -> None:
         since, seconds = self._wasted_lately(name)
@@ -139,7 +174,7 @@ class Sandbox:
         if trial.fault is Fault.HUNG and call.table is not None and self._wasted_lately(call.name)[1] < FIRST_CALL_S:
             if not (loading := self._load(call)).fault:
                 trial = self._run(call, seconds)
-            # A slow event looks like loading if its verdict is cached, so a load that helps is charged too:
+            # A cached verdict looks like loading if similar values are quick, so a load that helps is charged too:
             # for one of its two runs.
             self._waste(call.name, loading if trial.fault else Trial(None, loading.seconds / 2))
         return trial
@@ -221,9 +256,19 @@ def _fork() -> tuple[psutil.Process, Connection]:
             Path("/proc/self/oom_score_adj").write_text("1000")
         plugin_threads.started = False
         while True:
-            theirs.send(_call(*theirs.recv())._replace(threaded=plugin_threads.started))
+            call = theirs.recv()
+            logging.disable(logging.ERROR if call.made_up else logging.NOTSET)
+            theirs.send(_call(*call)._replace(threaded=plugin_threads.started))
     finally:
         os._exit(1)
+
+
+def _alter(table: pa.Table, field: str) -> pa.Table:
+    """Doubles the last letter or digit of each value, which keeps its form."""
+    import pyarrow.compute as pc  # Slow to import, and most processes never run a custom rule.
+
+    values = pc.replace_substring_regex(table[field], r"([\pL\pN])([^\pL\pN]*)$", r"\1\1\2")
+    return table.set_column(table.column_names.index(field), field, values)
 
 
 def _serialize(table: pa.Table) -> bytes:
@@ -262,7 +307,7 @@ def _try_definition(parameters: bytes, table: pa.Table) -> None:
         definition.clicker(events.take(passed))
 
 
-def _call(name: str, parameters: bytes, table: bytes | None) -> Trial:
+def _call(name: str, parameters: bytes, table: bytes | None, made_up: bool) -> Trial:
     raised: list[int] = []
     peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
     try:
@@ -276,10 +321,10 @@ def _call(name: str, parameters: bytes, table: bytes | None) -> Trial:
     except Exception as error:
         if shortage := find_shortage(error):
             return Trial(Fault.MEMORY if isinstance(shortage, MemoryError) and _has_room() else Fault.DENIED)
-        if name.startswith(PLUGIN):
+        if name.startswith(PLUGIN) and not made_up:
             log.exception("%s has raised", name)
             return Trial(Fault.DENIED if _lacks_spare_resources() else Fault.RAISED)
-        if not isinstance(error, Invalid):
+        if not (made_up or isinstance(error, Invalid)):
             raise
     grown = (resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - peak_kib) * limits.KIB
     return Trial(Fault.MEMORY if grown > limits.RULE_MEMORY_BYTES else None, raised=raised)
