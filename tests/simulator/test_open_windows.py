@@ -12,7 +12,8 @@ from kestrel.counting.epoch import Epoch, Rules
 from kestrel.epochs import recounting
 from kestrel.fastpath.state import State
 from kestrel.slowpath.subtotals import subtotal_archive, subtotal_tail
-from kestrel.timeline.timeline import Timeline
+from kestrel.timeline.records import Enforce, Switch
+from kestrel.timeline.timeline import EFFECTS, Timeline
 from tests.simulator import run
 from tests.simulator.analyst import BY_PUBLISHER, Analyst, by_its_own_identity
 from tests.simulator.clients import ADVERTISERS, Reader, Sender
@@ -83,13 +84,13 @@ def a_recount_that_forgets_the_click_cap():
 
 
 def a_switch_that_takes_closed_windows_too():
-    enforce = Timeline._enforce
+    enforce = EFFECTS[Enforce]
 
     def greedy(self, *arguments):
         with patch.object(Timeline, "closed_until", self.exact_until):
             return enforce(self, *arguments)
 
-    return patch.object(Timeline, "_enforce", greedy)
+    return patch.dict(EFFECTS, {Enforce: greedy})
 
 
 def a_standby_that_keeps_its_old_counts():
@@ -101,13 +102,14 @@ def a_slow_path_that_keeps_its_old_counts():
 
 
 def a_replay_that_replaces_a_newer_epoch():
-    switch = Timeline._switch
+    switch = EFFECTS[Switch]
 
-    def overreaching(self, replay, record):
-        replay.governs = replay.governs and max(replay.governs, self.exact_until)
-        return switch(self, replay, record)
+    def overreaching(self, record):
+        if (replay := self.replay) and replay.epoch.number == record.epoch:
+            replay.governs = replay.governs and max(replay.governs, self.exact_until)
+        return switch(self, record)
 
-    return patch.object(Timeline, "_switch", overreaching)
+    return patch.dict(EFFECTS, {Switch: overreaching})
 
 
 def open_windows_that_show_the_staged_blocks():

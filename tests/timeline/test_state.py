@@ -11,8 +11,8 @@ from kestrel.counting.fold import Fold
 from kestrel.fastpath.state import QUIET_BYTES, State
 from kestrel.log.entry import Entry
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
+from kestrel.timeline.epochs import Replay
 from kestrel.timeline.records import Cutover, encode_record
-from kestrel.timeline.timeline import Replay
 from tests.counting import traffic
 
 SETTINGS = Settings(1, lateness_ms=0)

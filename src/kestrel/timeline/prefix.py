@@ -1,4 +1,4 @@
-"""What a prefix of the log has established, and the questions that this answers. `timeline.py` changes it."""
+"""What a prefix of the log has established, and the questions that this answers. `effects/` changes it."""
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
@@ -10,7 +10,7 @@ from kestrel.counting.epoch import Epoch, Exemption, Schedule
 from kestrel.counting.schedule import between
 from kestrel.errors import Expired, Unavailable
 from kestrel.log.entry import Entry
-from kestrel.settings import END_OF_TIME, Change, Settings
+from kestrel.settings import END_OF_TIME, MINUTE_MS, Change, Settings
 from kestrel.timeline import records
 from kestrel.timeline.absences import Absence, Range, inside, joined
 from kestrel.timeline.epochs import Pending, Replay
@@ -292,3 +292,20 @@ class Prefix(Struct):
     def archives_around(self, start: int, end: int) -> list[FileRef]:
         """The files that a recount of [start, end) needs: the minutes around it decide which records are duplicates."""
         return self.select("archive", *self.settings.dedup_reach(start, end))
+
+    def expirable(self) -> int:
+        """The highest floor that retention allows. Minutes that are owed counts stay, or they would never get them."""
+        if self.archived < self.configured:  # Unarchived events may have been accepted under a longer retention.
+            return self.floor
+        owed = (each.start for each in self.absences() if each.owes_counts)
+        aged = (self.archived_time - self.settings.retention_ms) // MINUTE_MS
+        return min(self.exact_until, max(aged, self.change.floor if self.change else aged), *owed)
+
+    def has_staged(self, replay: Replay, floor: int) -> bool:
+        """Whether the minutes that are about to expire could be switched without their raw records."""
+        if not (self.books and replay.rounds) or any(
+            low < floor and replay.start < high for low, high in self.frozen()
+        ):
+            return False
+        expiring = self.select("archive", max(self.floor, replay.start), floor)
+        return floor <= replay.final_until or all(file.last <= replay.counted for file in expiring)

@@ -1,0 +1,40 @@
+"""A timeline as bytes, for the log's checkpoint and for backups."""
+
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import asdict
+
+from kestrel.errors import Damaged
+from kestrel.timeline.absences import inside, joined
+from kestrel.timeline.prefix import FORMAT, Prefix
+from kestrel.timeline.table import FileTable
+
+T = TypeVar("T", bound=Prefix)
+
+
+def encode(timeline: Prefix) -> bytes:
+    # The files come last, so that their megabytes are copied only once.
+    others = {name: value for name, value in asdict(timeline).items() if name != "files"}
+    return b"".join([msgspec.msgpack.encode(others | {"files": msgspec.Raw()}), *timeline.table.encoded()])
+
+
+def decode(state: bytes, cls: type[T]) -> T:
+    timeline = msgspec.msgpack.decode(state, type=cls)
+    if not 1 <= timeline.format <= FORMAT:
+        raise Damaged(f"checkpoint format {timeline.format} is unknown to this release; upgrade the node")
+    if timeline.format == 1:
+        timeline.last_replay = timeline.last_epoch
+    if timeline.format < 4:
+        timeline.unnamed = True
+        _mark_old_losses(timeline)
+    timeline.format, timeline.files = FORMAT, FileTable(timeline.files)
+    return timeline
+
+
+def _mark_old_losses(timeline: Prefix) -> None:
+    """Only a backfill made spans of amendments, and it took frozen minutes only if they had lost their counts."""
+    given_up = [(each.start, each.end) for each in timeline.absent.values() if each.frozen and each.held]
+    backfilled = [(span.start, span.end) for span in timeline.spans if span.cause == "amendment"]
+    uncounted = [part for each in timeline.frozen() for part in inside(backfilled, *each)]
+    timeline.incomplete = joined([*timeline.incomplete, *given_up, *uncounted])

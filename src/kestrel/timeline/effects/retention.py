@@ -1,0 +1,84 @@
+"""Changes of lateness and retention, and the expiry of old minutes."""
+
+from collections import defaultdict
+
+from kestrel.counting.epoch import Exemption
+from kestrel.settings import END_OF_TIME, MINUTE_MS
+from kestrel.timeline import records, unjudged
+from kestrel.timeline.absences import inside
+from kestrel.timeline.effects.common import drop_files
+from kestrel.timeline.effects.exemptions import share_exemptions
+from kestrel.timeline.effects.replays import forgo_before
+from kestrel.timeline.prefix import Prefix
+
+
+def configure(timeline: Prefix, record: records.Configure) -> bool:
+    change = record.change
+    if not change.follows(timeline.change):
+        return False
+    if record.lowers_floor and timeline.has_first_floor:
+        timeline.floor = min(timeline.floor, max(change.floor, (timeline.time - change.retention_ms) // MINUTE_MS))
+    timeline.settings = timeline.settings.after(change, timeline.closed_until)
+    timeline.change, timeline.configured = change, timeline.position
+    if timeline.replay:  # A longer retention may admit late events to those minutes again.
+        timeline.replay.final_until = 0
+    return True
+
+
+def expire(timeline: Prefix, record: records.Expire) -> bool:
+    floor = record.floor
+    if timeline.replay and timeline.replay.start < floor and not record.overtakes:
+        return False
+    # An event that is not yet archived was accepted after `archived_time`, so it lies above this limit.
+    if not timeline.floor < floor <= timeline.expirable():
+        return False
+    if (
+        timeline.replay
+        and timeline.replay.start < floor
+        and not (record.spares and timeline.has_staged(timeline.replay, floor))
+    ):
+        forgo_before(timeline, timeline.replay, floor)
+    timeline.floor = floor
+    _keep_unjudged(timeline)
+    if not timeline.books:
+        timeline.kept = floor
+    # Records just below the floor still decide which ones above it are duplicates.
+    old = timeline.table.ending_by(timeline.settings.dedup_start(floor))
+    old = [file for file in old if file.kind != "block" or file.end <= timeline.kept]
+    named = timeline.needed_lists() if any(file.kind == "list" for file in old) else ()
+    drop_files(timeline, [file for file in old if file.kind != "incoming" and file.name not in named])
+    timeline.spans = [span for span in timeline.spans if span.end > floor]
+    timeline.erased, timeline.nameless = (
+        inside(each, floor, END_OF_TIME) for each in (timeline.erased, timeline.nameless)
+    )
+    timeline.absent = {
+        name: each for name, each in timeline.absent.items() if each.end > floor or name in timeline.files
+    }
+    while len(timeline.schedule) > 1 and timeline.schedule[1][0] <= timeline.kept:
+        timeline.schedule[:2] = [(0, timeline.schedule[1][1])]
+    _forget_epochs(timeline)
+    return True
+
+
+def _keep_unjudged(timeline: Prefix) -> None:
+    """The counts of expired minutes go into the books, and can still be invoiced."""
+    until, marks = timeline.final_until, defaultdict(list)
+    for each in timeline.still_judgeable() if timeline.books else ():
+        if each.start < until:
+            marks[each.epoch].append(Exemption(each.rule, 0, 0, each.start, min(each.end, until), each.advertiser))
+    for number, own in marks.items():
+        unjudged.note(timeline.expired_unjudged, number, own)
+    timeline.unjudged_from = until
+
+
+def _forget_epochs(timeline: Prefix) -> None:
+    oldest, reach = timeline.schedule[0][1].number, timeline.settings.dedup_start(timeline.final_until)
+    aged = max((number for number, start in timeline.enforced.items() if start <= timeline.floor), default=0)
+    timeline.enforced = {number: start for number, start in timeline.enforced.items() if number >= aged}
+    timeline.changed = {number: names for number, names in timeline.changed.items() if number >= min(oldest, aged)}
+    timeline.restated = {number: each for number, each in timeline.restated.items() if each.end > timeline.floor}
+    kept = {number: tuple(each for each in all_ if each.end > reach) for number, all_ in timeline.exempt.items()}
+    timeline.exempt = {number: exempt for number, exempt in kept.items() if exempt}
+    timeline.accepted = {number: each for number, each in timeline.accepted.items() if number in timeline.exempt}
+    timeline.raised = {number: each for number, each in timeline.raised.items() if number >= oldest}
+    share_exemptions(timeline)
