@@ -10,9 +10,10 @@ from kestrel.epochs import orders
 from kestrel.epochs.orders import Order
 from kestrel.settings import Settings
 from kestrel.timeline.absences import Absence
+from kestrel.timeline.epochs import Replay
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.prefix import Books
-from kestrel.timeline.timeline import Replay, Timeline
+from kestrel.timeline.timeline import Timeline
 
 
 def archives(*spans):
