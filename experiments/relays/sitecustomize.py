@@ -13,6 +13,8 @@ import sys
 import zlib
 from collections import defaultdict
 
+from kestrel.topics import topic
+
 
 def install():
     from msgspec import Struct
@@ -22,11 +24,13 @@ def install():
     from kestrel.partition.replication import GATHER_SHARE
     from kestrel.partition.submit import Submit, Submitted
 
+    @topic(1)
     class Outward(Struct, array_like=True):
         frames: list[tuple[str, str, Submit]]
         """Each with its gateway and its leader."""
         is_last_hop: bool
 
+    @topic(2)
     class Homeward(Struct, array_like=True):
         frames: list[tuple[str, str, Submitted]]
         is_last_hop: bool

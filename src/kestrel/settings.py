@@ -72,7 +72,7 @@ class Settings(Struct, frozen=True):
         return (log_time + self.ahead_ms) // MINUTE_MS + 1
 
 
-class Change(Struct, frozen=True):
+class Change(Struct, frozen=True, forbid_unknown_fields=True):
     """An operator's new lateness and retention."""
 
     number: int

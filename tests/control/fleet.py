@@ -16,6 +16,7 @@ from kestrel.control.agent import Control
 from kestrel.errors import Unavailable, Unreachable
 from kestrel.log.route import Route, Voter
 from kestrel.net.rpc import Network
+from kestrel.topics import topic
 
 SECRET = "a secret for simulated nodes"
 _STEP_S = 0.3
@@ -32,6 +33,7 @@ async def eventually(check, timeout=60):
         await asyncio.sleep(0.05)
 
 
+@topic(1)
 class Ping(Struct):
     pass
 

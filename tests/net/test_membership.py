@@ -13,8 +13,10 @@ from kestrel.cluster.view import ClusterView
 from kestrel.errors import Unavailable, Unreachable
 from kestrel.meta import codec
 from kestrel.net.rpc import Network
+from kestrel.topics import topic
 
 
+@topic(1)
 class Ping(Struct):
     pass
 

@@ -16,18 +16,22 @@ from kestrel.keyring import Keyring
 from kestrel.net import codec, connection, dial, frames, link, rpc
 from kestrel.net.frames import FrameReader, Kind, Malformed
 from kestrel.net.rpc import Network
+from kestrel.topics import topic, topic_of
 from tests.storage.waiting import until
 
 
+@topic(3)
 class Echo(Struct):
     data: bytes = b""
     delay: float = 0.0
 
 
+@topic(4)
 class Fail(Struct):
     how: str
 
 
+@topic(1)
 class Note(Struct):
     number: int
     padding: bytes = b""
@@ -295,7 +299,7 @@ async def test_no_frame_from_a_proven_peer_harms_the_node(start):
         for _ in range(chance.randrange(3)):
             body[chance.randrange(len(body))] = chance.randrange(256)
         dialled = await a._dial("b", False)
-        dialled.write(chance.randrange(9), codec.topic_of(chance.choice([Echo, Note, Fail])), 0, bytes(body))
+        dialled.write(chance.randrange(9), topic_of(chance.choice([Echo, Note, Fail])), 0, bytes(body))
         dialled.transport.close()
     await until(lambda: not b.counters.connections)
     assert await a.call("b", Echo(), Echo, 30) == Echo()
@@ -303,6 +307,7 @@ async def test_no_frame_from_a_proven_peer_harms_the_node(start):
     assert not failures
 
 
+@topic(2)
 class Endless(Struct):
     pass
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from kestrel.billing import filing
 from kestrel.billing import leader as clerk
-from kestrel.cluster.records import Cluster
+from kestrel.cluster.view import ClusterView
 from kestrel.epochs.staging import Task, run_task
 from kestrel.errors import KestrelError, NotLeader, Unavailable, Unconfirmed
 from kestrel.log.messages import Fitness
@@ -162,10 +162,11 @@ class View:
     """Follows the metadata store late, and not at all during an outage."""
 
     machine_of = staticmethod(str)
+    level, upgraded = ClusterView.level, ClusterView.upgraded
 
     def __init__(self, world, process):
         self.world, self.process = world, process
-        self.settings, self.cluster = world.settings, Cluster("", world.settings, "", id_salt=b"a simulated salt")
+        self.settings, self.cluster = world.settings, world.cluster
         self.routes, self.plans, self.documents = {}, {}, {}
         self._callbacks = []
         self.refresh()
@@ -174,6 +175,7 @@ class View:
         self._callbacks.append(callback)
 
     def refresh(self):
+        self.cluster = self.world.cluster
         self.plans, self.documents = dict(self.world.plans), dict(self.world.documents)
         for route in self.world.routes.values():
             self.learn(route)

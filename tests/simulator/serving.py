@@ -18,6 +18,7 @@ from kestrel.serving import publish, source
 from kestrel.serving.messages import Fetched, Fetches, Update
 from kestrel.serving.reads import COUNTS, STREAM, Reads
 from kestrel.times import parse_minute, parse_time
+from kestrel.topics import topic
 from tests.serving.sessions import Sessions, as_call
 from tests.simulator.clients import ADVERTISERS, HISTORY_MINUTES, Reader
 from tests.simulator.oracle import SLACK_MS, require
@@ -39,6 +40,7 @@ SERVING = (
 TIMED = ("cluster.leaders", *(f"serving.{name}" for name in SERVING))
 
 
+@topic(1)
 class Poll(SimpleNamespace):
     pass
 

@@ -3,6 +3,8 @@
 import contextvars
 import random
 
+from kestrel import levels
+from kestrel.cluster.records import Cluster
 from kestrel.log.route import Plan, Route, Voter, Witness
 from kestrel.settings import Settings
 from tests.simulator.disk import Disk
@@ -15,10 +17,11 @@ START_MS = 1_800_057_600_000 - 60_000
 
 
 class World:
-    def __init__(self, seed, loop, folder, retention_ms):
+    def __init__(self, seed, loop, folder, retention_ms, level=levels.NEWEST):
         self.random, self.loop, self.folder = random.Random(seed), loop, folder
         partitions, dedup_ms = self.random.choice([1, 1, 2]), self.random.choice([0, 60_000, 120_000])
         self.settings = Settings(partitions, 3000, 3000, dedup_ms, retention_ms)
+        self.cluster = Cluster("", self.settings, "", id_salt=b"a simulated salt", level=level, first_level=level)
         self.names = [f"n{index}" for index in range(self.random.choice([3, 3, 4, 5]))]
         self.start_ms = START_MS + self.random.randrange(40_000, 58_000)
         self.failure = loop.create_future()

@@ -22,6 +22,7 @@ from kestrel.slowpath.patience import await_deferred
 from kestrel.slowpath.replay import plan_slowly
 from kestrel.timeline.absences import outside
 from kestrel.times import format_minute, parse_minute
+from kestrel.topics import topic
 
 
 class AuditRequest(Struct, frozen=True, forbid_unknown_fields=True, rename={"start": "from", "end": "to"}):
@@ -30,6 +31,7 @@ class AuditRequest(Struct, frozen=True, forbid_unknown_fields=True, rename={"sta
     advertiser: str | int | None = None
 
 
+@topic(0xE276B62E)
 class PlanAudit(Struct, frozen=True):
     partition: int
     start: int
@@ -43,6 +45,7 @@ class AuditPlan(Struct, frozen=True):
     """The archives whose loss was accepted, and the minutes that therefore can't be recounted."""
 
 
+@topic(0xE60CAD33)
 class AuditSlice(Struct, frozen=True):
     partition: int
     advertiser: str | None

@@ -34,12 +34,14 @@ from kestrel.storage.store import FileStore
 from kestrel.storage.wal import Located
 from kestrel.timeline.files import FileRef
 from kestrel.times import parse_time
+from kestrel.topics import topic
 
 PAGE_RECORDS = 30_000
 PAGE_BYTES = 8 * MIB
 """Of lines, which two nodes copy on their loops."""
 
 
+@topic(0xDAC13BDD)
 class ReadPage(Struct, frozen=True):
     partition: int
     advertiser: str

@@ -29,6 +29,7 @@ from kestrel.slowpath.tail import select_tail
 from kestrel.storage.store import FileStore
 from kestrel.storage.wal import Located
 from kestrel.timeline.files import FileRef
+from kestrel.topics import topic
 
 FIELDS = ("advertiser", "type", "id", "time", "campaign", "user")
 PLACES_IN_SEARCH = 1024
@@ -45,6 +46,7 @@ class Question(Struct, frozen=True, forbid_unknown_fields=True):
     """Of the ids. Without one, they are those with spaces around them."""
 
 
+@topic(0x514A55F3)
 class SearchIds(Struct, frozen=True):
     partition: int
     places: list[Place]

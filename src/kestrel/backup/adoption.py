@@ -17,6 +17,7 @@ from kestrel.storage.store import partition_of_file
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Receive, Restore
 from kestrel.timeline.timeline import Timeline
+from kestrel.topics import topic
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
@@ -27,6 +28,7 @@ _COUNTED_FROM_MS = 1_577_836_800_000
 """The start of 2020, which keeps positions below 2**53 until 2088."""
 
 
+@topic(0x7DCDF11D)
 class AskCondition(Struct, frozen=True):
     partition: int
 
@@ -36,12 +38,14 @@ class Condition(Struct, frozen=True):
     restored: bool
 
 
+@topic(0xA7272EE2)
 class Upload(Struct, frozen=True):
     ref: FileRef
     offset: int
     data: Payload
 
 
+@topic(0xFBBE1501)
 class Adopt(Struct, frozen=True):
     """`timeline` is an uploaded file, since books can outgrow a request. Its `last` is its archived position."""
 

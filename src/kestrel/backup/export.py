@@ -25,16 +25,19 @@ from kestrel.meta import codec
 from kestrel.storage.bucket import bucket_url
 from kestrel.storage.store import Checksum
 from kestrel.timeline.records import Exported
+from kestrel.topics import topic
 
 ARCHIVE_WAIT_S = 8.0
 """In one request, which must end before the client takes the gateway for hung."""
 _LOOK_EVERY_S = 0.1
 
 
+@topic(0xD08636B5)
 class AskPosition(Struct, frozen=True):
     partition: int
 
 
+@topic(0xC57F0DA9)
 class AskTimeline(Struct, frozen=True):
     partition: int
     through: int

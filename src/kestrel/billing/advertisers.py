@@ -25,6 +25,7 @@ from kestrel.timeline.absences import inside
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Named
 from kestrel.timeline.timeline import Timeline
+from kestrel.topics import topic
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
@@ -32,6 +33,7 @@ if TYPE_CHECKING:
 _NAMES_PER_RECORD = 1000
 
 
+@topic(0x3944EFE7)
 class ListAdvertisers(Struct, frozen=True):
     partition: int
     only_rated: bool

@@ -38,6 +38,7 @@ from kestrel.slowpath.patience import await_deferred
 from kestrel.slowpath.replay import plan_slowly
 from kestrel.timeline.records import Book
 from kestrel.times import format_minute
+from kestrel.topics import topic
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
@@ -51,11 +52,13 @@ ATTEMPTS = 100
 _PINNED_BYTES = 256 * limits.KIB
 
 
+@topic(0xE429E9BB)
 class GetRates(Struct, frozen=True):
     partition: int
     advertiser: str
 
 
+@topic(0x16B861E4)
 class GetHistory(Struct, frozen=True):
     partition: int
     advertiser: str
@@ -63,6 +66,7 @@ class GetHistory(Struct, frozen=True):
     shows_author: bool
 
 
+@topic(0xEB9D1DD5)
 class GetVersion(Struct, frozen=True):
     partition: int
     advertiser: str
@@ -72,6 +76,7 @@ class BooksChanged(Conflict):
     """They are no longer at the version that was seen."""
 
 
+@topic(0x9586869A)
 class SetRates(Struct, frozen=True):
     partition: int
     advertiser: str
@@ -86,6 +91,7 @@ class SetRates(Struct, frozen=True):
     """Sets nothing, and fails unless these prices hold already."""
 
 
+@topic(0xB2474D95)
 class Issue(Struct, frozen=True):
     partition: int
     advertiser: str
@@ -96,11 +102,13 @@ class Issue(Struct, frozen=True):
     shows_author: bool = False
 
 
+@topic(0x32636407)
 class ListInvoices(Struct, frozen=True):
     partition: int
     advertiser: str
 
 
+@topic(0x62534DB6)
 class Show(Struct, frozen=True):
     partition: int
     invoice: str
@@ -109,11 +117,13 @@ class Show(Struct, frozen=True):
     shows_author: bool
 
 
+@topic(0x7E0BB7CD)
 class Verify(Struct, frozen=True):
     partition: int
     invoice: str
 
 
+@topic(0xF40092DC)
 class ReadEvidence(Struct, frozen=True):
     partition: int
     invoice: str

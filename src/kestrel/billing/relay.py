@@ -10,6 +10,7 @@ from kestrel.http.messages import JSON, Download, Response
 from kestrel.serving.counts import Rest
 from kestrel.serving.held import HeldAnswers
 from kestrel.serving.host import Host
+from kestrel.topics import topic
 
 _PIECE_TIMEOUT_S = 30.0
 
@@ -19,10 +20,12 @@ class Document(Struct, frozen=True):
     rest: Rest | None = None
 
 
+@topic(0x6BE26505)
 class ReadPiece(Struct, frozen=True):
     ticket: int
 
 
+@topic(0xB2AC5F4E)
 class DropPieces(Struct, frozen=True):
     ticket: int
 

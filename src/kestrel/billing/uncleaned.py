@@ -29,8 +29,10 @@ from kestrel.serving.windows import Query, provisional_minutes, visible_blocks
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
+from kestrel.topics import topic
 
 
+@topic(0x0637C175)
 class FindCampaigns(Struct, frozen=True):
     partition: int
     advertiser: str

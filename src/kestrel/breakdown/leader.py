@@ -22,11 +22,13 @@ from kestrel.timeline.absences import Range
 from kestrel.timeline.files import FileRef, visible
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
+from kestrel.topics import topic
 
 TASK_RECORDS = 8_000_000
 """Small tasks share a worker fairly, and show progress."""
 
 
+@topic(0xF873DC88)
 class AskPlan(Struct, frozen=True):
     partition: int
     question: Question
@@ -42,12 +44,14 @@ class Plan(Struct, frozen=True):
     tasks: list[Range]
 
 
+@topic(0xAA744103)
 class AskArchives(Struct, frozen=True):
     partition: int
     question: Question
     through: int
 
 
+@topic(0x3CB2FCEE)
 class AskAdvertisers(Struct, frozen=True):
     partition: int
     question: Question

@@ -6,6 +6,7 @@ from kestrel import limits
 from kestrel.counting.epoch import Epoch
 from kestrel.settings import Settings
 from kestrel.timeline.files import FileRef
+from kestrel.topics import topic
 
 FIELDS = ("advertiser", "campaign", "publisher", "server", "ip", "user", "user_agent")
 
@@ -50,6 +51,7 @@ class Snapshot(Struct, frozen=True):
     epochs: list[int]
 
 
+@topic(0x5697EA0E)
 class Task(Struct, frozen=True):
     """The records of some minutes, up to a position. It has the same answer whenever and wherever it runs."""
 

@@ -17,6 +17,7 @@ from kestrel.errors import Unavailable
 from kestrel.files.nearness import in_bucket, nearest
 from kestrel.serving import source
 from kestrel.timeline.files import FileRef
+from kestrel.topics import topic
 
 ATTEMPTS = 5
 RETRY_S = 0.3
@@ -24,6 +25,7 @@ ASK_ALIVE_EVERY_S = 1.0
 SILENT_S = 5.0
 
 
+@topic(0x6851CD9F)
 class AskAlive(Struct, frozen=True):
     """A task may wait for live work for any time, so only its node's silence says that it won't finish."""
 

@@ -9,8 +9,10 @@ from kestrel.changes.lines import write_page
 from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
+from kestrel.topics import topic
 
 
+@topic(0xBE421D43)
 class ReadChanges(Struct, frozen=True):
     partition: int
     scope: Scope

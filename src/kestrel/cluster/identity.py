@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.cluster import changes, copied
 from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.records import CLUSTER, Cluster
@@ -65,6 +66,7 @@ async def find_or_create(
             own = replace(own, partitions=await choose_partitions())
         salt, now = token_bytes(16), now_ms() // 1000
         created = Cluster(cluster_id, own, proof(secrets[0], cluster_id), NEWEST, id_salt=salt, created=now)
+        created = replace(created, first_level=levels.NEWEST).at_newest_level()
         await meta.commit({CLUSTER: ABSENT}, {CLUSTER: codec.encode(created), **along})
     if settings and choose_partitions:
         settings = replace(settings, partitions=cluster.settings.partitions)

@@ -13,6 +13,7 @@ from kestrel.cluster.unreached import complain
 from kestrel.errors import KestrelError, NotLeader, Unavailable, Unconfirmed, Unreachable
 from kestrel.log.route import Route
 from kestrel.settings import Settings
+from kestrel.topics import topic
 
 if TYPE_CHECKING:
     from kestrel.net.rpc import Network
@@ -26,6 +27,7 @@ _ASK_EVERY_S = 0.25
 _ASK_TIMEOUT_S = 1.0
 
 
+@topic(0xC8A6BBDC)
 class AskRoute(Struct, frozen=True):
     partition: int
 

@@ -26,6 +26,7 @@ from kestrel.meta.store import ABSENT, MetaStore
 from kestrel.net.admission import Origin
 from kestrel.net.connection import Counters, Dialled, Identity
 from kestrel.net.dial import dial
+from kestrel.topics import topic
 
 _COORDINATOR_WAIT_S = 0.3
 _STORE_WAIT_S = 0.5
@@ -33,6 +34,7 @@ _ASK_AGAIN_S = 2.0
 _REMEMBERED = 4096
 
 
+@topic(0x9AB2940E)
 class AskObjection(Struct, frozen=True):
     """From a serving process to its node."""
 

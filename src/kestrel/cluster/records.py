@@ -4,9 +4,12 @@ Every node watches `shared/`, whose size follows the number of partitions. Only 
 whose size follows the number of nodes.
 """
 
-from msgspec import UNSET, Struct, UnsetType
+from typing import Annotated
+
+from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.cluster.config import Role
 from kestrel.settings import Settings
 
@@ -42,8 +45,13 @@ MEMBERS = ROSTER + "members/"
 CHALLENGE = ROSTER + "challenge"
 
 
+def labelled(name: str, level: int) -> str:
+    return f"{name} (which needs Kestrel {levels.RELEASES[level]} or newer)"
+
+
 class Cluster(Struct, frozen=True):
-    id: str
+    label: str = field(name="id")
+    """Its id, and above level 4 the release that it needs. Release 0.4.0 takes that for another cluster, and stops."""
     settings: Settings
     secret_proof: str
     """Lets a node with the wrong secret be told so, and gives the secret away to nobody."""
@@ -55,6 +63,18 @@ class Cluster(Struct, frozen=True):
     """Clusters that were created before release 0.4.0 have none."""
     created: int = 0
     """In epoch seconds. 0 if that was before release 0.4.0."""
+    level: Annotated[int, levels.NEW] = levels.PREVIOUS
+    first_level: Annotated[int, levels.NEW] = levels.PREVIOUS
+    """The level that it was created at, and so that of each log's first entry."""
+    upgraded: Annotated[int, levels.NEW] = 0
+    """When its last upgrade was finished, in epoch milliseconds."""
+
+    @property
+    def id(self) -> str:
+        return self.label.partition(" ")[0]
+
+    def at_newest_level(self) -> "Cluster":
+        return replace(self, label=labelled(self.id, levels.NEWEST), level=levels.NEWEST)
 
     def of_new_timeline(self) -> Settings:
         return replace(self.settings, id_salt=self.id_salt)

@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from kestrel.errors import KestrelError, Unreachable
 from kestrel.log.route import Route
+from kestrel.topics import topic
 
 if TYPE_CHECKING:
     from collections.abc import Callable
@@ -23,6 +24,7 @@ HEEDED_S = 30.0
 """A complaint is repeated for as long as it holds."""
 
 
+@topic(0xDB7FFFA8)
 class Knock(Struct, frozen=True):
     """Answered by `node`, to which any other receiver passes it on."""
 

@@ -65,6 +65,14 @@ class ClusterView:
         self._changes = self.meta.watch(SHARED)
         self._revision = 0
 
+    @property
+    def level(self) -> int:
+        return self.cluster.level
+
+    @property
+    def upgraded(self) -> int:
+        return self.cluster.upgraded
+
     async def start(self, config: NodeConfig) -> None:
         """Joins the cluster, creating it if need be. Waits for as long as the store is down."""
         pause_s = 0.1

@@ -18,11 +18,13 @@ from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
 from kestrel.settings import MINUTE_MS, Change
 from kestrel.timeline.records import Configure
+from kestrel.topics import topic
 
 WAIT_S = 10.0
 _LOOK_EVERY_S = 0.05
 
 
+@topic(0x3A93E857)
 class AskStanding(Struct, frozen=True):
     partition: int
 
@@ -34,11 +36,13 @@ class InForce(Struct, frozen=True):
     closed_until: int
 
 
+@topic(0xE7CE99AA)
 class AskLoss(Struct, frozen=True):
     partition: int
     floor: int
 
 
+@topic(0xBE430715)
 class AwaitChange(Struct, frozen=True):
     """Answered with the floor, once the log has the change and the floor has followed it or is held back."""
 

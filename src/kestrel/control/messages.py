@@ -6,10 +6,12 @@ from msgspec import Struct
 
 from kestrel.cluster.records import Member
 from kestrel.cluster.reports import NodeReport
+from kestrel.topics import topic
 
 Health = Literal["up", "down", "gone", "draining"]
 
 
+@topic(0xDAE3C59B)
 class CheckIn(Struct, frozen=True, gc=False):
     node: str
     run: str
@@ -30,14 +32,17 @@ class CheckedIn(Struct, frozen=True, gc=False):
     """All that the coordinator knows of, if the digests differ."""
 
 
+@topic(0x01E3B523)
 class AskCheckIn(Struct, frozen=True):
     """Answered by any node with a `CheckIn`. Status uses it while there is no coordinator."""
 
 
+@topic(0x053513D2)
 class AskMember(Struct, frozen=True):
     name: str
 
 
+@topic(0xBC3B01A1)
 class AskHealth(Struct, frozen=True):
     names: tuple[str, ...]
 
@@ -47,6 +52,7 @@ class Healths(Struct, frozen=True):
     members: list[Member]
 
 
+@topic(0x9A52DBD0)
 class AskHomes(Struct, frozen=True):
     partition: int
     days: tuple[int, ...]
@@ -57,6 +63,7 @@ class Homes(Struct, frozen=True):
     members: list[Member]
 
 
+@topic(0xED18A5F2)
 class AskExecutors(Struct, frozen=True):
     partition: int
 
@@ -67,12 +74,14 @@ class Executors(Struct, frozen=True):
     """Those whose machines have no replica and no gateway."""
 
 
+@topic(0x7A3DBD62)
 class AskStatus(Struct, frozen=True):
     all_nodes: bool = False
     emptied: frozenset[str] = frozenset()
     """The draining nodes that hold nothing, which only the leaders can tell."""
 
 
+@topic(0x1C7622D9)
 class AskHoldings(Struct, frozen=True):
     """Answered by a partition's leader with the bytes of its files on each of these nodes that holds any."""
 

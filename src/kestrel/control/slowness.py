@@ -14,6 +14,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from kestrel.topics import topic
+
 TICK_S = 0.1
 RATIO = 4.0
 """A slow node waits this many times as long as the median peer did at its worst."""
@@ -56,10 +58,12 @@ Waits = dict[Resource, float]
 """Seconds. A resource that the node has not used is absent."""
 
 
+@topic(0x2CE65B8A)
 class Ping(Struct, frozen=True, array_like=True):
     sent: float
 
 
+@topic(0x7E5CA77D)
 class Pong(Struct, frozen=True, array_like=True):
     sent: float
     worst: Waits

@@ -31,7 +31,7 @@ def with_digits(rules: dict[str, Any]) -> dict[str, Any]:
     return rules | {name: [str(each) if type(each) is int else each for each in lists[name]] for name in lists}
 
 
-class StoredList(Struct, frozen=True, array_like=True):
+class StoredList(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """A list that is too long to be kept in an epoch. Each partition has a file of it."""
 
     name: str
@@ -51,7 +51,7 @@ IDENTITY = " (identity)"
 change, and it covers its positions in any minute."""
 
 
-class Exemption(Struct, frozen=True, array_like=True):
+class Exemption(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """The records at the positions [first, last] and in the minutes [start, end) pass a custom rule unasked."""
 
     rule: str
@@ -71,7 +71,7 @@ class Exemption(Struct, frozen=True, array_like=True):
         return rule == self.rule and self.first <= position <= self.last and self.start <= minute < self.end
 
 
-class Epoch(Struct, frozen=True, gc=False):
+class Epoch(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     number: int
     rules: Rules = Rules()
     definition: int = 1

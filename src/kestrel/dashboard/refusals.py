@@ -13,6 +13,7 @@ from kestrel.http.api import Api
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.ingest.rejections import Lately, Rejections, Sample
 from kestrel.net.rpc import Network
+from kestrel.topics import topic
 
 ASKED = 256
 SAMPLES = 1000
@@ -20,6 +21,7 @@ SAMPLES = 1000
 _WAIT_S = 1.0
 
 
+@topic(0x82D9CE1E)
 class AskRefusals(Struct, frozen=True):
     samples: int
 

@@ -11,14 +11,17 @@ from kestrel.epochs.orders import Order
 from kestrel.errors import Conflict, Unavailable
 from kestrel.serving.source import confirmed
 from kestrel.timeline.records import AcceptUnjudged
+from kestrel.topics import topic
 
 
+@topic(0x4E7D0721)
 class AskReplaying(Struct):
     partition: int
     epoch: int
     replays: bool
 
 
+@topic(0xA660D94D)
 class Accept(Struct):
     partition: int
     epoch: int

@@ -17,10 +17,12 @@ from kestrel.partition.partition import Partition
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.lists import file_of, lists_of
 from kestrel.timeline.records import Found, Lists
+from kestrel.topics import topic
 
 ASK_TIMEOUT_S = 5.0
 
 
+@topic(0xD30B414D)
 class HoldLists(Struct):
     partition: int
     epoch: int

@@ -24,6 +24,7 @@ from kestrel.storage.store import FileStore, with_files
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.lists import file_of
 from kestrel.timeline.records import Lists
+from kestrel.topics import topic
 
 T = TypeVar("T")
 
@@ -33,6 +34,7 @@ KEEP_TIMEOUT_S = 120.0
 UNREADABLE = b"null"
 
 
+@topic(0x5F611934)
 class KeepLists(Struct):
     partition: int
     files: list[FileRef]

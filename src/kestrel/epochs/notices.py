@@ -17,11 +17,13 @@ from kestrel.names import partition_of
 from kestrel.serving.source import confirmed
 from kestrel.timeline.records import Restatement
 from kestrel.times import format_minute
+from kestrel.topics import topic
 
 SEARCHED_AT_ONCE = 16
 """Epochs, each of which may list all the advertisers of a partition."""
 
 
+@topic(0x7CD030AB)
 class AskChanged(Struct):
     partition: int
     advertiser: str

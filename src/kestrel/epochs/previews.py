@@ -30,6 +30,7 @@ from kestrel.partition.partition import Partition
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.times import format_minute
+from kestrel.topics import topic
 
 PREVIEW_TIMEOUT_S = 600.0
 ARCHIVING_S = 10.0
@@ -37,6 +38,7 @@ ARCHIVING_S = 10.0
 MOST_AFFECTED = 20
 
 
+@topic(0xD5A518FE)
 class AskPreview(Struct):
     partition: int
     epoch: Epoch

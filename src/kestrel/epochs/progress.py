@@ -31,9 +31,11 @@ from kestrel.timeline.epochs import Replay
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute, now_ms
+from kestrel.topics import topic
 from kestrel.troubles import DutyState
 
 
+@topic(0xB5CCA71E)
 class AskProgress(Struct):
     partition: int
     epochs: list[tuple[int, bool, bool]]
@@ -58,31 +60,38 @@ class Progress(Struct, array_like=True, gc=False):
     """The first minute that a newer epoch has."""
 
 
+@topic(0x765E5F31)
 class AskTime(Struct):
     partition: int
 
 
+@topic(0x01A645B4)
 class AskListlessSince(Struct):
     partition: int
 
 
+@topic(0x94BA2280)
 class AskForgone(Struct):
     partition: int
     epoch: int
 
 
+@topic(0xF545D66E)
 class AskOpen(Struct):
     partition: int
 
 
+@topic(0xB8CAD8A7)
 class AskFiles(Struct):
     partition: int
 
 
+@topic(0x3649FA3A)
 class AskBeginnings(Struct):
     partition: int
 
 
+@topic(0x764CC225)
 class AskExemptions(Struct):
     partition: int
     epoch: int

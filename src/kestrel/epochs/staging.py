@@ -29,6 +29,7 @@ from kestrel.timeline.absences import Range
 from kestrel.timeline.epochs import Replay
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.records import Staged
+from kestrel.topics import topic
 from kestrel.workers.pool import Lane
 
 if TYPE_CHECKING:
@@ -50,6 +51,7 @@ HELD_POSITIONS = 8_000_000
 DUTY = "replay"
 
 
+@topic(0x2A571BAB)
 class Task(Struct, frozen=True):
     partition: int
     settings: Settings

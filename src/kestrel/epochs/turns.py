@@ -10,16 +10,20 @@ from contextlib import contextmanager
 
 from msgspec import Struct
 
+from kestrel.topics import topic
+
 TURNS = 2
 """One task is counted while the other's blocks are copied, or while its successor is on its way."""
 LEASE_S = 2.0
 """A turn that is neither used nor given back goes to the next leader after this long."""
 
 
+@topic(0x6325D3A9)
 class AskTurn(Struct, frozen=True):
     """Answered with the turn's number, once there is one."""
 
 
+@topic(0xF6DB7629)
 class Unused(Struct, frozen=True):
     turn: int
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from kestrel import levels
 from kestrel.counting.batches import unpacked_size
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import Counter, supports_all
@@ -116,8 +117,8 @@ def _columns(entries: Sequence[Entry]) -> Columns:
 
 
 class State:
-    def __init__(self, settings: Settings, snapshot: Snapshot | None) -> None:
-        self.timeline = Timeline.restore(snapshot) if snapshot else Timeline(settings)
+    def __init__(self, settings: Settings, snapshot: Snapshot | None, first_level: int = levels.NEWEST) -> None:
+        self.timeline = Timeline.restore(snapshot) if snapshot else Timeline(settings, level=first_level)
         self._fold: Fold | None = None
         self.feed = ChangeFeed(self.timeline)
         self.recount: Recount | None = None

@@ -15,12 +15,14 @@ from kestrel.files.transfer import Transfers, Urgency
 from kestrel.storage.copies import Copies
 from kestrel.storage.store import Checksum, FileStore, partition_of_file
 from kestrel.timeline.files import FileRef
+from kestrel.topics import topic
 
 OTHER_NODES = 6
 """Asked in one attempt, besides the partition's replicas. Any replica of any partition should have the list."""
 ASK_TIMEOUT_S = 2.0
 
 
+@topic(0xD8D6AB9D)
 class Lend(Struct, frozen=True):
     """Make a copy under this name from any list with its checksum. The reply says whether there is one now."""
 

@@ -9,6 +9,7 @@ from msgspec import Struct
 from kestrel.errors import KestrelError, Unconfirmed
 from kestrel.log.route import Route, Voter
 from kestrel.net.rpc import Network
+from kestrel.topics import topic
 
 _TIMEOUT_S = 5.0
 _LONGEST_TIMEOUT_S = 320.0
@@ -16,6 +17,7 @@ _FIRST_PAUSE_S = 0.05
 _LONGEST_PAUSE_S = 3.0
 
 
+@topic(0x8B67F236)
 class Enrol(Struct, frozen=True):
     """Answered once the file replicator has sent this node its whole list of files."""
 

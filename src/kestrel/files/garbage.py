@@ -17,6 +17,7 @@ from kestrel.storage.copies import Copies
 from kestrel.storage.leftovers import delete_expired, leftovers
 from kestrel.storage.salvage import is_salvaged, salvage
 from kestrel.timeline.files import FileRef
+from kestrel.topics import topic
 
 READER_ROUNDS = 7
 """How often the leader must call an untouched file retired or surplus, so that reads in flight finish first."""
@@ -29,6 +30,7 @@ _ASK_TIMEOUT_S = 3.0
 _BUCKET_TIMEOUT_S = 5.0
 
 
+@topic(0xCBC189CF)
 class AskNeed(Struct, frozen=True):
     partition: int
     holder: str

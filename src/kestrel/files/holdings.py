@@ -22,6 +22,7 @@ from kestrel.limits import MIB
 from kestrel.storage.copies import CHECKED_BYTES, Copies
 from kestrel.storage.store import UnreadableFile, partition_of_file
 from kestrel.timeline.files import FileRef
+from kestrel.topics import topic
 
 log = logging.getLogger(__name__)
 
@@ -38,6 +39,7 @@ _REPAIRS_AT_ONCE = 8
 _MOST_SUSPECTS = 1024
 
 
+@topic(0x789264C7)
 class Assign(Struct, frozen=True):
     """Changes the list that the file replicator numbered `basis` (0: the empty list) into the one numbered `serial`."""
 

@@ -21,6 +21,7 @@ from kestrel.log.route import Voter
 from kestrel.meta import codec
 from kestrel.net.rpc import Network
 from kestrel.storage.bucket import Bucket
+from kestrel.topics import topic
 
 if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
@@ -30,10 +31,12 @@ T = TypeVar("T")
 _ASK_S = 2.0
 
 
+@topic(0xFEFD652A)
 class AskFolder(Struct, frozen=True):
     """Answered with the node's `fingerprint`."""
 
 
+@topic(0xFC419288)
 class AskCopied(Struct, frozen=True):
     """Answered with `copied.since`."""
 

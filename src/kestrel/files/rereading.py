@@ -9,12 +9,15 @@ from typing import Generic, TypeVar
 
 from msgspec import Struct
 
+from kestrel.topics import topic
+
 T = TypeVar("T")
 
 ANSWER_S = 2.0
 _RECENT_S = 10.0
 
 
+@topic(0x9B6719ED)
 class Reread(Struct, frozen=True):
     """Answered with how many of the partition's copies here are not known to be sound. The reading goes on."""
 
@@ -23,6 +26,7 @@ class Reread(Struct, frozen=True):
     """A reading counts if it began this lately. None accepts any that has just ended."""
 
 
+@topic(0x5FAF0CE2)
 class RereadLog(Reread, frozen=True):
     """The same for a replica's log, in stretches."""
 

@@ -2,7 +2,10 @@
 
 from msgspec import Struct
 
+from kestrel.topics import topic
 
+
+@topic(0x208D3E9F)
 class TakeCensus(Struct, frozen=True):
     """Answered by a partition's leader with a `Shortfall`, for which every holder has looked at its disk afresh."""
 

@@ -30,6 +30,7 @@ from kestrel.storage.bucket import PART_BYTES, Bucket, BucketTrouble
 from kestrel.storage.copies import CHUNK_BYTES, Copies
 from kestrel.storage.store import Unfetchable, UnreadableFile, partition_of_file
 from kestrel.timeline.files import FileRef
+from kestrel.topics import topic
 
 log = logging.getLogger(__name__)
 
@@ -57,6 +58,7 @@ class Urgency(IntEnum):
 _AT_ONCE = {Urgency.MOVE: 2, Urgency.REPAIR: 4, Urgency.NOW: 8}
 
 
+@topic(0xDFAAD3C1)
 class ReadChunk(Struct, frozen=True):
     ref: FileRef
     offset: int
@@ -64,6 +66,7 @@ class ReadChunk(Struct, frozen=True):
     size: int = CHUNK_BYTES
 
 
+@topic(0xE6A7B48F)
 class Store(Struct, frozen=True):
     """Get a verified, durable copy of each file, from `source` or its holders. The reply names those now held."""
 
@@ -74,6 +77,7 @@ class Store(Struct, frozen=True):
     """Given if the files are new: the small ones, by name. Pulling each would cost more than all its bytes."""
 
 
+@topic(0x6E708327)
 class Suspect(Struct, frozen=True):
     """The receiver's copy could not be read, or what was read of it failed the checksum."""
 

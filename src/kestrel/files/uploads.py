@@ -14,10 +14,12 @@ from kestrel.net.rpc import Network
 from kestrel.storage.bucket import REQUEST_S, Bucket, BucketTrouble
 from kestrel.storage.copies import CHUNK_BYTES, Copies
 from kestrel.timeline.files import FileRef
+from kestrel.topics import topic
 
 _SLOWEST_BYTES_PER_S = MIB // 2
 
 
+@topic(0x4C1C76BB)
 class PutObject(Struct, frozen=True):
     """Answered with the bucket's trouble, or with "" once the object has been read back."""
 

@@ -17,6 +17,7 @@ from kestrel.control.speed import Steal
 from kestrel.http.server import Server
 from kestrel.net.rpc import Network
 from kestrel.times import until_tick
+from kestrel.topics import topic
 
 BUSY = 0.5
 """Below this share of its time, a node holds nobody up."""
@@ -29,6 +30,7 @@ REST_ROUNDS = 60
 _PEERS = 5
 
 
+@topic(0xE5CCB258)
 class Load(Struct, frozen=True, array_like=True):
     busy: float
     asking: bool = False

@@ -14,10 +14,12 @@ from kestrel.cluster.leaders import Leaders
 from kestrel.errors import KestrelError
 from kestrel.log.logtime import LEAP_MS
 from kestrel.times import now_ms
+from kestrel.topics import topic
 
 _EVERY_S = 1.0
 
 
+@topic(0x8030CE96)
 class Stated(Struct, frozen=True):
     """What refused senders' clocks have shown beside a gateway's."""
 

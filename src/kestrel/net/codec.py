@@ -4,22 +4,11 @@ from functools import cache
 from typing import Any
 
 import msgspec
-from xxhash import xxh32_intdigest
 
 from kestrel.errors import KestrelError, Unavailable, Unreachable
 from kestrel.net.frames import Malformed
 
 encode = msgspec.msgpack.Encoder().encode
-
-
-_topics: dict[type, int] = {}
-
-
-def topic_of(message_type: type) -> int:
-    """A message type's number on the wire. Renaming or moving the class changes the protocol."""
-    if message_type not in _topics:
-        _topics[message_type] = xxh32_intdigest(f"{message_type.__module__}.{message_type.__qualname__}".encode())
-    return _topics[message_type]
 
 
 @cache

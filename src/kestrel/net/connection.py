@@ -23,6 +23,7 @@ from kestrel.keyring import Keyring
 from kestrel.net import codec, frames
 from kestrel.net.admission import Admission, Origin
 from kestrel.net.frames import Frame, Kind, Malformed
+from kestrel.topics import topic_of
 
 log = logging.getLogger(__name__)
 
@@ -144,7 +145,7 @@ class Connection(asyncio.Protocol):
 
     def send(self, message: object) -> None:
         """As a `Session`."""
-        self.write(Kind.MESSAGE, codec.topic_of(type(message)), 0, codec.encode(message))
+        self.write(Kind.MESSAGE, topic_of(type(message)), 0, codec.encode(message))
 
     def abort(self) -> None:
         self.transport.abort()

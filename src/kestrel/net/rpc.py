@@ -16,6 +16,7 @@ from kestrel.net.frames import MESSAGE_BYTES, Frame, Kind, Malformed
 from kestrel.net.link import Link
 from kestrel.net.session import Session
 from kestrel.net.tls import Tls
+from kestrel.topics import topic_of
 
 log = logging.getLogger(__name__)
 
@@ -37,7 +38,7 @@ class _Loopback:
         self.peer, self._notify = name, notify
 
     def send(self, message: object) -> None:
-        asyncio.get_running_loop().call_soon(self._notify, codec.topic_of(type(message)), self, message)
+        asyncio.get_running_loop().call_soon(self._notify, topic_of(type(message)), self, message)
 
 
 class Network:
@@ -92,7 +93,7 @@ class Network:
         """A handler runs to its end even if the caller has given up, unless it is `stoppable`: then it is cancelled."""
         _register(self._handlers, request_type, handler)
         if stoppable:
-            self._stoppable.add(codec.topic_of(request_type))
+            self._stoppable.add(topic_of(request_type))
 
     def listen(self, message_type: type[T], handler: Callable[[str, T], object]) -> None:
         self.converse(message_type, lambda session, message: handler(session.peer, message))
@@ -119,7 +120,7 @@ class Network:
 
         `bulk` uses a second connection, so that large transfers don't delay the log.
         """
-        topic = codec.topic_of(type(request))
+        topic = topic_of(type(request))
         if node == self.name:
             return await self._call_self(topic, request, timeout)
         return await self._link(node, bulk).call(topic, _encode(request), reply_type, timeout)
@@ -129,7 +130,7 @@ class Network:
         if node == self.name:
             self._loopback.send(message)
         else:
-            self._link(node, False).send(codec.topic_of(type(message)), _encode(message))
+            self._link(node, False).send(topic_of(type(message)), _encode(message))
 
     def _connected(self) -> None:
         for observer in self._connect_observers:
@@ -288,7 +289,7 @@ class Network:
 
 
 def _register(table: dict[int, tuple[type, Any]], message_type: type, handler: object) -> None:
-    topic = codec.topic_of(message_type)
+    topic = topic_of(message_type)
     if topic in table:
         raise ValueError(f"{message_type} has the same topic as {table[topic][0]}, which already has a handler")
     table[topic] = (message_type, handler)

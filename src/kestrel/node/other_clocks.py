@@ -16,6 +16,7 @@ from kestrel.errors import KestrelError
 from kestrel.ingest.stated_clocks import Stated
 from kestrel.log.logtime import HEARSAY_S, SENDERS_SILENT_S, Watch
 from kestrel.times import until_tick
+from kestrel.topics import topic
 
 if TYPE_CHECKING:
     from kestrel.node.node import Node
@@ -23,6 +24,7 @@ if TYPE_CHECKING:
 EVERY_S = 1.0
 
 
+@topic(0x32387041)
 class CompareSenders(Struct, frozen=True):
     """Answered with whether any partition's senders have lately contradicted the nodes' clocks."""
 

@@ -72,7 +72,7 @@ class Partition:
             node.wal.drop(self.number)
             self.log = node.wal.log(self.number)
             self.replica = self._join(route)
-        self.state = State(node.view.cluster.of_new_timeline(), self.log.snapshot())
+        self.state = State(node.view.cluster.of_new_timeline(), self.log.snapshot(), node.view.cluster.first_level)
         self.witness = Witnessing(self.replica, node.view)
         self.intake = Intake(node.replication.reply)
         self.observers: list[Callable[[Record], None]] = []
@@ -187,7 +187,7 @@ class Partition:
     async def propose(self, record: Record, positions: int = 1) -> bool:
         """Append a control record, and return whether it took effect."""
         leader, now = self._leader(), self.node.now()
-        entry = leader.append(now, leader.stamp(now), readable(record), positions)
+        entry = leader.append(now, leader.stamp(now), readable(record, self.timeline.level), positions)
         waiter: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         self._proposals[entry.position] = waiter
         if isinstance(record, Configure):

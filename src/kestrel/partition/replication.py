@@ -23,6 +23,7 @@ from kestrel.partition.saving import SavingCheck
 from kestrel.partition.submit import Archived, Bounces, Result, Submit, Submitted
 from kestrel.partition.witness import keep_witnessed
 from kestrel.times import AFTER_TURN_S, TICK_S, until_next
+from kestrel.topics import topic
 
 logger = logging.getLogger(__name__)
 
@@ -37,10 +38,12 @@ BUNDLE_BYTES = 4 << 20
 RETIRE_AFTER_S = 30.0
 
 
+@topic(0x0A44C6B4)
 class Bundle(Struct, array_like=True):
     messages: list[Message]
 
 
+@topic(0x7E61DBB7)
 class AskLogEnd(Struct, frozen=True):
     partition: int
 

@@ -10,6 +10,7 @@ from kestrel.errors import KestrelError
 from kestrel.log.route import Route
 from kestrel.partition.host import Host
 from kestrel.storage import disk
+from kestrel.topics import topic
 
 SYNC_S = 1.5
 """How long a leader waits for a replica to sync the record."""
@@ -19,10 +20,12 @@ ANSWER_S = 2 * ASK_LEADER_S + 0.5
 _LOOK_EVERY_S = 0.01
 
 
+@topic(0xC9C2170A)
 class AskCanSave(Struct, frozen=True):
     """Answered by any node with what keeps it from saving, in words, or with nothing."""
 
 
+@topic(0xB9195FF1)
 class AwaitSync(Struct, frozen=True):
     """Answered by the leader: whether this node, as a voter, has synced a record that was written after the request."""
 

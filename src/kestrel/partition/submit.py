@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from kestrel.log.entry import Payload
 from kestrel.net.session import Session
+from kestrel.topics import topic
 
 Positions = int | tuple[int, int]
 """What a receipt names in one partition: a position, or the first and last if its events lie in several entries."""
@@ -68,6 +69,7 @@ class Bounces:
         return self._last.get((session.peer, part.partition)) == (session, part.series)
 
 
+@topic(0xE15322A5)
 class Submit(Struct, array_like=True, gc=False):
     """All that a gateway has for one node in a turn."""
 
@@ -76,6 +78,7 @@ class Submit(Struct, array_like=True, gc=False):
     """The gateway's. Others that linger as long are sending at this moment too."""
 
 
+@topic(0xEB6772C0)
 class Submitted(Struct, array_like=True, gc=False):
     """The results that a node has ready for a gateway. A part never waits for another partition's."""
 
@@ -86,6 +89,7 @@ class Submitted(Struct, array_like=True, gc=False):
     wall_ms: int = 0
 
 
+@topic(0xB5BC7D8C)
 class Archived(Struct):
     """Asks a leader for `Timeline.archived`, on behalf of a receipt's position."""
 

@@ -21,6 +21,7 @@ from kestrel.serving.render import Watermark
 from kestrel.serving.rendered import Tag, takes_gzip
 from kestrel.serving.windows import Query, Top
 from kestrel.times import format_time, uptime
+from kestrel.topics import topic
 from kestrel.workers.fair import PROMPT, Haste
 
 FEW_WINDOWS = 200
@@ -29,6 +30,7 @@ _PIECE_TIMEOUT_S = 30.0
 _GZIP_WBITS = 31
 
 
+@topic(0x9D52EC2C)
 class ReadCounts(source.Read, frozen=True):
     query: Query
     csv: bool
@@ -53,16 +55,19 @@ class Counts(Struct, frozen=True):
     """Of all the windows, if a worker has worked it out."""
 
 
+@topic(0x98B31851)
 class ReadRest(Struct, frozen=True):
     ticket: int
 
 
+@topic(0xF95B8674)
 class KeepRest(Struct, frozen=True):
     """Its reader is slow, but still there."""
 
     ticket: int
 
 
+@topic(0x5E59C703)
 class DropRest(Struct, frozen=True):
     ticket: int
 

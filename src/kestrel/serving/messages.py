@@ -7,6 +7,7 @@ from kestrel.serving.render import Exact, Watermark
 from kestrel.serving.source import Read
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.timeline import Timeline
+from kestrel.topics import topic
 
 Range = tuple[int, int]
 
@@ -61,6 +62,7 @@ class Gap(Struct, frozen=True, array_like=True, gc=False):
     start: int
 
 
+@topic(0x606C4071)
 class Fetch(Read, frozen=True, omit_defaults=True):
     """Reads the change feed. It is answered from memory."""
 
@@ -78,6 +80,7 @@ class Fetch(Read, frozen=True, omit_defaults=True):
     """These may have large windows."""
 
 
+@topic(0x7DAF78FD)
 class Fetches(Struct, frozen=True):
     """One round's, for the partitions that one node leads. Each is answered by a `Fetched` with its number."""
 
@@ -109,12 +112,14 @@ class Update(Struct, frozen=True, array_like=True):
     """It stands in for a leader, and can't say that it is current."""
 
 
+@topic(0x982396E8)
 class Fetched(Struct, frozen=True, array_like=True):
     number: int
     outcome: Update | str | None
     """Or why it is refused, or None if the node can't answer as the leader just now."""
 
 
+@topic(0xE18383FA)
 class Load(Read, frozen=True):
     """Reads exact windows from blocks, at a position that is not before `since`."""
 

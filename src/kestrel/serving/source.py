@@ -19,6 +19,7 @@ from kestrel.serving.host import Asker, Host
 from kestrel.serving.render import Watermark
 from kestrel.serving.windows import counting
 from kestrel.times import uptime
+from kestrel.topics import topic
 
 if TYPE_CHECKING:
     from kestrel.counting.fold import Fold
@@ -64,6 +65,7 @@ class Read(Struct, frozen=True, kw_only=True):
     """Set when any replica that has reached this position may answer. Otherwise only the leader may."""
 
 
+@topic(0x25531886)
 class Confirm(Struct, frozen=True):
     """Checks a leader. Its reply says whether the workers that read counts are moving."""
 

@@ -15,6 +15,7 @@ from kestrel.serving.host import Asker
 from kestrel.serving.messages import Selection, Subject, selection_of
 from kestrel.serving.render import NO_OTHERS
 from kestrel.serving.stream import Stream
+from kestrel.topics import topic
 
 LARGEST_TOP = 10_000
 REVIEW_S = 0.5
@@ -23,6 +24,7 @@ FULL_TOP_S = 30.0
 _AT_ONCE = 16
 
 
+@topic(0xA0E944D3)
 class ChooseTop(source.Read, frozen=True):
     """Ranks campaigns by their events from `start` until now."""
 

@@ -16,6 +16,7 @@ from kestrel.net.rpc import Network
 from kestrel.slowpath.lost_files import Fetch, Led, accept_loss, advise
 from kestrel.timeline.absences import Absence
 from kestrel.times import format_minute
+from kestrel.topics import topic
 
 TIMEOUT_S = 90.0
 ASK_S = 1.0
@@ -25,11 +26,13 @@ class LostFile(Struct, frozen=True, forbid_unknown_fields=True):
     file: str
 
 
+@topic(0x96B67482)
 class GiveUp(Struct, frozen=True):
     partition: int
     file: str
 
 
+@topic(0x03150EF0)
 class AskAbsent(Struct, frozen=True):
     partition: int
     start: int

@@ -13,7 +13,7 @@ RUN_SUFFIX = ".run"
 FileKind = Literal["archive", "index", "block", "books", "list", "emptied", "incoming"]
 
 
-class FileRef(Struct, frozen=True, array_like=True, gc=False):
+class FileRef(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     name: str
     """Unique for ever, and a relative path: `<partition>/<anything>`."""
     kind: FileKind
@@ -48,7 +48,7 @@ class FileRef(Struct, frozen=True, array_like=True, gc=False):
         return self.start < end and start < self.end
 
 
-class RunRef(Struct, frozen=True, array_like=True, gc=False):
+class RunRef(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
     """A file of recent ids. The archive holds them too, so no node has to keep it."""
 
     file: FileRef

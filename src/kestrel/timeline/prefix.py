@@ -2,10 +2,12 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
+from typing import Annotated
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.counting.epoch import Epoch, Exemption, Schedule
 from kestrel.counting.schedule import between
 from kestrel.errors import Expired, Unavailable
@@ -21,8 +23,6 @@ from kestrel.timeline.spans import Span
 from kestrel.timeline.table import FileTable
 from kestrel.timeline.unjudged import Accepted, Table, Unjudged, find, listed
 
-FORMAT = 4
-"""Each format only adds fields and kinds of file, so the earlier ones read as they are."""
 EXPORTS = 4096
 
 
@@ -47,7 +47,8 @@ class Prefix(Struct):
 
     settings: Settings
     """Those in force at `position`."""
-    format: int = FORMAT
+    level: int = field(default=levels.NEWEST, name="format")
+    """Also the format of its checkpoint. Each only adds fields and kinds of file, so earlier ones read as they are."""
     change: Change | None = None
     configured: int = 0
     """The position at which `change` took effect."""
@@ -131,6 +132,8 @@ class Prefix(Struct):
     accepted: dict[int, Accepted] = {}
     announced: tuple[tuple[int, Exemption], ...] = ()
     """What an `Exempt` record, if that is the last entry, says about the next one."""
+    upgraded: Annotated[int, levels.NEW] = 0
+    """The log time at which a history that began at an earlier level reached the newest. Otherwise 0."""
 
     @property
     def table(self) -> FileTable:

@@ -6,6 +6,7 @@ A record states what it was computed from. The timeline ignores one whose basis 
 import msgspec
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.counting.epoch import Epoch, Exemption
 from kestrel.errors import Invalid
 from kestrel.settings import Change
@@ -15,8 +16,15 @@ Held = dict[str, tuple[tuple[int, ...], tuple[str, ...]]]
 """For each absent file that late records have to wait for: where their entries end, and their advertisers."""
 
 
-class _Record(Struct, frozen=True, tag=True):
-    pass
+class _Record(Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    """A replica that meets an unknown field stops. If it ignored the field, its timeline would differ from others."""
+
+
+@levels.new
+class Level(_Record, frozen=True):
+    """The upgrade is finished. The entries after this one may use all that the level offers."""
+
+    level: int
 
 
 class Cutover(_Record, frozen=True):
@@ -138,7 +146,7 @@ class Activate(_Record, frozen=True):
     epoch: int
 
 
-class Restatement(Struct, frozen=True, array_like=True):
+class Restatement(Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """What a replay did to the minutes [start, end)."""
 
     start: int
@@ -316,6 +324,7 @@ _RetentionRecord = Configure | Expire
 _BackupRecord = Exported | Receive | Restore
 Record = (
     _BackupRecord
+    | Level
     | Cutover
     | Named
     | Sealed
@@ -332,8 +341,10 @@ encode_record = msgspec.msgpack.Encoder().encode
 decode_record = msgspec.msgpack.Decoder(Record).decode
 
 
-def readable(record: Record) -> bytes:
-    """Encodes a record, and raises unless it can be read back: in the log, it would stop every replica for good."""
+def readable(record: Record, level: int = levels.NEWEST) -> bytes:
+    """Encodes a record, and raises unless all replicas at that level can read it: it would stop them for good."""
+    if level < levels.NEWEST and not isinstance(record, Level) and (novelty := levels.novelty(record)):
+        levels.require(level, f"logging {novelty}")
     try:
         decode_record(payload := encode_record(record))
     except (msgspec.MsgspecError, OverflowError, RecursionError, TypeError, ValueError) as error:

@@ -17,6 +17,7 @@ from kestrel.timeline.effects import (
     replays,
     retention,
     rules,
+    upgrades,
 )
 from kestrel.timeline.prefix import Closing, Prefix
 from kestrel.timeline.records import Record
@@ -55,6 +56,7 @@ EFFECTS: dict[type, Callable[[Prefix, Any], bool]] = {
     records.Exported: backups.note_export,
     records.Receive: backups.receive,
     records.Restore: backups.restore,
+    records.Level: upgrades.raise_level,
 }
 
 

@@ -24,6 +24,7 @@ from kestrel import metrics
 from kestrel.errors import Invalid
 from kestrel.python import cpu_s
 from kestrel.times import TICK_S, until_tick
+from kestrel.topics import topic
 from kestrel.workers.budget import HARMLESS_DELAY_S, MIB, Budget
 from kestrel.workers.host import Host
 
@@ -60,6 +61,7 @@ def _fixed_rate(setting: str) -> float | None:
         raise Invalid(f"KESTREL_PACING is {setting!r}; use adaptive, off, or a number of MiB a second") from None
 
 
+@topic(0xFA253039)
 class Strain(Struct, frozen=True):
     """The worst that a node's live work has lately seen."""
 

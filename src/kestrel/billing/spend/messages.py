@@ -9,6 +9,7 @@ from kestrel.serving.render import Watermark
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.absences import Range
 from kestrel.timeline.files import FileRef
+from kestrel.topics import topic
 
 FRESHNESS = b"\xfe"
 """Stands in each advertiser's JSON where the gateway puts `as_of` and `stale`. UTF-8 never holds this byte."""
@@ -29,6 +30,7 @@ class Place(Struct, frozen=True, array_like=True):
     """That of the open windows."""
 
 
+@topic(0x976F9132)
 class ReadSpend(Struct, frozen=True):
     partition: int
     advertiser: str | None
@@ -45,6 +47,7 @@ class Spend(Struct, frozen=True):
     unknown: list[str]
 
 
+@topic(0x24E07351)
 class ListRated(Struct, frozen=True):
     """Any replica answers it."""
 

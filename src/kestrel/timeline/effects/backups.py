@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from kestrel.timeline import checkpoint, records
 from kestrel.timeline.effects.common import add_files, drop_files
+from kestrel.timeline.effects.upgrades import raise_level
 from kestrel.timeline.prefix import EXPORTS, Closing, Prefix
 
 
@@ -37,6 +38,7 @@ def restore(timeline: Prefix, record: records.Restore) -> bool:
     reopened = backup.closed_until > max(backup.exact_until, backup.settings.closed_until(timeline.time))
     backup.closings = [Closing(backup.closed_until, timeline.position)] if reopened else []
     backup.runs, backup.restored = [], True
+    raise_level(backup, records.Level(timeline.level))
     for name in timeline.__struct_fields__:
         setattr(timeline, name, getattr(backup, name))
     return True
