@@ -23,7 +23,7 @@ def write_over(copy, folder):
 
 
 @known_bug("the file that tells a copy keeps its time of birth, and a rebuilt route forgets that time")
-@pytest.mark.parametrize("how", ["in place", "recovery"])
+@pytest.mark.parametrize("how", ["in place"])
 def test_old_copies_do_not_look_sound(start_cluster, tmp_path, how):
     with Etcd(tmp_path / "etcd", 1) as etcd:
         cluster, minute = start_cluster("--partitions", "1", "--etcd", etcd.location), this_minute()

@@ -3,10 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
+from kestrel.cluster.rebuild import rebuild, versions_of
+from kestrel.cluster.records import ROUTES
 from kestrel.log.candidate import covers
 from kestrel.log.messages import Fenced
 from kestrel.log.places import place_of
 from kestrel.log.route import Route, Voter
+from kestrel.meta import codec
+from kestrel.meta.store import Item
+
+PLACED = Route(0, tuple(Voter(node, place_of(1) + node) for node in "abc"), leader="a")
 
 
 def reply(route, node, state):
@@ -76,17 +82,38 @@ def test_a_log_whose_last_batch_was_cut_off_vouches_only_beside_another_sound_di
         ("running copied copied", True),
         ("copied restarted restarted", True),
         ("moved moved moved", True),
-        ("undated undated undated", True),
+        ("undated undated undated", False),
     ],
 )
 def test_copies_of_crashed_folders_do_not_vouch_for_each_other(states, covered):
     """The first replica led. A folder that was moved had been stopped cleanly."""
-    places = {"copied": 2, "moved": 2, "undated": 0}
-    route = Route(0, tuple(Voter(node, place_of(1) + node) for node in "abc"), leader="a")
-    replies = {}
+    assert covers(PLACED, replies_from_folders(states)) == covered
+
+
+@pytest.mark.parametrize(
+    ("states", "covered"),
+    [
+        ("copied copied copied", False),
+        ("restarted copied copied", False),
+        ("copied restarted restarted", True),
+        ("moved moved moved", True),
+        ("moved moved emptied", True),
+        ("moved emptied emptied", False),
+    ],
+)
+def test_a_rebuilt_route_still_tells_copies_of_crashed_folders(states, covered):
+    route, key = PLACED, f"{ROUTES}0"
+    for _ in range(2):
+        values, _ = rebuild(versions_of([Item(key, codec.encode(route), 1)], 0), {node: {0: 1} for node in "abc"})
+        route = codec.decode(values[key], Route, key)
+        assert covers(route, replies_from_folders(states)) == covered
+
+
+def replies_from_folders(states):
+    route, places, replies = PLACED, {"copied": place_of(2), "moved": place_of(2), "undated": ""}, {}
     for voter, state in zip(route.voters, states.split(), strict=True):
-        run = voter.incarnation if state == "running" else place_of(places.get(state, 1)) + "next"
+        run = voter.incarnation if state == "running" else places.get(state, place_of(1)) + "next"
         replies[voter.node] = Fenced(
             route, run, 10, state != "emptied", ended=(voter.incarnation,) * (state == "moved")
         )
-    assert covers(route, replies) == covered
+    return replies

@@ -1,11 +1,11 @@
 """Folders that were copied file by file can be older than etcd can tell."""
 
+import base64
 import shutil
 
 import pytest
 
-from kestrel.storage.birth import born_ns
-from tests.cluster import Etcd
+from tests.cluster import Etcd, wait_until
 from tests.node.test_gateway_as_witness import copy_disks
 from tests.node.test_lost_disks import advice, read, save
 
@@ -19,8 +19,6 @@ def exchange(cluster, copies, originals):
 
 @pytest.mark.parametrize("originals_return", [True, False])
 def test_copies_from_an_outage_of_etcd_wait(start_cluster, tmp_path, originals_return):
-    if not born_ns(tmp_path):
-        pytest.skip("this file system keeps no time of birth")
     with Etcd(tmp_path / "etcd", 1) as etcd:
         cluster = start_cluster("--partitions", "1", "--etcd", etcd.location)
         save(cluster, "first")
@@ -42,6 +40,21 @@ def test_copies_from_an_outage_of_etcd_wait(start_cluster, tmp_path, originals_r
             advice(cluster, "its folders are copies")
             assert cluster.cli("cluster", "trust-disks", "0", "--accept-loss").returncode == 0
         assert read(cluster)[0] == 1 + originals_return
+
+
+def test_old_copies_wait_also_when_etcd_is_rebuilt_from_them(start_cluster, tmp_path):
+    with Etcd(tmp_path / "etcd", 1) as etcd:
+        cluster = start_cluster("--partitions", "1", "--etcd", etcd.location)
+        save(cluster, "first")
+        cluster.wait_healthy()
+        copy_disks(cluster, tmp_path / "copies")
+        save(cluster, "second")
+        cluster.stop()
+        exchange(cluster, tmp_path / "copies", tmp_path / "originals")
+        etcd.call(0, "kv/deleterange", {"key": base64.b64encode(b"/").decode(), "range_end": "AA=="})
+        with pytest.raises(RuntimeError, match="did not start"):
+            cluster.start("--recover-metadata", timeout=0)
+        wait_until(lambda: "its folders are copies" in str(cluster.status(node=0)["problems"]), "status to say why")
 
 
 def test_a_clean_move_and_a_power_cut_with_new_modes_end_by_themselves(start_cluster, tmp_path):

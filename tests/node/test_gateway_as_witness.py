@@ -24,8 +24,9 @@ def put_back(cluster, copies):
     """As from snapshots of the disks, which keep the time of birth by which a copy is told."""
     cluster.kill(0, 1, 2)
     for node in range(3):
-        copy = copies / str(node)
-        (cluster.node_dir(node) / "identity").replace(copy / "identity")
+        copy, mark = copies / str(node), cluster.node_dir(node) / "log" / "synced"
+        mark.write_bytes((copy / "log" / "synced").read_bytes())
+        mark.replace(copy / "log" / "synced")
         shutil.rmtree(cluster.node_dir(node))
         copy.rename(cluster.node_dir(node))
     cluster.restart(0, 1, 2)

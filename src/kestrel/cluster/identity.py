@@ -1,11 +1,12 @@
 """Which cluster a node joins, and the checks that keep it out of the wrong one."""
 
+import contextlib
 import errno
 import hmac
 import os
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from secrets import token_bytes, token_hex
+from secrets import randbits, token_bytes, token_hex
 
 import msgspec
 from msgspec import Struct
@@ -21,10 +22,13 @@ from kestrel.log.places import place_of
 from kestrel.meta import codec
 from kestrel.meta.store import ABSENT, MetaStore
 from kestrel.settings import Settings
+from kestrel.storage import disk
 from kestrel.storage.birth import born_ns
+from kestrel.storage.wal.format import MARK_NAME
 from kestrel.times import format_duration, now_ms
 
 FILE_NAME = "identity"
+PLACE_NAME = "place"
 _SPARE_NAMES = 3
 _DAMAGE = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
 FOLDER_FORMAT = 2
@@ -45,6 +49,13 @@ class _File(Struct, frozen=True):
     """In format 1, the name. Releases before 0.4.0 ignore `format`, but refuse another name, and show it."""
     name: str = ""
     format: int = 1
+
+
+class _Place(Struct, frozen=True):
+    """Release 0.4.0 took a folder's place from the birth of `identity`. The folder keeps that until it is copied."""
+
+    identity_born_ns: int
+    mark_born_ns: int
 
 
 async def read_cluster(meta: MetaStore) -> Cluster | None:
@@ -120,6 +131,8 @@ def claim_folder(config: NodeConfig, cluster: Cluster) -> None:
         )
     if found and found.format == 1:
         copied.note(usable_path(config.dir, FILE_NAME))
+    if found:
+        place(config)  # Writing `identity` again gives it a new time of birth.
     if found != mine:
         config.dir.mkdir(parents=True, exist_ok=True)
         label = f"{mine.node} (which needs Kestrel 0.4.0 or newer)"
@@ -128,8 +141,29 @@ def claim_folder(config: NodeConfig, cluster: Cluster) -> None:
 
 
 def place(config: NodeConfig) -> str:
-    """Empty under SQLite, which lies beside the folders and is copied with them."""
-    return place_of(born_ns(usable_path(config.dir, FILE_NAME))) if "://" in config.meta else ""
+    """What tells this folder from a copy of it. Empty under SQLite, which is copied along with the folders.
+
+    It follows the birth of the log's mark. Every commit changes that file, so even `rsync` has to replace it.
+    """
+    if "://" not in config.meta:
+        return ""
+    path, mark = usable_path(config.dir, PLACE_NAME), config.dir / "log" / MARK_NAME
+    with contextlib.suppress(OSError):  # A node starts on a full disk too.
+        disk.make_directory(mark.parent)
+        mark.touch(0o600, exist_ok=False)
+    mark_born_ns = born_ns(mark)
+    try:
+        first = codec.decode(read_private(path), _Place, str(path))
+    except (FileNotFoundError, Damaged):
+        first = _Place(born_ns(usable_path(config.dir, FILE_NAME)), mark_born_ns)
+        with contextlib.suppress(OSError):
+            write_private(path, codec.encode(first))
+    if mark_born_ns:
+        return place_of(first.identity_born_ns if mark_born_ns == first.mark_born_ns else mark_born_ns)
+    # This file system keeps no times of birth. A time of change also tells a copy, but takes `chown` for one.
+    with contextlib.suppress(OSError):
+        return place_of(path.stat().st_ctime_ns)
+    return place_of(randbits(32))
 
 
 def usable_path(folder: Path, name: str) -> Path:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from kestrel.cluster.records import COORDINATOR, MEMBERS, OUTDATED, PEERS, PLANS, RECOVERIES, ROUTES, SHARED, Recoveries
 from kestrel.errors import Damaged
+from kestrel.log.places import after_recovery
 from kestrel.log.route import Plan, Route, Voter
 from kestrel.meta import codec
 from kestrel.meta.store import Item
@@ -15,8 +16,6 @@ Terms = Mapping[str, Mapping[int, int]]
 """For each node whose disk was read, the term of each log on it."""
 _SKIPPED_CHANGES = 1_000_000
 """So that a rebuilt route outranks any that a node may still remember."""
-_NO_RUN = "recovered"
-"""An incarnation that no replica has, so that the next takeover needs every voter's disk."""
 
 
 class Version(NamedTuple):
@@ -83,14 +82,17 @@ def rebuild(versions: Mapping[str, Version], terms: Terms) -> Rebuilt:
 def _route(known: Route, held: Mapping[str, int], offered: Terms) -> tuple[Route, list[str]]:
     """The route to store, and the replicas without which it may be too old."""
     term = max(held.values(), default=0)
+    # The mirrors may have missed a last change of voters, so a vacancy or a clean stop proves nothing. The new route
+    # therefore names no real run, and its first takeover needs every voter's disk.
+    runs = {voter.node: voter.incarnation for voter in known.voters}
     if term <= known.term:
-        # The mirrors may have missed a last change of voters, so a vacancy or a clean stop proves nothing.
-        voters = tuple(replace(voter, incarnation=_NO_RUN) for voter in known.voters) if known.leader else known.voters
+        renamed = tuple(replace(voter, incarnation=after_recovery(voter.incarnation)) for voter in known.voters)
+        voters = renamed if known.leader else known.voters
         lacking = [voter.node for voter in known.voters if voter.node not in (held if voter.incarnation else offered)]
         return replace(known, voters=voters), lacking
     # A log entered a term just before everything stopped, and no mirror shows where that term starts. Logs of the
     # term before are therefore cut back to their checkpoints, which is harmless only if there are none.
     behind = [node for node in known.nodes if held.get(node) != term]
     nodes = sorted(dict.fromkeys([*known.nodes, *held]), key=lambda node: -held.get(node, 0))[: len(known.voters)]
-    voters = tuple(Voter(node, _NO_RUN, 2**53 if behind else 0) for node in nodes)
+    voters = tuple(Voter(node, after_recovery(runs.get(node, "")), 2**53 if behind else 0) for node in nodes)
     return Route(known.partition, voters, term, nodes[0], 1, known.change, known.loss), behind

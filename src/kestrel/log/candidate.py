@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from kestrel.log import timing
 from kestrel.log.messages import Ack, Agree, Append, Fence, Fenced, PreVote, Probe, Pull, SwapRoute
 from kestrel.log.peer import Peer
-from kestrel.log.places import is_on_copy
+from kestrel.log.places import before_recovery, is_on_copy
 from kestrel.log.route import Loss, Route, Voter, Witness
 from kestrel.log.timing import Now
 
@@ -70,10 +70,14 @@ def _rests_on_copies(route: Route, replies: dict[str, Fenced]) -> bool:
         return False
     sound = {node: reply for node, reply in replies.items() if reply.intact and reply.held <= end}
     for pair in pairs:
-        copies = [is_on_copy(sound[each.node].incarnation, each.incarnation) for each in pair if each.node in sound]
+        copies = [_is_copy_of_crashed(sound[voter.node], voter) for voter in pair if voter.node in sound]
         if copies and all(copies):
             return True
     return False
+
+
+def _is_copy_of_crashed(reply: Fenced, voter: Voter) -> bool:
+    return is_on_copy(reply.incarnation, voter.incarnation) and before_recovery(voter.incarnation) not in reply.ended
 
 
 def _doubtful_pairs(route: Route, replies: dict[str, Fenced]) -> list[tuple[Voter, Voter]]:

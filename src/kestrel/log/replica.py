@@ -29,6 +29,7 @@ from kestrel.log.messages import (
     Pull,
 )
 from kestrel.log.peer import read_after
+from kestrel.log.places import before_recovery
 from kestrel.log.route import Plan, Route, Witness
 from kestrel.log.timing import Now
 
@@ -221,7 +222,7 @@ class Replica:
         The disk gets proof of this clean stop. Any later copy of it may speak for this run, which can add nothing.
         """
         self._ended, self.leader, self.candidate = True, None, None
-        named = {voter.incarnation for voter in self.route.voters}
+        named = {before_recovery(voter.incarnation) for voter in self.route.voters}
         self.log.note_ended((*(run for run in self.log.ended if run in named), self.incarnation))
 
     def fence(self) -> Fenced:
