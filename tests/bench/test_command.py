@@ -40,12 +40,12 @@ def figures(process: subprocess.Popen[str], status: int = 0) -> dict:
     return json.loads(output)
 
 
-def test_a_run_through_a_kill_and_a_cutover_and_another_on_its_history(tmp_path):
+def test_a_run_through_a_kill_and_a_cutover_and_another_under_tls_on_its_history(tmp_path):
     ports = Ports(40)
     flags = ["--dir", str(tmp_path), "--port", str(ports.first), "--start-at", "now", "--duration", "6s"]
     try:
         first = figures(bench(*flags, "--history", "20000", "--kill-at", "2s", "--too-late", "0.01"))
-        second = figures(bench(*flags, "--no-replay"))
+        second = figures(bench(*flags, "--no-replay", "--tls"))
     finally:
         ports.release()
     assert first["connections_broken"] + first["streams_broken"] and first["replay"]["cutover_at_s"]

@@ -9,6 +9,7 @@ import aiohttp
 import msgspec
 
 from kestrel.bench.plan import Access
+from kestrel.bench.tls import client_context
 from kestrel.errors import KestrelError, Unavailable
 
 _FIRST_RETRY_S = 0.25
@@ -61,9 +62,8 @@ class Api:
         self._gateways = access.gateways
         self._turn = itertools.count(first)
         self._issuing = asyncio.Semaphore(8)
-        self._session = aiohttp.ClientSession(
-            headers={"Authorization": f"Bearer {access.token}"}, connector=aiohttp.TCPConnector(limit=0)
-        )
+        connector = aiohttp.TCPConnector(limit=0, ssl=client_context())
+        self._session = aiohttp.ClientSession(headers={"Authorization": f"Bearer {access.token}"}, connector=connector)
 
     async def __aenter__(self) -> Self:
         return self

@@ -2,16 +2,16 @@
 
 import asyncio
 import random
-import ssl
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from functools import cache, partial
+from functools import partial
 from typing import TypeVar, cast
 from urllib.parse import urlsplit
 
 import httptools
 
+from kestrel.bench.tls import client_context
 from kestrel.client.watchdog import READY_S, Watchdog
 
 _CONNECT_S = 2.0
@@ -72,11 +72,6 @@ class Exchanges(Connection):
 C = TypeVar("C", bound=Connection)
 
 
-@cache
-def _tls() -> ssl.SSLContext:
-    return ssl.create_default_context()
-
-
 class Gateway:
     def __init__(self, url: str, token: str) -> None:
         self.url = url
@@ -101,7 +96,7 @@ class Gateway:
                     factory,
                     self._url.hostname or "",
                     self._url.port or (443 if secure else 80),
-                    ssl=_tls() if secure else None,
+                    ssl=client_context() if secure else None,
                 )
         except OSError:
             self._shunned_until = time.monotonic() + _SHUN_S

@@ -24,6 +24,7 @@ from kestrel.bench.processes import run_loop, say
 from kestrel.bench.report import figures_of, lines_of
 from kestrel.bench.results import Result, merge, pack_small, read_file, write_file
 from kestrel.bench.runner import Options, Run
+from kestrel.bench.tls import certify_loopback
 from kestrel.cli.bench_flags import add_flags, flags_for_up, nodes_for, options_of
 from kestrel.errors import Invalid
 
@@ -75,7 +76,7 @@ async def _perform(args: argparse.Namespace, options: Options) -> tuple[Plan, Ru
         else:
             directory = args.dir or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-bench-")))
             say(f"starting {nodes_for(args, options.load)} nodes in {directory}")
-            flags = flags_for_up(args, options.load)
+            flags = flags_for_up(args, options.load) + (certify_loopback(directory) if args.tls else [])
             cluster = await stack.enter_async_context(local_cluster(directory, flags, bool(args.faults)))
             running = Run(options, cluster.access(), cluster)
         return await running.perform(), running

@@ -103,6 +103,7 @@ def add_flags(parser: argparse.ArgumentParser) -> None:
     add("--nodes", type=positive, help="default: three for each 200,000 events/s")
     add("--partitions", type=positive, help="default: that of `kestrel up`")
     add("--port", type=positive, default=13500, help="the first port (default: %(default)s)")
+    add("--tls", action="store_true", help="for clients and peers; with --url, give https:// and KESTREL_CA_FILE")
     add("--etcd", metavar="URLS", help="as for `kestrel up`")
     add("--lateness", type=_seconds, default="10s", help="with --url, give the cluster's (default: %(default)s)")
     add("--ahead", type=_seconds, default="5s", help="likewise (default: %(default)s)")
@@ -185,6 +186,7 @@ def _check(args: argparse.Namespace, load: plan.Load) -> None:
         "--dir, --kill-at and --faults are for a cluster that the benchmark starts, and can't go with --url": (
             args.url and (args.dir or args.kill_at is not None or args.faults)
         ),
+        "with --tls, each --url must begin with https://": args.tls and "http://" in "".join(args.url or ()),
         "give either --kill-at or --faults": args.faults and args.kill_at is not None,
         "--polls and --revalidate go with --dashboards": (args.polls or args.revalidate) and not args.dashboards,
         "--duration must give each of several floods a multiple of 10s, and be 5m at most": (

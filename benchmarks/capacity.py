@@ -1,0 +1,134 @@
+"""One capacity point: `kestrel bench` against three new nodes that share a few cores. It checks every count.
+
+    taskset -c 0-7 python -m benchmarks.capacity 600000 --tls
+    taskset -c 0-7 python -m benchmarks.capacity 100000 --tls --checkout ../kestrel-0.4.0
+
+The nodes get the first three of this process's cores, and the generator the rest. The nodes come from --checkout, and
+the generator from here, so that every version is measured alike. Other flags go to `kestrel bench`.
+The rate is *carried*, and the exit status 0, if every count is right and freshness p99 is under a second.
+"""
+
+import argparse
+import json
+import os
+import secrets
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from kestrel.bench import tls
+from kestrel.http.tokens import Kind, Tokens
+
+SHAPES = {
+    "standard": "--batch 33 --senders 3000",
+    "large": "--batch 1000 --senders 150",
+    "fat": "--batch 33 --senders 3000 --extra-bytes 900",
+    "tiny": "--batch 2 --senders 3000",
+}
+_SHORT_RUN = (
+    "--history 0 --no-replay --start-at now --warm-up 10s --duration 15s --settle 25s --give-up 3s --too-late 0"
+)
+_START_S = 60
+
+
+class Nodes(NamedTuple):
+    urls: list[str]
+    token: str
+    pids: list[int]
+
+
+def add_cluster_flags(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--tls", action="store_true", help="for clients and peers")
+    add("--checkout", type=Path, help="a built checkout, whose .venv runs the nodes (default: this interpreter)")
+    add("--cores", type=int, default=3, help="that the nodes share (default: %(default)s)")
+    add("--port", type=int, default=10100)
+
+
+@contextmanager
+def three_nodes(args: argparse.Namespace) -> Iterator[Nodes]:
+    """Also moves this process off the nodes' cores."""
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) <= args.cores:
+        sys.exit(f"the nodes take {args.cores} cores, which leaves none for the generator")
+    python = args.checkout.absolute() / ".venv/bin/python" if args.checkout else sys.executable
+    with ExitStack() as cleanup:
+        folder, secret = Path(cleanup.enter_context(tempfile.TemporaryDirectory("-capacity"))), secrets.token_hex(32)
+        (folder / "secret").touch(0o600)
+        (folder / "secret").write_text(secret)
+        shared = [f"--secret-file={folder}/secret", f"--sqlite={folder}/meta", "--expected-nodes=3"]
+        shared += ["--lateness=10s", "--ahead=5s", *(tls.certify_loopback(folder) if args.tls else ())]
+        log, nodes = cleanup.enter_context((folder / "log").open("w")), Nodes([], Tokens(secret).mint(Kind.ADMIN), [])
+        os.sched_setaffinity(0, cores[: args.cores])
+        for number, port in enumerate(range(args.port, args.port + 30, 10)):
+            own = f"--name=n{number}", f"--machine=n{number}", f"--dir={folder}/n{number}", f"--port={port}"
+            node = subprocess.Popen([python, "-m", "kestrel", "node", *own, *shared], stderr=log, process_group=0)
+            cleanup.callback(_end, node)
+            nodes.urls.append(f"http{'s' * args.tls}://127.0.0.1:{port}")
+            nodes.pids.append(node.pid)
+        os.sched_setaffinity(0, cores[args.cores :])
+        deadline = time.monotonic() + _START_S
+        while not all(map(_is_healthy, nodes.urls)):
+            if time.monotonic() > deadline:
+                sys.exit(f"the nodes did not start:\n{(folder / 'log').read_text()[-3000:]}")
+            time.sleep(0.1)
+        yield nodes
+        if "Traceback" in (text := (folder / "log").read_text()):
+            print(text[text.index("Traceback") :][:3000], file=sys.stderr)
+
+
+def _end(node: subprocess.Popen) -> None:
+    with suppress(ProcessLookupError):
+        os.killpg(node.pid, signal.SIGKILL)
+    node.wait()
+
+
+def _is_healthy(url: str) -> bool:
+    handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls.client_context())
+    with suppress(OSError), urllib.request.build_opener(*handlers).open(f"{url}/healthz", timeout=3):
+        return True
+    return False
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter, allow_abbrev=False
+    )
+    parser.add_argument("rate", type=int, help="events a second")
+    parser.add_argument("--shape", choices=SHAPES, default="standard")
+    parser.add_argument("--out", type=Path, help="append all the figures to this file, as a line of JSON")
+    add_cluster_flags(parser)
+    args, bench_flags = parser.parse_known_args()
+    with three_nodes(args) as nodes:
+        command = [sys.executable, "-m", "kestrel", "bench", "--json", f"--url={','.join(nodes.urls)}"]
+        command += [f"--rate={args.rate}", f"--processes={len(os.sched_getaffinity(0))}"]
+        command += [*(f"--pid={pid}" for pid in nodes.pids), *f"{_SHORT_RUN} {SHAPES[args.shape]}".split()]
+        environment = os.environ | {"KESTREL_TOKEN": nodes.token}
+        bench = subprocess.run([*command, *bench_flags], env=environment, capture_output=True, text=True)
+    if not bench.stdout:
+        sys.exit(bench.stderr)
+    figures = json.loads(bench.stdout)
+    if args.out:
+        with args.out.open("a") as out:
+            print(json.dumps({"arguments": sys.argv[1:]} | figures), file=out)
+    saved, freshness_ms = figures["saved_per_s"], (figures["freshness_ms"] or {}).get("p99", float("inf"))
+    cores = {kind: round(each, 2) for kind, each in figures["cores"].items() if each >= 0.02}
+    is_carried = figures["ok"] and freshness_ms < 1000
+    print(
+        f"{'carried' if is_carried else 'NOT carried'}: offered {args.rate}, saved {saved} events/s,",
+        f"freshness p99 {freshness_ms} ms, acknowledgement p50 {(figures['acknowledgement_ms'] or {}).get('p50')} ms,",
+        f"{1e6 * sum(figures['cores'].values()) / max(saved, 1):.2f} us an event, cores {cores},",
+        "every count right" if figures["ok"] else f"FAILED: {figures['failures']}",
+    )
+    return not is_carried
+
+
+if __name__ == "__main__":
+    sys.exit(main())
