@@ -11,7 +11,9 @@ import asyncio
 import contextlib
 import http.client
 import json
+import os
 import signal
+import ssl
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -41,6 +43,7 @@ from kestrel.times import parse_duration
 HOST = "127.0.0.1"
 _DEFAULT_PORT = 7400
 _SQLITE = "meta.sqlite"
+_TLS_FILES = "cert", "key", "ca"
 _STOP_S = 4.0
 _REPAIRS_AFTER_S = 5.0
 _EXPLAIN_EVERY_S = 15.0
@@ -56,19 +59,35 @@ class Setup(Struct, frozen=True):
     archive: str = ""
 
 
+class _Gateway(Struct, frozen=True):
+    port: int
+    ca_file: str | None
+    """None without TLS."""
+
+    @property
+    def url(self) -> str:
+        return f"{'https' if self.ca_file else 'http'}://{HOST}:{self.port}"
+
+    def connect(self) -> http.client.HTTPConnection:
+        if self.ca_file is None:
+            return http.client.HTTPConnection(HOST, self.port, timeout=3)
+        context = ssl.create_default_context(cafile=self.ca_file)
+        return http.client.HTTPSConnection(HOST, self.port, timeout=3, context=context)
+
+
 class _Admin:
     """The token in cluster.json. It moves to the newest secret once no gateway refuses that."""
 
-    def __init__(self, path: Path, secret: str, ports: list[int]) -> None:
+    def __init__(self, path: Path, secret: str, gateways: list[_Gateway]) -> None:
         self.token = Tokens(secret).mint(Kind.ADMIN)
-        self._path, self._secret, self._ports = path, secret, ports
+        self._path, self._secret, self._gateways = path, secret, gateways
 
     def follow_rotation(self) -> bool:
         """Returns whether the token has changed."""
         with contextlib.suppress(Invalid):
             if (secret := read_secrets(self._path)[-1]) != self._secret:
                 token = Tokens(secret).mint(Kind.ADMIN)
-                statuses = {_ask(port, "/v1/token", token)[0] for port in self._ports}
+                statuses = {_ask(gateway, "/v1/token", token)[0] for gateway in self._gateways}
                 if 200 in statuses and 401 not in statuses:
                     self.token, self._secret = token, secret
                     return True
@@ -85,6 +104,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--no-restart", action="store_true", help="leave nodes that die dead")
     add("--gone-after", default="1m", metavar="TIME", help="replace a node that is silent for this long (default 1m)")
     add("--zones", type=int, default=0, metavar="N", help="deal the nodes out to this many zones")
+    for name in _TLS_FILES:
+        add(f"--tls-{name}", type=os.path.abspath, metavar="FILE", help=f"as for `kestrel node`, valid for {HOST}")
     launching.add_counting_arguments(parser)
     disasters.add_arguments(parser)
 
@@ -113,17 +134,18 @@ def run(args: argparse.Namespace) -> int:
         (folder / "logs").mkdir(exist_ok=True)
         children = [_child(folder, setup, index, port, args) for index, port in enumerate(ports)]
         usable = [secret for secret in secrets if fingerprint(secret) not in retired]
-        admin = _Admin(folder / "secret", usable[-1], ports)
+        gateways = [_Gateway(port, args.tls_ca) for port in ports]
+        admin = _Admin(folder / "secret", usable[-1], gateways)
         with Supervisor(children, signal.SIGINT, _STOP_S) as supervisor:
             for child in children:
                 supervisor.start(child)
-            if _await_ready(supervisor, ports, admin.token, folder):
-                _write_listing(folder, children, ports, admin.token)
-                print(f"Kestrel is up at http://{HOST}:{ports[0]}/ with {len(ports)} nodes; see {listing}", flush=True)
+            if _await_ready(supervisor, gateways, admin.token, folder):
+                _write_listing(folder, children, gateways, admin.token)
+                print(f"Kestrel is up at {gateways[0].url}/ with {len(ports)} nodes; see {listing}", flush=True)
             while not supervisor.stopping:
                 if supervisor.tend(restart=not args.no_restart) | admin.follow_rotation():
                     with contextlib.suppress(OSError):
-                        _write_listing(folder, children, ports, admin.token)
+                        _write_listing(folder, children, gateways, admin.token)
                 supervisor.sleep(_TEND_EVERY_S)
     return 0
 
@@ -221,13 +243,14 @@ def _child(folder: Path, setup: Setup, index: int, port: int, args: argparse.Nam
         *(("--zone", f"z{index % args.zones}") if args.zones > 0 else ()),
         *(("--archive", setup.archive) if setup.archive else ()),
         *("--expected-nodes", setup.nodes, "--gone-after", args.gone_after, "--up-dir", folder),
+        *(f"--tls-{file}={path}" for file in _TLS_FILES if (path := getattr(args, f"tls_{file}"))),
         *disasters.node_flags(args),
     )
     return Child(name, command, folder / "logs" / f"{name}.log")
 
 
-def _await_ready(supervisor: Supervisor, ports: list[int], token: str, folder: Path) -> bool:
-    waiting = list(ports)
+def _await_ready(supervisor: Supervisor, gateways: list[_Gateway], token: str, folder: Path) -> bool:
+    waiting = list(gateways)
     explain_at = time.monotonic() + _EXPLAIN_EVERY_S
     repairs_at = time.monotonic() + _REPAIRS_AFTER_S
     while not supervisor.stopping:
@@ -237,54 +260,51 @@ def _await_ready(supervisor: Supervisor, ports: list[int], token: str, folder: P
         while waiting and _get(waiting[-1], "/healthz", token) is not None:
             waiting.pop()
         explain = time.monotonic() > explain_at
-        if (not waiting or time.monotonic() > repairs_at) and (body := _get(ports[0], "/v1/status", token)):
+        if (not waiting or time.monotonic() > repairs_at) and (body := _get(gateways[0], "/v1/status", token)):
             status = msgspec.json.decode(body, type=Status)
             # Copies of files can take hours to remake, or be lost, and the cluster works without them.
             # So it does with one full disk, for which /healthz fails too.
             up = sum(node.state in ("up", "draining", "drained") for node in status.nodes)
-            rejoined = up >= min(len(ports), LISTED)
+            rejoined = up >= min(len(gateways), LISTED)
             dated = not any(problem.what in HALTING for problem in status.problems)
             served = status.summary.partitions_available == status.summary.partitions
             if (not waiting or rejoined) and served and dated:
                 return True
             if explain:
-                _explain(status, ports[0], folder)
+                _explain(status, gateways[0], folder)
         if explain:
             explain_at = time.monotonic() + _EXPLAIN_EVERY_S
         time.sleep(0.03)
     return False
 
 
-def _explain(status: Status, port: int, folder: Path) -> None:
+def _explain(status: Status, gateway: _Gateway, folder: Path) -> None:
     say("the cluster does not accept events yet:")
     for problem in status.problems[:10]:
         say(f"  {problem.subject}: {problem.what}. {problem.action}")
     say(
-        f"  Until it does, commands need KESTREL_URL=http://{HOST}:{port} "
+        f"  Until it does, commands need KESTREL_URL={gateway.url} "
         f"KESTREL_TOKEN=$(kestrel cluster admin-token {folder / 'secret'})"
     )
 
 
-def _get(port: int, path: str, token: str) -> bytes | None:
-    status, body = _ask(port, path, token)
+def _get(gateway: _Gateway, path: str, token: str) -> bytes | None:
+    status, body = _ask(gateway, path, token)
     return body if status == 200 else None
 
 
-def _ask(port: int, path: str, token: str) -> tuple[int, bytes]:
+def _ask(gateway: _Gateway, path: str, token: str) -> tuple[int, bytes]:
     """The status is 0 if there is no answer."""
-    with (
-        contextlib.closing(http.client.HTTPConnection(HOST, port, timeout=3)) as connection,
-        contextlib.suppress(OSError, http.client.HTTPException),
-    ):
+    with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(gateway.connect()) as connection:
         connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
         response = connection.getresponse()
         return response.status, response.read()
     return 0, b""
 
 
-def _write_listing(folder: Path, children: list[Child], ports: list[int], token: str) -> None:
+def _write_listing(folder: Path, children: list[Child], gateways: list[_Gateway], token: str) -> None:
     listing = {
-        "gateways": [f"http://{HOST}:{port}" for port in ports],
+        "gateways": [gateway.url for gateway in gateways],
         "admin_token": token,
         "nodes": [
             {"name": child.name, "pid": child.pid, "dir": str(folder / child.name), "command": child.command}
