@@ -15,7 +15,7 @@ from kestrel.cluster.issued import author_of
 from kestrel.counting.definition import check
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.lists import without_lists
-from kestrel.epochs import lists, orders
+from kestrel.epochs import lists, orders, repeats
 from kestrel.epochs.describing import all_orders, describe
 from kestrel.epochs.editing import Edited
 from kestrel.epochs.holding import require_lists
@@ -36,15 +36,18 @@ ATTEMPTS = 50
 
 async def create(node: Host, request: Request) -> Response:
     by, edited, edited_from = await author_of(node.view, request), None, list[int]()
+    digest = repeats.digest_of(request, node.view.level)
     for _ in range(ATTEMPTS):
         _, turn = await node.view.read(orders.TURN)
-        request.require_version(turn, "the list of epochs")
         earlier = await all_orders(node.view)
+        if made := repeats.made_by(digest, earlier):
+            return json_response({"epoch": made}, 202)
+        request.require_version(turn, "the list of epochs")
         # Lists are worked out again only if they depend on rules that an activation has changed meanwhile.
         activations, fresh = [order.epoch.number for order in earlier if order.activated], False
         if edited is None or (edited.new.rules is None and edited_from != activations):
             edited, edited_from, fresh = await _edit(node, request.body, earlier), activations, True
-        order = await _draft(node, edited, earlier)
+        order = replace(await _draft(node, edited, earlier), request=digest)
         if fresh:
             await lists.distribute(node, edited.written)
         await require_lists(node, order, earlier, edited.written)

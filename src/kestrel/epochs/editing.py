@@ -18,6 +18,7 @@ from kestrel.counting.definition import check
 from kestrel.counting.epoch import LISTS, Epoch, Rules, StoredList
 from kestrel.counting.lists import as_array
 from kestrel.epochs.edits import BlockList, Edit
+from kestrel.epochs.mistakes import refuse_mistakes
 from kestrel.epochs.ordering import NewEpoch, read_order
 from kestrel.epochs.spellings import canonical, covered
 from kestrel.errors import Invalid
@@ -124,6 +125,7 @@ class _Editor:
         """The first version is the one in force. Returns what it becomes, if `checked`'s definition takes it."""
         values = self._edited(versions[0])
         check(BlockList(tuple(values.to_pylist())).put(checked, self.rule))
+        refuse_mistakes(self.rule, values, lambda: self._read(versions[0]))
         if len(self._removed):
             self._covered = covered(self.rule, values, self._removed_keys)
         in_force = self._keep(versions[0], values)
@@ -139,10 +141,11 @@ class _Editor:
             value = self._removed[at].as_py()[:REPORTED_CHARACTERS]
             yield Leftover(self.rule, value, "covered" if self._covered[at] else "unlisted")
 
+    def _read(self, old: BlockList) -> pa.Array:
+        return read_list(self._store, old.stored) if old.stored else _texts(old.values)
+
     def _edited(self, old: BlockList) -> pa.Array:
-        values = self._whole
-        if values is None:
-            values = read_list(self._store, old.stored) if old.stored else _texts(old.values)
+        values = self._read(old) if self._whole is None else self._whole
         if len(self._added):
             values = pc.unique(pa.concat_arrays([values, self._added]))
         if len(self._removed):

@@ -131,13 +131,21 @@ class Endpoint:
 
 async def _allow_other_origins(request: Request) -> Response:
     """A page from one gateway fails over to the others. That is safe, as browsers never add a token by themselves."""
-    names = "authorization, content-type, last-event-id, if-none-match, if-version"
+    names = "authorization, content-type, last-event-id, if-none-match, if-version, idempotency-key"
     allowed = {"Origin": "*", "Methods": "GET, POST", "Headers": names}
     headers = {f"Access-Control-Allow-{name}": value for name, value in allowed.items()}
     return Response(status=204, headers=headers | {"Access-Control-Max-Age": "7200"})
 
 
 _PREFLIGHT = Endpoint("OPTIONS", "/v1/", Access.PUBLIC, 0, _allow_other_origins)
+
+
+class TokenEnded(Unauthorized):
+    """The token's signature was right, so its id says who the sender is."""
+
+    def __init__(self, token: Token, message: str) -> None:
+        super().__init__(message)
+        self.token = token.id
 
 
 class Api:
@@ -212,7 +220,7 @@ class Api:
     def note_failure(self, method: str, target: str, caller: Caller, error: KestrelError) -> None:
         endpoint = self._fixed.get((method, target.partition("?")[0]))
         if endpoint is not None and endpoint.direct is not None:
-            if isinstance(error, Forbidden) and error.token:
+            if isinstance(error, Forbidden | TokenEnded) and error.token:
                 caller = caller._replace(token=error.token)
             endpoint.direct.failed(caller, error)
 
@@ -223,11 +231,12 @@ class Api:
     def check(self, token: Token) -> None:
         """Raises unless a token whose signature was right is still valid."""
         if token.is_among(self.revoked()):
-            raise Unauthorized(f"token {token.id} was revoked; ask an admin for a new one")
+            raise TokenEnded(token, f"token {token.id} was revoked; ask an admin for a new one")
         if self.tokens is not None and token.secret not in self.tokens.keyring.secrets:
-            raise Unauthorized(f"the secret that signed token {token.id} was retired; ask an admin for a new one")
+            raise TokenEnded(token, f"the secret that signed token {token.id} was retired; ask an admin for a new one")
         if token.expires is not None and token.has_expired(self.now_ms()):
-            raise Unauthorized(f"token {token.id} expired at {times.format_time(token.expires)}; ask for a new one")
+            ended = times.format_time(token.expires)
+            raise TokenEnded(token, f"token {token.id} expired at {ended}; ask for a new one")
         self.next_expiry = min(self.next_expiry, token.expires or math.inf)
 
     def ending_of(self, token: Token | None) -> Unauthorized | None:
