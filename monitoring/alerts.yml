@@ -155,6 +155,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Live traffic leaves {{ $labels.instance }} no time for replays"
+      - alert: KestrelUpgradeUnfinished
+        expr: max(kestrel_upgrade_unfinished) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "An upgrade was begun over an hour ago, and is not finished"
       - alert: KestrelAlarmRaised
         expr: kestrel_node_alarms > 0 or sum without (partition) (kestrel_replica_alarms) > 0
         for: 5m

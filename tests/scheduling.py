@@ -16,6 +16,7 @@ SECONDS = {
     "tests/node/test_failing_batches.py": 280,
     "tests/storage/test_failing_calls.py": 270,
     f"{PLANTED_BUGS}::test_a_planted_bug_breaks_a_promise[believing_the_leaders_monotonic_clock]": 210,
+    "tests/upgrade/test_under_traffic.py": 200,
     "tests/history_check/test_short_run.py": 180,
     "tests/node/test_wrong_clocks.py": 170,
     f"{PLANTED_BUGS}::test_a_planted_bug_breaks_a_promise[a_deposed_leader_answering_reads]": 170,

@@ -14,6 +14,7 @@ import shutil
 import signal
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
 from .crowd import CROWD
@@ -25,6 +26,7 @@ from .record import Record
 from .run import Plan, run, say
 from .senders import REQUESTS_PER_S
 from .strains import STRAINS, Strains
+from .upgrade import Upgrade
 from .verdict import check, report
 
 
@@ -59,6 +61,13 @@ def _arguments() -> argparse.Namespace:
     add("--port", type=int, default=14000, help=f"the first of {PORTS} (default 14000)")
     add("--keep", action="store_true", help="keep the cluster's folder, also if the run passes")
     add("--python", default=sys.executable, help="an interpreter that has the Kestrel to be checked")
+    add(
+        "--upgrade-from",
+        metavar="PYTHON",
+        type=os.path.abspath,
+        help="begin with this interpreter's Kestrel, and upgrade under the load",
+    )
+    add("--finishing", choices=["kill", "kill-all"], help="what happens at each step of finishing that upgrade")
     names = NODE_FAULTS + PART_FAULTS + ZONE_FAULTS + ETCD_FAULTS + BUCKET_FAULTS + RELAY_FAULTS
     names += STRAINS + DISASTERS + THREE_NODE_DISASTERS + ETCD_DISASTERS
     add(
@@ -100,13 +109,15 @@ async def _record(options: argparse.Namespace, folder: Path) -> Record:
     if options.url:
         urls = [url.rstrip("/") for each in options.url for url in each.split(",") if url]
         return await run(urls, os.environ["KESTREL_TOKEN"], plan, None)
-    cluster = Local(folder / "cluster", options.port, options.python, trap, options.bucket)
+    cluster = Local(folder / "cluster", options.port, options.upgrade_from or options.python, trap, options.bucket)
     say(f"starting a cluster in {cluster.folder}")
     try:
         await cluster.start(options.nodes, options.zones, options.etcd, options.partitions)
         if options.tls:
             await cluster.secure()
-        record = await run(cluster.urls, cluster.token, plan, lambda *it: Strains(cluster, options.faults, *it).run())
+        upgrade = partial(Upgrade, python=options.python, finishing=options.finishing)
+        faults = upgrade if options.upgrade_from else Strains
+        record = await run(cluster.urls, cluster.token, plan, lambda *it: faults(cluster, options.faults, *it).run())
         ended = [node for node in cluster.nodes + cluster.spares if not node.running]
         record.troubles += [("recovery", f"{node.name} ended by itself") for node in ended]
         if options.crowd >= CROWD and cluster.most_serving < 2:

@@ -44,35 +44,44 @@ class Faults:
         self._cluster, self._kinds, self._senders = cluster, kinds, senders
         self._record, self._gateways, self._operators = record, gateways, operators
         self._draw = random.Random(f"faults {record.seed}")
+        self._deck: list[str] = []
         self._harmed: set[str] = set()
         self._leaders: set[str] = set()
         self._fault = Fault("", 0)
 
     async def run(self) -> None:
-        deck: list[str] = []
         await asyncio.sleep(3)
-        while self._kinds and now() < self._record.ended - 3000:
-            deck = deck or random.Random(self._draw.random()).sample(self._kinds, len(self._kinds))
-            kind = deck.pop()
-            await self._find_leaders()
-            aim = await self._aim()
-            self._fault = fault = Fault(f"{kind}{aim}:", now())
-            self._record.faults.append(fault)
-            inject: Callable[[], Awaitable[None]] = getattr(self, kind.replace("-", "_"))
-            try:
-                async with asyncio.timeout(_RECOVERY_S):
-                    await inject()
-                fault.ended = now()
-                async with asyncio.timeout(_RECOVERY_S):
-                    await self._recovered()
-            except TimeoutError:
-                self._record.troubles.append(("recovery", f"no recovery within {_RECOVERY_S} s from {fault.what}"))
-                return
-            except ConnectionError as error:
-                self._record.troubles.append(("recovery", f"{fault.what}: {error}"))
-                return
-            fault.recovered = now()
-            say(f"{fault.what}; recovered {(fault.recovered - fault.ended) / 1000:.1f} s after its end")
+        await self._suffer_until(self._record.ended)
+
+    async def _suffer_until(self, end: float) -> bool:
+        while self._kinds and now() < end - 3000:
+            self._deck = self._deck or random.Random(self._draw.random()).sample(self._kinds, len(self._kinds))
+            if not await self._suffer(self._deck.pop()):
+                return False
+        return True
+
+    async def _suffer(self, kind: str) -> bool:
+        """Returns whether the cluster recovered."""
+        await self._find_leaders()
+        aim = await self._aim()
+        self._fault = fault = Fault(f"{kind}{aim}:", now())
+        self._record.faults.append(fault)
+        inject: Callable[[], Awaitable[None]] = getattr(self, kind.replace("-", "_"))
+        try:
+            async with asyncio.timeout(_RECOVERY_S):
+                await inject()
+            fault.ended = now()
+            async with asyncio.timeout(_RECOVERY_S):
+                await self._recovered()
+        except TimeoutError:
+            self._record.troubles.append(("recovery", f"no recovery within {_RECOVERY_S} s from {fault.what}"))
+            return False
+        except ConnectionError as error:
+            self._record.troubles.append(("recovery", f"{fault.what}: {error}"))
+            return False
+        fault.recovered = now()
+        say(f"{fault.what}; recovered {(fault.recovered - fault.ended) / 1000:.1f} s after its end")
+        return True
 
     async def _find_leaders(self) -> None:
         reply = await self._gateways.request("GET", "/v1/status", seconds=2)

@@ -75,7 +75,7 @@ class Node(Process):
 class Local:
     def __init__(self, folder: Path, port: int, python: str, trap: bool, bucket: bool) -> None:
         self.folder, self._port = folder, port
-        self._kestrel = [python, "-m", "kestrel"]
+        self.python = python
         root = Path(__file__).parents[2]
         own = [root / "tests/bucket/quick"] * bucket + [root] * trap
         search = os.pathsep.join([*filter(None, [os.environ.get("PYTHONPATH")]), *map(str, own)])
@@ -95,6 +95,10 @@ class Local:
         self.most_serving = 0
         """The most serving processes of one node that a fault has met."""
         self._up: Process | None = None
+
+    @property
+    def _kestrel(self) -> list[str]:
+        return [self.python, "-m", "kestrel"]
 
     async def start(self, nodes: int, zones: int, etcd: bool, partitions: int | None) -> None:
         logs = self.folder / "logs"

@@ -15,6 +15,7 @@ from kestrel.errors import Conflict
 
 T = TypeVar("T")
 
+RELEASE: Final = "0.5.0"
 PREVIOUS: Final = 4
 NEWEST: Final = 5
 RELEASES: Final = {PREVIOUS: "0.4.0", NEWEST: "0.5.0"}

@@ -2,11 +2,11 @@
 
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
-from importlib.metadata import version
 
 import msgspec
 import pytest
 
+from kestrel import levels
 from kestrel.cli.main import main
 
 
@@ -42,7 +42,7 @@ def test_a_newer_cluster_is_named_and_a_bug_stays_a_bug(answers, shared_cluster,
     answers["/metrics"] = own = shared_cluster.get("/metrics").body
     with pytest.raises(msgspec.ValidationError):
         main(["status"])
-    answers["/metrics"] = own.replace(f'release="{version("kestrel-counts")}"'.encode(), b'release="9.1.0"')
+    answers["/metrics"] = own.replace(f'release="{levels.RELEASE}"'.encode(), b'release="9.1.0"')
     assert main(["status"]) == 1 and "runs Kestrel 9.1.0" in capsys.readouterr().err
 
 

@@ -29,7 +29,7 @@ def test_releases_that_only_compare_names_refuse_the_folder_and_say_why(tmp_path
     stored = json.loads(codec.unwrap((tmp_path / "identity").read_bytes(), "identity"))
     assert (stored["cluster"], stored["node"]) == ("c1", "n1 (which needs Kestrel 0.4.0 or newer)")
     claim(tmp_path)
-    assert identity.read_folder(tmp_path) == identity.Identity("c1", "n1")
+    assert identity.read_folder(tmp_path) == identity.Identity("c1", "n1", format=2)
 
 
 def test_an_old_folder_of_another_node_is_left_as_it_is(tmp_path):

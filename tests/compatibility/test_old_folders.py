@@ -20,7 +20,9 @@ ARCHIVES = sorted(FOLDERS.glob("*.tar.xz"))
 def expected(request, tmp_path):
     with tarfile.open(request.param) as archive:
         archive.extractall(tmp_path, filter="data")
-    return json.loads((tmp_path / "expected.json").read_text())
+    return json.loads((tmp_path / "expected.json").read_text()) | {
+        "release": request.param.name.removesuffix(".tar.xz")
+    }
 
 
 def check(cluster, expected, source):
@@ -61,7 +63,8 @@ def test_the_feed_sends_a_loss_for_advertisers_that_only_old_blocks_name(expecte
     held = {(row["advertiser"], row["start"]) for row in follow(cluster, tmp_path / "state")[0]}
     assert {name for name, _ in held} == set(story.ADVERTISERS)
     record = encode_record(Named(tuple(story.ADVERTISERS), is_last=False))
-    wait_until(lambda: any(record in path.read_bytes() for path in cluster.dir.glob("n0/log/*.wal")), "their names")
+    if expected["release"] < "0.4.0":  # Later ones noted the names as they counted.
+        wait_until(lambda: any(record in path.read_bytes() for path in cluster.dir.glob("n0/log/*.wal")), "their names")
     give_up_all_files(cluster, expected["start"], this_minute())
 
     def has_all():

@@ -9,9 +9,9 @@ import io
 import json
 import tarfile
 import tempfile
-import tomllib
 from pathlib import Path
 
+from kestrel import levels
 from kestrel.storage.wal.format import Kind, unpack
 from kestrel.storage.wal.recovery import recover
 from tests.backup import story
@@ -85,8 +85,7 @@ def pack(root):
 
 
 def main():
-    version = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]["version"]
-    target = FOLDERS / f"{version}.tar.xz"
+    target = FOLDERS / f"{levels.RELEASE}.tar.xz"
     with tempfile.TemporaryDirectory() as folder:
         root = Path(folder)
         with Cluster(root / "data", *story.FLAGS, "--retention", "36500d") as cluster:

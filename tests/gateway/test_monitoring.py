@@ -51,6 +51,7 @@ TRIGGERS = {
     "KestrelTrafficUninvoiced": ("kestrel_uninvoiced_advertisers", "0x70", "2x70"),
     "KestrelUploadsWaiting": ('kestrel_partition_upload_lag_seconds{partition="0"}', "100x70", "0+60x70"),
     "KestrelReplayStarved": ("kestrel_background_budget_bytes_per_second", "9x60 0x10", "0x70"),
+    "KestrelUpgradeUnfinished": ("kestrel_upgrade_unfinished", "0x40 1x30", "1x70"),
     "KestrelAlarmRaised": ('kestrel_replica_alarms{partition="0"}', "0x70", "1x70"),
     "KestrelInternalErrors": ('kestrel_http_problems_total{status="500"}', "0x70", "0x60 1x10"),
 }

@@ -107,7 +107,7 @@ async def is_heard_with(secret, cluster):
 
     store, as_n1 = SqliteStore(cluster.dir / "meta.sqlite"), Unchecked()
     n1 = codec.decode((await store.get(MEMBERS + "n1")).value, Member, "n1")
-    as_n1.origin = Origin((await read_cluster(store)).id, n1.name, n1.address, n1.run)
+    as_n1.origin = Origin((await read_cluster(store)).id, n1.name, n1.address, n1.run, n1.level)
     await store.close()
     network = Network("outsider", secret, resolve, None, as_n1)
     try:

@@ -26,7 +26,7 @@ from kestrel.client import Client
 from kestrel.client.transport import segment
 from kestrel.cluster.secret_files import read_secret
 from kestrel.control.status import WRITTEN_OFF, Status
-from kestrel.errors import Invalid, NotFound, Overloaded, Unavailable
+from kestrel.errors import Conflict, Invalid, NotFound, Overloaded, Unavailable
 from kestrel.http.tokens import Kind, Tokens
 from kestrel.keyring import fingerprint
 from kestrel.times import parse_duration
@@ -49,6 +49,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action.add_argument("--machine", action="append", default=[], metavar="NAME", help="all of a machine's nodes")
     wait = actions.add_parser("wait", help="wait until the cluster can lose a machine, as between two restarts")
     wait.add_argument("--secret", type=Path, metavar="FILE", help="and until every node accepts the secret in it")
+    finish = actions.add_parser("finish-upgrade", help="turn the new release's features on; no node can go back after")
+    finish.add_argument("--timeout", default="1m", metavar="TIME", help="give up waiting for the nodes (default 1m)")
     options.add_output(actions.add_parser("targets", help="list the nodes for Prometheus's file_sd_configs"))
     retire = actions.add_parser("retire-secret", help="end a rotation: keep only the secret that signed your token")
     retire.add_argument("--yes", action="store_true", help="confirm that the old secret's tokens and receipts end")
@@ -82,6 +84,7 @@ def run(args: argparse.Namespace) -> int:
         "trust-disks": _trust_disks,
         "accept-loss": _accept_loss,
         "retire-secret": _retire_secret,
+        "finish-upgrade": _finish_upgrade,
         "set": configure.run,
     }
     with Client(options.access(args)) as client:
@@ -237,6 +240,24 @@ def _retire_secret(client: Client, args: argparse.Namespace) -> None:
     else:
         say(f"Secret {kept} is the only one, so there is nothing to retire.")
         note("A rotation begins with a new secret beside each machine's, under the same name with .next.")
+
+
+def _finish_upgrade(client: Client, args: argparse.Namespace) -> None:
+    timeout_ms = parse_duration(args.timeout, "--timeout")
+    try:
+        level = client.call("POST", "/v1/upgrade/finish")["level"]
+    except NotFound:
+        raise Conflict("a gateway still runs the earlier release; upgrade every node before finishing") from None
+
+    def obstacle() -> str:
+        nodes = _whole_status(client).nodes
+        return _first(
+            [f"node {node.name} has yet to reach level {level}" for node in nodes if 0 < node.level < level]
+            or [f"node {node.name} has not reported yet" for node in nodes if node.state == "unknown"]
+        )
+
+    _poll(obstacle, timeout_ms)
+    say(f"The upgrade is finished: the cluster is at level {level}.")
 
 
 def _status(client: Client) -> Status:

@@ -43,9 +43,9 @@ _MAY_BE_EMPTY = ("--note", "--notice", "--null", "--search")
 
 class _ShowVersion(argparse.Action):
     def __call__(self, parser: argparse.ArgumentParser, *_: object, **__: object) -> None:
-        from importlib.metadata import version
+        from kestrel.levels import RELEASE
 
-        print("kestrel", version("kestrel-counts"))
+        print("kestrel", RELEASE)
         parser.exit()
 
 

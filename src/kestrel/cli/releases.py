@@ -3,8 +3,8 @@
 import argparse
 import asyncio
 import re
-from importlib.metadata import version
 
+from kestrel import levels
 from kestrel.cli import options
 from kestrel.client import AsyncClient
 from kestrel.client.transport import Request
@@ -14,7 +14,7 @@ from kestrel.errors import KestrelError
 def mismatch(args: argparse.Namespace) -> str:
     """Empty if the cluster runs this command's release, or can't be asked."""
     try:
-        theirs, ours = asyncio.run(_release_of(args)), version("kestrel-counts")
+        theirs, ours = asyncio.run(_release_of(args)), levels.RELEASE
     except KestrelError:
         return ""
     if theirs == ours:

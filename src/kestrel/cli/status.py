@@ -98,11 +98,12 @@ def _print_partitions(status: Status) -> None:
 def _print_nodes(status: Status) -> None:
     say()
     print_table(
-        ("node", "state", "machine", "address", ">leads", ">follows", ">memory MiB", ">free disk MiB"),
+        ("node", "state", "release", "machine", "address", ">leads", ">follows", ">memory MiB", ">free disk MiB"),
         (
             (
                 node.name,
                 node.state + (", draining" if node.draining and node.state in _SILENT else ""),
+                node.release,
                 node.machine,
                 node.url,
                 len(node.leads),

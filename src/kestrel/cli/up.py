@@ -22,6 +22,7 @@ from secrets import token_hex
 import msgspec
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.cli import disasters, launching
 from kestrel.cluster import changes, identity, recovery, restore
 from kestrel.cluster.config import etcd_location, open_meta
@@ -268,7 +269,7 @@ def _await_ready(supervisor: Supervisor, gateways: list[_Gateway], token: str, f
             rejoined = up >= min(len(gateways), LISTED)
             dated = not any(problem.what in HALTING for problem in status.problems)
             served = status.summary.partitions_available == status.summary.partitions
-            if (not waiting or rejoined) and served and dated:
+            if (not waiting or rejoined) and served and dated and _finish_upgrade(status, gateways[0], token):
                 return True
             if explain:
                 _explain(status, gateways[0], folder)
@@ -276,6 +277,16 @@ def _await_ready(supervisor: Supervisor, gateways: list[_Gateway], token: str, f
             explain_at = time.monotonic() + _EXPLAIN_EVERY_S
         time.sleep(0.03)
     return False
+
+
+def _finish_upgrade(status: Status, gateway: _Gateway, token: str) -> bool:
+    """Returns whether that is done, or is refused because of a node that `up` doesn't run."""
+    if status.level == levels.NEWEST:
+        return not status.below_level()
+    code, body = _ask(gateway, "/v1/upgrade/finish", token, "POST")
+    if code == Conflict.status:
+        say(json.loads(body)["detail"])
+    return code == Conflict.status
 
 
 def _explain(status: Status, gateway: _Gateway, folder: Path) -> None:
@@ -293,10 +304,10 @@ def _get(gateway: _Gateway, path: str, token: str) -> bytes | None:
     return body if status == 200 else None
 
 
-def _ask(gateway: _Gateway, path: str, token: str) -> tuple[int, bytes]:
+def _ask(gateway: _Gateway, path: str, token: str, method: str = "GET") -> tuple[int, bytes]:
     """The status is 0 if there is no answer."""
     with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(gateway.connect()) as connection:
-        connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
+        connection.request(method, path, headers={"Authorization": f"Bearer {token}"})
         response = connection.getresponse()
         return response.status, response.read()
     return 0, b""

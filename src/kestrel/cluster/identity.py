@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from kestrel import levels
 from kestrel.cluster import changes, copied
 from kestrel.cluster.config import NodeConfig
-from kestrel.cluster.records import CLUSTER, Cluster
+from kestrel.cluster.records import CLUSTER, Cluster, labelled
 from kestrel.counting.epoch import NEWEST
 from kestrel.errors import Conflict, Damaged
 from kestrel.log.places import place_of
@@ -31,8 +31,9 @@ FILE_NAME = "identity"
 PLACE_NAME = "place"
 _SPARE_NAMES = 3
 _DAMAGE = (errno.EIO, errno.EUCLEAN, errno.EBADMSG)
-FOLDER_FORMAT = 2
-"""Of a node's folder as a whole. Raise it when an earlier release would misread anything that the folder may hold."""
+FOLDER_FORMATS = {levels.PREVIOUS: 2, levels.NEWEST: 3}
+"""Of a node's folder as a whole, at each level. A release refuses a format that it doesn't know."""
+FOLDER_FORMAT = FOLDER_FORMATS[levels.NEWEST]
 
 
 class Identity(Struct, frozen=True):
@@ -92,6 +93,8 @@ def secret_of(cluster: Cluster, secrets: Iterable[str]) -> str | None:
 
 def check(cluster: Cluster, secrets: Sequence[str], settings: Settings | None, changed: bool = False) -> None:
     """Once they have been `changed`, the stored lateness and retention override the given ones."""
+    if cluster.level > levels.NEWEST:
+        raise Conflict(f"the metadata store holds cluster {cluster.label}; upgrade this node")
     if not secret_of(cluster, secrets):
         raise Conflict(
             f"the metadata store holds cluster {cluster.id}, which has another secret; "
@@ -122,7 +125,7 @@ def read_folder(folder: Path) -> Identity | None:
 
 
 def claim_folder(config: NodeConfig, cluster: Cluster) -> None:
-    mine = Identity(cluster.id, config.name)
+    mine = Identity(cluster.id, config.name, FOLDER_FORMATS[cluster.level])
     found = read_folder(config.dir)
     if found and (found.cluster, found.node) != (mine.cluster, mine.node):
         raise Conflict(
@@ -133,9 +136,9 @@ def claim_folder(config: NodeConfig, cluster: Cluster) -> None:
         copied.note(usable_path(config.dir, FILE_NAME))
     if found:
         place(config)  # Writing `identity` again gives it a new time of birth.
-    if found != mine:
+    if found is None or found.format < mine.format:
         config.dir.mkdir(parents=True, exist_ok=True)
-        label = f"{mine.node} (which needs Kestrel 0.4.0 or newer)"
+        label = labelled(mine.node, cluster.level)
         stored = _File(mine.cluster, label, mine.node, mine.format)
         write_private(usable_path(config.dir, FILE_NAME), codec.encode(stored))
 

@@ -14,11 +14,12 @@ from secrets import token_hex
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.cluster.checked_store import CheckedStore
 from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.directory import Directory
 from kestrel.cluster.identity import read_cluster
-from kestrel.cluster.records import CLAIMS, MEMBERS, Member
+from kestrel.cluster.records import CLAIMS, MEMBERS, Cluster, Member
 from kestrel.errors import Conflict, Damaged, Unavailable, Unconfirmed, Unreachable
 from kestrel.keyring import Keyring
 from kestrel.meta import codec
@@ -44,7 +45,8 @@ class AskObjection(Struct, frozen=True):
 async def register(meta: MetaStore, config: NodeConfig) -> Member:
     """Records this run of the node in the store. Raises `Conflict` if the name is another running process's."""
     roles, key = tuple(sorted(config.roles)), MEMBERS + config.name
-    me = Member(config.name, config.address, config.url, config.machine, roles, config.zone, run=token_hex(8))
+    run = f"{token_hex(8)} {levels.NEWEST} {levels.RELEASE}"
+    me = Member(config.name, config.address, config.url, config.machine, roles, config.zone, run=run)
     while True:
         item = await meta.get(key)
         stored = codec.decode(item.value, Member, key) if item else None
@@ -88,13 +90,17 @@ class _Claim(Struct, frozen=True):
     holder: Origin
 
     async def objection(self, peer: Origin) -> str:
-        return "" if peer == self.holder else f"node {peer.node} is not the one that holds the name"
+        return (
+            ""
+            if replace(peer, level=self.holder.level) == self.holder
+            else f"node {peer.node} is not the one that holds the name"
+        )
 
 
 class Membership:
-    def __init__(self, cluster: str, me: Member, directory: Directory, meta: CheckedStore) -> None:
-        self.origin = _origin_of(cluster, me)
-        self._me = me
+    def __init__(self, cluster: Callable[[], Cluster], me: Member, directory: Directory, meta: CheckedStore) -> None:
+        self.origin = _origin_of(cluster().id, me)
+        self._cluster, self._me = cluster, me
         self._directory, self._meta = directory, meta
         self._admitted: dict[str, Origin] = {}
         self._strangers: OrderedDict[Origin, float] = OrderedDict()
@@ -106,6 +112,10 @@ class Membership:
             return (
                 f"{who} is of cluster {peer.cluster}, but node {mine.node} at {mine.address} is of another cluster, "
                 f"{mine.cluster}; stop the one that doesn't belong, or start it with the right folder and namespace"
+            )
+        if peer.level < (level := self._cluster().level):
+            return (
+                f"{who} runs an earlier release, and the cluster has finished its upgrade to level {level}; upgrade it"
             )
         recorded = await self._is_recorded(peer)
         if recorded:
@@ -174,7 +184,7 @@ class Membership:
 
 
 def _origin_of(cluster: str, member: Member) -> Origin:
-    return Origin(cluster, member.name, member.address, member.run)
+    return Origin(cluster, member.name, member.address, member.run, levels.NEWEST)
 
 
 def _is_run_of(member: Member | None, peer: Origin) -> bool:

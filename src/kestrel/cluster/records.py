@@ -94,7 +94,18 @@ class Member(Struct, frozen=True, omit_defaults=True, gc=False):
     zone: str = ""
     draining: bool = False
     run: str = ""
-    """Random, and new at each start. See `membership.py`."""
+    """New at each start: random text (see `membership.py`), the highest level that it knows, and its release.
+
+    They share one field because nodes of 0.4.0 rewrite this record, and drop the fields that they don't know.
+    """
+
+    @property
+    def level(self) -> int:
+        return int(self.run.split()[1]) if " " in self.run else levels.PREVIOUS
+
+    @property
+    def release(self) -> str:
+        return self.run.split()[2] if " " in self.run else levels.RELEASES[levels.PREVIOUS]
 
 
 class CoordinatorTerm(Struct, frozen=True):

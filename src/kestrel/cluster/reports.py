@@ -1,8 +1,11 @@
 """What a node says about itself. The coordinator places partitions by it, and `/v1/status` shows it."""
 
+from typing import Annotated
+
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.log.candidate import Obstacle
 
 _NAMED = 3
@@ -116,3 +119,6 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     slow: str = ""
     """What is slower on its machine than on others: "network", "disk" or "processor"."""
     alarms: tuple[str, ...] = ()
+    release: Annotated[str, levels.NEW] = levels.RELEASES[levels.PREVIOUS]
+    level: Annotated[int, levels.NEW] = levels.PREVIOUS
+    """The level that it has reached, with all the partitions that it leads."""

@@ -226,7 +226,7 @@ class ClusterView:
         self.folder = config.dir
         await self.meta.attach(config.dir, seen)
         self.me = await register(self.meta, config)
-        self.membership = Membership(self.cluster.id, self.me, self.directory, self.meta)
+        self.membership = Membership(lambda: self.cluster, self.me, self.directory, self.meta)
 
     def _likely_route(self, partition: int) -> tuple[Route | None, int]:
         item = self._items.get(f"{ROUTES}{partition}")

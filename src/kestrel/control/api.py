@@ -6,7 +6,6 @@ import shlex
 from collections import Counter
 from collections.abc import Collection, Sequence
 from functools import partial
-from importlib.metadata import version
 from pathlib import Path
 from typing import Annotated
 
@@ -14,12 +13,14 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 from prometheus_client import Gauge
 
+from kestrel import levels
 from kestrel.cluster.records import MEMBERS, PLANS, Member
 from kestrel.control import drains
 from kestrel.control.census import find_obstacles
 from kestrel.control.host import Host
 from kestrel.control.messages import AskHoldings
 from kestrel.control.status import Problem, Status
+from kestrel.control.upgrade import with_upgrade
 from kestrel.errors import Conflict, NotFound, NotLeader, Unavailable
 from kestrel.files.slices import in_slices
 from kestrel.http.messages import Request, Response, json_response
@@ -42,7 +43,7 @@ class DrainCheck(Struct, forbid_unknown_fields=True):
 
 
 def install(node: "Host") -> None:
-    _BUILD.labels(version("kestrel-counts")).set(1)
+    _BUILD.labels(levels.RELEASE).set(1)
     node.network.handle(AskHoldings, partial(_holdings, node))
     if api := node.api:
         api.route("GET", "/v1/status", partial(_status, node))
@@ -55,7 +56,7 @@ def install(node: "Host") -> None:
 
 
 async def _status(node: "Host", request: Request) -> Response:
-    status = await describe(node, request.query.get("nodes") == "all")
+    status = await with_upgrade(node.view, await describe(node, request.query.get("nodes") == "all"))
     if folder := node.config.up_dir:
         status = replace(status, problems=[_for_folder(problem, folder) for problem in status.problems])
     return json_response(status)

@@ -71,6 +71,7 @@ def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, 
         partitions=partitions,
         nodes=_nodes(roster, states, partitions, now, request.all_nodes),
         settings=msgspec.to_builtins(changes.in_force(view)),
+        level=view.level,
     )
 
 
@@ -173,6 +174,8 @@ def _nodes(
             slow=record.report.slow or None,
             tzdata=record.report.tzdata,
             secrets=record.report.secrets,
+            release=record.report.release if record.liveness == Liveness.UP else record.member.release,
+            level=record.report.level if record.liveness == Liveness.UP else 0,
         )
         for name in names
         for record in [roster.records[name]]

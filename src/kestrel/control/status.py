@@ -4,10 +4,11 @@ At most `LISTED` problems and nodes are listed: causes before symptoms, and othe
 `?nodes=all` lists every node.
 """
 
-from typing import Literal
+from typing import Annotated, Literal
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.cluster.reports import Offload
 
 LISTED = 100
@@ -22,7 +23,7 @@ PartitionState = Literal["healthy", "moving", "degraded", "unavailable", "unknow
 class Problem(Struct, frozen=True):
     severity: Severity
     subject: str
-    """"partition 3", "node n1", "12 nodes", "metadata store", "bucket", "coordinator" or "cluster"."""
+    """"partition 3", "node n1", "12 nodes", "metadata store", "bucket", "coordinator", "upgrade" or "cluster"."""
     what: str
     action: str = ""
     """What an operator can do. Commands stand between backticks, and run as they are."""
@@ -72,6 +73,10 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     """The IANA version of its time zones, if it has reported."""
     secrets: tuple[str, ...]
     """The fingerprints of those that it accepts, the one in force first."""
+    release: Annotated[str, levels.NEW] = ""
+    """The one that it runs, or last ran."""
+    level: Annotated[int, levels.NEW] = 0
+    """The one that it has reached. 0 if it is not reporting."""
 
 
 class ReplicaStatus(Struct, frozen=True, kw_only=True):
@@ -122,6 +127,11 @@ class Status(Struct, frozen=True, kw_only=True):
     nodes: list[NodeStatus]
     settings: dict[str, int]
     """`partitions`, `lateness_ms`, `ahead_ms`, `dedup_window_ms` and `retention_ms`."""
+    level: Annotated[int, levels.NEW] = levels.PREVIOUS
+
+    def below_level(self) -> set[str]:
+        """The listed nodes that run, and have yet to reach the cluster's level."""
+        return {node.name for node in self.nodes if 0 < node.level < self.level}
 
     def lacking_secret(self, fingerprint: str) -> list[str]:
         """The listed nodes that may be running without it."""

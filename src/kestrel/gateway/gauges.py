@@ -4,12 +4,14 @@ from collections.abc import Callable, Iterator
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from kestrel import levels
 from kestrel.cluster.reports import NodeReport, PartitionReport
 
 _NODE: dict[str, tuple[str, Callable[[NodeReport], float]]] = {
     "node_ready": ("1 while it is in step and has all its files.", lambda n: n.ready and not n.missing_files),
     "node_missing_files": ("Files that the node should hold, and lacks.", lambda n: n.missing_files),
     "node_slow": ("1 while its machine is much slower than the others.", lambda n: bool(n.slow)),
+    "upgrade_unfinished": ("1 while it knows a higher level than it has reached.", lambda n: n.level < levels.NEWEST),
     "node_alarms": ("Alarms of the node, which /v1/status spells out.", lambda n: len(n.alarms)),
 }
 _REPLICA: dict[str, tuple[str, Callable[[PartitionReport], float]]] = {

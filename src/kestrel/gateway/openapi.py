@@ -228,6 +228,7 @@ OPERATIONS = {
         body=record({}, {"dry_run": FLAG}),
     ),
     "GET /v1/token": Operation("Describe the caller's token", ref("Claims")),
+    "POST /v1/upgrade/finish": Operation("Finish an upgrade, once every node has the release", record(level=COUNT)),
     "GET /v1/status": Operation("Show the cluster's state", ref("Status"), optional={"nodes": choice("all")}),
     "POST /v1/census": Operation(
         "Check afresh that the cluster can lose a machine",
@@ -293,6 +294,7 @@ OPERATIONS = {
         body=record(backup=TEXT, orders=TEXT, optional={"more": FLAG}),
     ),
     "GET /healthz": Operation("Ask whether this node holds all that it should", record(ready=FLAG)),
+    "GET /livez": Operation("Ask whether this node's loop runs", record(live=FLAG)),
     "GET /readyz": Operation("Ask whether this gateway is a good place to send requests", record(ready=FLAG)),
     "GET /metrics": Operation("Read this node's Prometheus metrics", TEXT, media_type="text/plain"),
     "GET /openapi.json": Operation("Read this description", record(openapi=TEXT)),

@@ -36,6 +36,7 @@ from kestrel.ingest.stated_clocks import StatedClocks
 from kestrel.overload import Level
 from kestrel.partition.saving import ANSWER_S, AskCanSave
 
+_LIVE = json_response({"live": True})
 _READY = json_response({"ready": True})
 
 
@@ -55,6 +56,7 @@ class Front:
         self._acknowledged = Acknowledged(node.view, node.control.troubles)
         self._reach, self._stated_clocks = Reach(node.network), StatedClocks(node.leaders)
         api.query_names = openapi.QUERY_NAMES
+        api.route("GET", "/livez", _liveness, Access.PUBLIC, probe=lambda: _LIVE)
         api.route("GET", "/healthz", self._health, Access.PUBLIC)
         api.route("GET", "/readyz", self._readiness, Access.PUBLIC, probe=self._known_readiness)
         api.route("GET", "/metrics", self._metrics, Access.PUBLIC)
@@ -184,3 +186,7 @@ class Front:
 
     async def _describe(self, request: Request) -> Response:
         return json_response(openapi.describe(self.server.api.endpoints))
+
+
+async def _liveness(request: Request) -> Response:
+    return _LIVE

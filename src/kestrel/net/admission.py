@@ -2,9 +2,11 @@
 a restored cluster, and a copy of one, keep it.
 """
 
-from typing import Protocol
+from typing import Annotated, Protocol
 
 from msgspec import Struct
+
+from kestrel import levels
 
 
 class Origin(Struct, frozen=True):
@@ -14,6 +16,8 @@ class Origin(Struct, frozen=True):
     node: str = ""
     address: str = ""
     run: str = ""
+    level: Annotated[int, levels.NEW] = levels.PREVIOUS
+    """The highest that it knows."""
 
 
 class Admission(Protocol):

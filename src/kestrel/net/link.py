@@ -74,6 +74,10 @@ class Link:
         if self._connection and self._connection.origin != origin:
             self._connection.abort()
 
+    def drop_below(self, level: int) -> None:
+        if self._connection and self._connection.origin.level < level:
+            self._connection.abort()
+
     def close(self) -> None:
         if self._dialling:
             self._dialling.cancel()

@@ -163,6 +163,13 @@ class Network:
         called = {node for node, _ in self._links} if self._refusals else ()
         return tuple(reason for node, reason in sorted(self._refusals.items()) if node in called)
 
+    def drop_peers_below(self, level: int) -> None:
+        """Ends the connections with nodes that don't know this level. Admission refuses their new ones."""
+        for link in self._links.values():
+            link.drop_below(level)
+        for connection in [each for each in self._accepted.values() if each.origin.level < level]:
+            connection.abort()
+
     def _follow_keyring(self) -> None:
         for link in self._links.values():
             link.follow_keyring()

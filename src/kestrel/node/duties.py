@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import TYPE_CHECKING
 
+from kestrel import levels
 from kestrel.billing.advertisers import Census
 from kestrel.configure.leader import follow_settings
 from kestrel.epochs import expiring, old_lists, old_orders
@@ -14,6 +15,7 @@ from kestrel.epochs.following import ENFORCING, ReplayFollower, follow_rules
 from kestrel.epochs.retention import first_awaited
 from kestrel.epochs.staging import DUTY
 from kestrel.files.replicator import replicate
+from kestrel.node import upgrading
 from kestrel.partition.screen import run_job
 from kestrel.slowpath.duties import backfill, compact_once, expire, step
 from kestrel.slowpath.patience import Patience
@@ -47,6 +49,8 @@ async def lead(node: Node, partition: Partition) -> None:
             tasks.create_task(_repeat(node, partition, "changing settings", follow_settings, 0.5))
             tasks.create_task(_repeat(node, partition, "listing advertisers", Census().work, 2.0))
             tasks.create_task(_repeat(node, partition, "retention", _expire, 1.0))
+            if partition.timeline.level < levels.NEWEST:
+                tasks.create_task(_repeat(node, partition, upgrading.DUTY, upgrading.log_level, 0.1))
             if partition.number == 0:
                 tasks.create_task(
                     _repeat(node, partition, expiring.DUTY, expiring.OrderExpirer().work, expiring.EVERY_S)

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 import numpy.ma  # noqa: F401  # Arrow would import it while applying an entry, when no descriptor may be left.
 
-from kestrel import dashboard, limits, resources
+from kestrel import dashboard, levels, limits, resources
 from kestrel.archive.lists import read_list
 from kestrel.audit import endpoint as audit
 from kestrel.audit import rawlog
@@ -35,6 +35,7 @@ from kestrel.cluster.view import ClusterView
 from kestrel.configure import endpoint as configure
 from kestrel.configure import leader as configuring
 from kestrel.control import api as control_api
+from kestrel.control import upgrade
 from kestrel.control.agent import Control, run_control
 from kestrel.control.pulse import Pulse
 from kestrel.counting.lists import read_lists_with
@@ -50,8 +51,9 @@ from kestrel.log.messages import Fitness
 from kestrel.log.timing import Now
 from kestrel.net.certificates import Certificates
 from kestrel.net.rpc import Network
-from kestrel.node import duties, log_rereading, other_clocks, relations, warming
+from kestrel.node import duties, log_rereading, other_clocks, relations, upgrading, warming
 from kestrel.node.opening import open_log
+from kestrel.node.probes import answering_probes
 from kestrel.node.report import describe
 from kestrel.overload import Overload
 from kestrel.partition.partition import Partition
@@ -125,7 +127,7 @@ class Node:
             area.install(self)
         if self.api is not None:
             invoices.install(self, self.api)
-        for area in breakdown, changes, epochs, staging, control_api, dashboard, backup:
+        for area in breakdown, changes, epochs, staging, control_api, upgrade, dashboard, backup:
             area.install(self)
 
     @property
@@ -191,6 +193,8 @@ class Node:
             alarms=alarms,
             secrets=tuple(self.keyring.secrets),
             other_releases=self.network.other_releases,
+            release=levels.RELEASE,
+            level=min([self.view.level, *(each.timeline.level for each in self.partitions.values() if each.leading)]),
         )
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
@@ -216,6 +220,7 @@ class Node:
             "sampling": self._spot_checks.run,
             "asking for the senders' time": partial(other_clocks.ask_senders, self),
             "asking for etcd's time": partial(other_clocks.ask_store, self),
+            upgrading.DUTY: partial(upgrading.shut_out_previous_release, self),
             "releasing memory": release_now_and_then,
         }
         for name, duty in upkeep.items():
@@ -270,8 +275,10 @@ async def run_node(config: NodeConfig) -> None:
         if certificates:
             # From now, since the store may be refusing an expired certificate that is renewed while the node waits.
             cleanup.callback(asyncio.create_task(certificates.run()).cancel)
-        await view.start(config)
-        node = Node(config, view, await open_log(config, view, certificates), certificates)
+        async with answering_probes(config, certificates):
+            await view.start(config)
+            wal = await open_log(config, view, certificates)
+        node = Node(config, view, wal, certificates)
         cleanup.push_async_callback(node.stop)
         require_known_terms(view.routes, node.wal)
         fail_on_callback_errors(asyncio.get_running_loop(), node.fail)

@@ -1,0 +1,82 @@
+"""What an operator sees of an upgrade, and what finishing refuses, beside real nodes of the previous release."""
+
+import subprocess
+import sys
+
+import pytest
+
+from kestrel import levels
+from tests import cluster as clusters
+from tests.cluster import event, wait_until
+
+
+@pytest.fixture
+def old_cluster(start_cluster, previous, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(clusters, "KESTREL", [previous, "-m", "kestrel"])
+        return start_cluster()
+
+
+def switch(cluster, node, python):
+    cluster.terminate(node)
+    cluster.nodes[node]["command"][0] = python
+    cluster.restart(node)
+    cluster.wait_healthy()
+
+
+def unfinished(cluster, node):
+    return "".join(each["what"] for each in cluster.status(node)["problems"] if each["subject"] == "upgrade")
+
+
+def refusal(cluster):
+    reply = cluster.post("/v1/upgrade/finish", node=0)
+    assert reply.status == 409
+    return reply.json()["detail"]
+
+
+def contents(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file() and path.name != "lock"}
+
+
+def test_an_upgrade_finishes_only_when_no_member_is_old_and_then_shuts_old_nodes_out(old_cluster, previous):
+    cluster = old_cluster
+    spare = cluster.add_node("--roles", "gateway")
+    switch(cluster, 0, sys.executable)
+    status = cluster.status(0)
+    releases = {each["name"]: each["release"] for each in status["nodes"]}
+    assert (status["level"], releases) == (4, {"n0": levels.RELEASE, "n1": "0.4.0", "n2": "0.4.0", "n3": "0.4.0"})
+    assert "n1, n2, n3" in unfinished(cluster, 0) and "n1, n2, n3" in refusal(cluster)
+    assert b"kestrel_upgrade_unfinished 1.0" in cluster.get("/metrics", node=0).body
+
+    switch(cluster, 1, sys.executable)
+    switch(cluster, 2, sys.executable)
+    # An old gateway rewrites a new node's record.
+    assert cluster.post("/v1/nodes/n1/undrain", node=spare).status == 202
+    assert cluster.send([event("through the old gateway")], node=spare).status == 200
+    cluster.pause(spare)
+    wait_until(lambda: cluster.status(0)["summary"]["nodes_up"] == 3, "the old gateway to be missed")
+    assert "because n3 last ran" in refusal(cluster)
+    wait_until(lambda: cluster.request("DELETE", "/v1/nodes/n3", node=0).status == 200, "its removal")
+    finish = [*clusters.KESTREL, "cluster", "finish-upgrade", "--dir", cluster.dir]
+    for _ in range(2):
+        assert "level 5" in subprocess.run(finish, check=True, stdout=subprocess.PIPE, text=True).stdout
+    assert cluster.status(1)["level"] == 5 and not unfinished(cluster, 1)
+    assert b"kestrel_upgrade_unfinished 0.0" in cluster.get("/metrics", node=0).body
+
+    cluster.resume(spare)
+    assert cluster.send([event("too late")], node=spare).status in (429, 503)
+    cluster.kill(spare, 2)
+    before, command = contents(cluster.node_dir(2)), [previous, *cluster.nodes[2]["command"][1:]]
+    assert "newer Kestrel" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
+    assert contents(cluster.node_dir(2)) == before
+    cluster.wipe(2)
+    assert "needs Kestrel 0.5.0" in subprocess.run(command, capture_output=True, text=True, timeout=60).stderr
+    cluster.restart(2)
+    cluster.wait_healthy()
+    assert cluster.send([event("afterwards")]).status == 200
+
+
+def test_up_finishes_the_upgrade_when_it_starts_all_nodes(old_cluster):
+    old_cluster.stop()
+    status = old_cluster.start().status()
+    assert {status["level"], *(each["level"] for each in status["nodes"])} == {levels.NEWEST}

@@ -1,0 +1,12 @@
+"""The history check through an upgrade from the real previous release, with replays and invoices."""
+
+import re
+
+from tests.history_check.running import passing_check
+
+
+def test_every_promise_holds_through_an_upgrade_with_a_crash_at_each_step_of_finishing(previous):
+    load = "--seed", "1", "--etcd", "--duration", "90", "--rate", "1000", "--readers", "3"
+    output = passing_check(*load, "--upgrade-from", previous, "--finishing", "kill-all", "--faults", "none")
+    steps = re.findall(r"(upgrade-node|downgrade-node|finish-upgrade).*; recovered ", output)
+    assert steps == [*["upgrade-node"] * 3, "downgrade-node", "upgrade-node", "finish-upgrade"]
