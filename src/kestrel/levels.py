@@ -24,12 +24,12 @@ RELEASES: Final = {PREVIOUS: "0.4.0", NEWEST: "0.5.0"}
 NEW: Final = "new at the newest level"
 """Marks a field, as in `name: Annotated[int, levels.NEW] = 0`. Its default must mean what the previous level does."""
 
-_new_kinds: set[type] = set()
+NEW_KINDS: set[type] = set()
 
 
 def new(kind: type[T]) -> type[T]:
     """Marks a kind of record or message that the previous level lacks."""
-    _new_kinds.add(kind)
+    NEW_KINDS.add(kind)
     return kind
 
 
@@ -45,7 +45,7 @@ def novelty(value: object) -> str:
     """Names something in a record, message or checkpoint that the previous level lacks. Empty if there is nothing."""
     parts: Iterable[object] = ()
     if isinstance(value, Struct):
-        if (kind := type(value)) in _new_kinds:
+        if (kind := type(value)) in NEW_KINDS:
             return kind.__name__
         for name, default in new_fields(kind).items():
             if getattr(value, name) != default:
