@@ -16,6 +16,7 @@ from kestrel.cluster.records import CLUSTER
 from kestrel.cluster.view import ClusterView
 from kestrel.partition.partition import Partition
 from kestrel.timeline.records import Level
+from kestrel.timeline.timeline import EFFECTS
 
 
 def trip(step: str) -> None:
@@ -24,31 +25,32 @@ def trip(step: str) -> None:
         signal.raise_signal(signal.SIGSTOP)
 
 
-@contextlib.contextmanager
-def around(step: str, applies: bool):
-    if applies:
-        trip(f"before {step}")
-    yield
-    if applies:
-        trip(f"after {step}")
-
-
 def install() -> None:
-    commit, write, propose = ClusterView.commit, identity.write_private, Partition.propose
+    commit, write, propose, apply = ClusterView.commit, identity.write_private, Partition.propose, EFFECTS[Level]
 
     async def committing(view, expect, values):
-        with around("storing the level", CLUSTER in values):
-            return await commit(view, expect, values)
+        if CLUSTER in values:
+            trip("before storing the level")
+        return await commit(view, expect, values)
 
     def writing(path, content):
-        with around("raising a folder's format", path.name == identity.FILE_NAME and b"0.5.0" in content):
-            write(path, content)
+        if raises_format := path.name == identity.FILE_NAME and b"0.5.0" in content:
+            trip("between storing the level and raising a folder's format")
+        write(path, content)
+        if raises_format:
+            trip("after raising a folder's format")
 
     async def proposing(partition, record, *arguments, **options):
-        with around("logging the level", isinstance(record, Level)):
-            return await propose(partition, record, *arguments, **options)
+        if isinstance(record, Level):
+            trip("before logging the level")
+        return await propose(partition, record, *arguments, **options)
+
+    def applying(timeline, record):
+        trip("after committing the level")
+        return apply(timeline, record)
 
     ClusterView.commit, identity.write_private, Partition.propose = committing, writing, proposing
+    EFFECTS[Level] = applying
 
 
 if __name__ == "__main__":

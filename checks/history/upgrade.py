@@ -11,7 +11,7 @@ from .record import Record, now
 from .senders import Senders
 from .strains import Strains
 
-FINISHING_STEPS = 6
+FINISHING_STEPS = 5
 """Those of `tripwires.py`."""
 
 

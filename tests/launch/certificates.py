@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 
 
 def make_certificates(folder: Path) -> dict[str, str]:
-    _request(folder, "ca", 2, "-subj", "/O=Kestrel CA", "-addext", "keyUsage=critical,keyCertSign")
+    request(folder, "ca", 2, "-subj", "/O=Kestrel CA", "-addext", "keyUsage=critical,keyCertSign")
     issue(folder)
     return {"cert": str(folder / "machine.pem"), "key": str(folder / "machine.key"), "ca": str(folder / "ca.pem")}
 
@@ -17,7 +17,7 @@ def make_certificates(folder: Path) -> dict[str, str]:
 def issue(folder: Path, days: int = 2, names: str = "IP:127.0.0.1") -> None:
     """Replaces the machine's certificate and key."""
     signed = "-subj", "/O=Kestrel", "-CA", "ca.pem", "-CAkey", "ca.key", "-addext", "basicConstraints=CA:FALSE"
-    _request(folder, "machine", days, *signed, "-addext", f"subjectAltName={names}")
+    request(folder, "machine", days, *signed, "-addext", f"subjectAltName={names}")
 
 
 def issue_at(folder: Path, days_from_now: int) -> None:
@@ -34,7 +34,7 @@ def issue_at(folder: Path, days_from_now: int) -> None:
     path.write_bytes(new.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM))
 
 
-def _request(folder: Path, name: str, days: int, *options: str) -> None:
+def request(folder: Path, name: str, days: int, *options: str) -> None:
     command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
     command += ["-days", str(days), "-keyout", f"{name}.key", "-out", f"{name}.pem", *options]
     subprocess.run(command, cwd=folder, check=True, capture_output=True)

@@ -92,6 +92,28 @@ def test_listening_beyond_loopback_without_tls_takes_a_setting(tmp_path, lines, 
     assert result.returncode == bool(complaint) and complaint in result.stderr
 
 
+def check(folder, lines):
+    (folder / "s").write_text("0123456789abcdef")
+    (folder / "m.toml").write_text(f'etcd = ["http://127.0.0.1:1"]\nsecret_file = "s"\ndir = "d"\n{lines}')
+    return subprocess.run([*KESTREL, "machine", folder / "m.toml", "--check"], capture_output=True, text=True)
+
+
+def test_a_machine_leaves_no_nodes_folder_unstarted(tmp_path):
+    last = f"m-{os.cpu_count()}"
+    (tmp_path / "d" / last).mkdir(parents=True)
+    (tmp_path / "d" / last / "identity").touch()
+    assert f"--name={last} " in check(tmp_path, 'name = "m"').stdout
+    for lines in 'name = "m"\nnodes = 1', 'name = "renamed"':
+        assert f"holds the data of {last}" in check(tmp_path, lines).stderr
+
+
+def test_an_address_that_peers_could_not_use_is_refused(tmp_path):
+    tls = "\n[tls]\n" + "\n".join(f'{key} = "{path}"' for key, path in make_certificates(tmp_path).items())
+    assert not check(tmp_path, 'nodes = 1\nhost = "[::]"\nadvertise = "127.0.0.1"' + tls).stderr
+    assert "not valid for 127.0.0.2" in check(tmp_path, 'host = "127.0.0.2"' + tls).stderr
+    assert "--advertise must be" in check(tmp_path, 'advertise = "0.0.0.0"' + tls).stderr
+
+
 @contextlib.contextmanager
 def prometheus(folder, port, ca):
     """With the shipped files, edited as the comment in them says. Yields a way to query it."""

@@ -61,7 +61,10 @@ class Fleet:
     def run(self, lines: list[str], on: tuple[str, ...] = FIRST) -> str:
         said = ""
         for line in lines:
-            if line.startswith("systemctl"):
+            if "systemctl restart" in line:
+                self.stop(*on)
+                self.start(*on)
+            elif line.startswith("systemctl"):
                 {"stop": self.stop, "start": self.start}[line.split()[1]](*on)
             elif line.startswith("kestrel machine"):
                 self.start(*on, command=line)
@@ -112,9 +115,11 @@ def test_growing_and_shrinking_keep_prometheuss_targets_current(fleet: Fleet):
 
 def test_the_upgrades_checklist_keeps_every_count(fleet: Fleet):
     before = fleet.counts()
-    for lines in steps("deploy.md", "Upgrading"):
-        fleet.run(lines)
-    assert fleet.counts() == before and len(fleet.targets()) == 3
+    _, restart, finish = steps("upgrading.md", "From 0.4.0 to 0.5.0")
+    for name in FIRST:
+        fleet.run(restart, on=(name,))
+    assert "upgrade is finished" in fleet.run(finish)
+    assert fleet.counts() == before
 
 
 def test_a_backup_is_restored_onto_machines(fleet: Fleet):

@@ -8,7 +8,7 @@ import pytest
 
 from kestrel.cluster.config import TlsFiles
 from kestrel.net.certificates import Certificates
-from tests.launch.certificates import issue, issue_at, make_certificates
+from tests.launch.certificates import issue, issue_at, make_certificates, request
 
 DAY_S = 86_400
 
@@ -89,3 +89,32 @@ def test_a_node_that_starts_with_an_expired_certificate_says_since_when(files, t
     certificates = Certificates(files, "127.0.0.1")
     assert "expired" in certificates.alarm
     assert certificates.expires == pytest.approx(time.time() - 8 * DAY_S, abs=DAY_S)
+
+
+def chain(folder, root_days, intermediate_days, trusted):
+    """The machine's file holds its own certificate, and then that of the intermediate authority which signed it."""
+    request(folder, "root", root_days, "-subj", "/O=Root")
+    request(folder, "ca", intermediate_days, "-subj", "/O=Intermediate", "-CA", "root.pem", "-CAkey", "root.key")
+    issue(folder, days=30, names="DNS:k1.test")
+    for name, parts in ("chain", ["machine", "ca"]), ("trusted", trusted):
+        (folder / f"{name}.pem").write_bytes(b"".join((folder / f"{part}.pem").read_bytes() for part in parts))
+    return TlsFiles(*(str(folder / name) for name in ("chain.pem", "machine.key", "trusted.pem")))
+
+
+@pytest.mark.parametrize(
+    ("root_days", "intermediate_days", "trusted"),
+    [(90, 3, ["root"]), (3, 90, ["root"]), (3, 90, ["ca", "root"]), (90, 3, ["ca"])],
+)
+def test_a_chain_is_trusted_by_any_of_its_authorities_and_ends_with_its_first_link(
+    tmp_path, root_days, intermediate_days, trusted
+):
+    certificates = Certificates(chain(tmp_path, root_days, intermediate_days, trusted), "k1.test.")
+    assert not certificates.alarm
+    assert certificates.expires == pytest.approx(time.time() + 3 * DAY_S, abs=3600)
+
+
+def test_a_new_authority_of_the_same_name_does_not_hide_the_expiry_of_the_one_in_use(files, tmp_path):
+    issue(tmp_path, days=30)
+    request(tmp_path, "next", 90, "-subj", "/O=Kestrel CA")
+    Path(files.ca).write_bytes(Path(files.ca).read_bytes() + (tmp_path / "next.pem").read_bytes())
+    assert Certificates(files, "127.0.0.1").expires == pytest.approx(time.time() + 2 * DAY_S, abs=3600)

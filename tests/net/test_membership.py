@@ -7,10 +7,11 @@ import sqlite3
 import pytest
 from msgspec import Struct
 
+from kestrel import hosts
 from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.records import MEMBERS
 from kestrel.cluster.view import ClusterView
-from kestrel.errors import Unavailable, Unreachable
+from kestrel.errors import Conflict, Unavailable, Unreachable
 from kestrel.meta import codec
 from kestrel.net.rpc import Network
 from kestrel.topics import topic
@@ -60,7 +61,13 @@ async def fail(*_):
 
 
 @pytest.fixture
-async def start(tmp_path):
+async def start(tmp_path, monkeypatch):
+    async def look_up(host, port):
+        if host != "127.0.0.1":
+            raise OSError(f"{host} is made up")
+        return await hosts.look_up(host, port)
+
+    monkeypatch.setattr("kestrel.net.dial.look_up", look_up)
     async with contextlib.AsyncExitStack() as cleanup:
 
         async def start(site, name, address=None):
@@ -160,3 +167,13 @@ async def test_a_node_records_its_run_again_in_a_store_that_has_lost_it(start, m
         while await a.view.membership.objection(b.view.membership.origin):
             await asyncio.sleep(0.01)
     keeping.cancel()
+
+
+async def test_of_two_machines_under_one_dns_name_only_one_runs(start, monkeypatch):
+    monkeypatch.setattr("kestrel.cluster.membership._ASK_AGAIN_S", 0.01)
+    replaced, replacement = await start("original", "b"), await start("original", "b")
+    with pytest.raises(Conflict, match="another process has started as node b"):
+        await asyncio.wait_for(replaced.view.membership.keep_name(lambda: True), 30)
+    monkeypatch.setattr("kestrel.net.dial.look_up", lambda *_: hosts.look_up("127.0.0.1", replacement.network.port))
+    with pytest.raises(Conflict, match=r"is running at b\.original"):
+        await start("original", "b")

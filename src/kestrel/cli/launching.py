@@ -70,7 +70,11 @@ def require_free(host: str, port: int) -> None:
     if not 1 <= port <= 65535:
         raise Invalid(f"port {port} is out of range; choose a --port that leaves every node's ports from 1 to 65535")
     try:
-        socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
+        found = socket.getaddrinfo(host or "0.0.0.0", port, type=socket.SOCK_STREAM)
+        family, *_, address = min(found)  # IPv4 if the name has it, since a machine may lack IPv6.
+        socket.create_server(address, family=family).close()
     except OSError as error:
         cause = str(error.strerror).partition(" (")[0].lower()
-        raise Conflict(f"can't listen on port {port} of {host}: {cause}; free it, or choose another --port") from None
+        raise Conflict(
+            f"can't listen on port {port} of {host or 'every address'}: {cause}; free it, or choose another --port"
+        ) from None

@@ -17,6 +17,7 @@ Node i is called MACHINE-i and uses the ports PORT + 10 i and the next. docs/dep
 import argparse
 import asyncio
 import contextlib
+import re
 import signal
 import socket
 import time
@@ -29,6 +30,7 @@ from msgspec import Meta, Struct
 
 from kestrel import resources
 from kestrel.cli import disasters, launching, node
+from kestrel.cluster import identity
 from kestrel.cluster.config import Role, TlsFiles
 from kestrel.errors import Invalid
 from kestrel.node.supervisor import PORTS_FOR_EACH_NODE, Child, Supervisor, node_command
@@ -94,6 +96,11 @@ def run(args: argparse.Namespace) -> int:
     node.add_arguments(parser)
     configs = [node.configure(parser.parse_args(arguments)) for arguments in nodes]
     first, folder = configs[0], base / machine.dir
+    if stranded := sorted(_node_folders(folder) - {config.dir.name for config in configs}):
+        raise Invalid(
+            f"{folder} holds the data of {', '.join(stranded)}, which this machine's `name` and `nodes` would not "
+            "start. Set those as they were. If those nodes were drained and removed, move their folders away"
+        )
     etcd = launching.etcd_argument(first.meta, folder)
     nodes = [[etcd if word.startswith("--etcd=") else word for word in arguments] for arguments in nodes]
     nodes = [arguments + disasters.node_flags(args) for arguments in nodes]
@@ -135,6 +142,10 @@ def favour_one(children: list[Child], favoured: dict[str, float]) -> None:
             return
 
 
+def _node_folders(folder: Path) -> set[str]:
+    return {path.parent.name for path in folder.glob(f"*/{identity.FILE_NAME}*")}
+
+
 def load(path: Path) -> Machine:
     try:
         return msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), Machine)
@@ -145,7 +156,9 @@ def load(path: Path) -> Machine:
 def node_arguments(machine: Machine, base: Path) -> list[list[str]]:
     """The arguments of `kestrel node` for each node."""
     name = machine.name or socket.gethostname()
-    groups = machine.nodes or max(1, resources.cores() // 2)
+    # A machine that comes back with fewer cores still starts the nodes that it had.
+    numbers = [re.fullmatch(rf"{re.escape(name)}-(\d+)", folder) for folder in _node_folders(base / machine.dir)]
+    groups = machine.nodes or max(1, resources.cores() // 2, *(int(found[1]) + 1 for found in numbers if found))
     if isinstance(groups, int):
         groups = [Group(groups)]
     shared: dict[str, object] = {

@@ -26,7 +26,9 @@ from kestrel.cli import launching
 from kestrel.cluster.config import NodeConfig, Role, TlsFiles, etcd_location
 from kestrel.cluster.secret_files import read_secrets
 from kestrel.errors import Invalid
+from kestrel.hosts import EVERYWHERE, host_of
 from kestrel.logs import start_logging
+from kestrel.net.certificates import is_for_another_host
 from kestrel.node.supervisor import LIFELINE
 from kestrel.settings import Settings
 from kestrel.storage.bucket import bucket_url
@@ -35,7 +37,6 @@ from kestrel.times import parse_duration, parse_time
 
 # A node has one core. Libraries that start a thread for each of the machine's would fight over it.
 _ONE_THREAD = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "ARROW_IO_THREADS")
-_EVERYWHERE = ("0.0.0.0", "::")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -69,6 +70,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def configure(args: argparse.Namespace) -> NodeConfig:
     given = launching.given_settings(args)
+    host = host_of(args.host, "--host")
+    advertise = host_of(args.advertise or (socket.gethostname() if host in EVERYWHERE else host), "--advertise")
+    if advertise in EVERYWHERE:
+        raise Invalid(f"--advertise must be a name or address at which others reach this node, not {args.advertise}")
     return NodeConfig(
         name=args.name,
         dir=args.dir.absolute(),
@@ -77,12 +82,12 @@ def configure(args: argparse.Namespace) -> NodeConfig:
         meta=_meta(args),
         machine=args.machine,
         zone=args.zone,
-        host=args.host,
-        advertise=args.advertise or (socket.gethostname() if args.host in _EVERYWHERE else args.host),
+        host=host,
+        advertise=advertise,
         port=args.port,
         peer_port=args.peer_port or args.port + 1,
         roles=_roles(args.roles),
-        tls=_tls(args),
+        tls=_tls(args, host, advertise),
         settings=launching.apply_settings(Settings(), given) if given else None,
         any_partitions=args.partitions is None,
         namespace=args.namespace,
@@ -120,12 +125,12 @@ def _roles(text: str) -> frozenset[Role]:
         raise Invalid(f"the roles {text!r} must be among {', '.join(Role)}") from None
 
 
-def _tls(args: argparse.Namespace) -> TlsFiles | None:
+def _tls(args: argparse.Namespace, host: str, advertise: str) -> TlsFiles | None:
     paths = args.tls_cert, args.tls_key, args.tls_ca
     if not any(paths):
-        if not (args.plaintext or _is_loopback(args.host)):
+        if not (args.plaintext or _is_loopback(host)):
             raise Invalid(
-                f"listening on {args.host or 'every address'} without TLS would show tokens and events to the network. "
+                f"listening on {host or 'every address'} without TLS would show tokens and events to the network. "
                 "Configure TLS, or on a trusted network give --plaintext (`plaintext = true` in a machine's file)"
             )
         return None
@@ -138,6 +143,11 @@ def _tls(args: argparse.Namespace) -> TlsFiles | None:
         files.client_context()
     except (OSError, ssl.SSLError) as error:
         raise Invalid(f"can't load the TLS files {', '.join(paths)}: {error}") from None
+    if is_for_another_host(files, advertise):
+        raise Invalid(
+            f"{files.cert} is not valid for {advertise}, so other nodes would refuse this one. "
+            "Set --advertise (`advertise` in a machine's file) to a name or address that the certificate holds"
+        )
     return files
 
 

@@ -13,7 +13,6 @@ import http.client
 import json
 import os
 import signal
-import ssl
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -35,6 +34,7 @@ from kestrel.log.logtime import HALTING
 from kestrel.log.route import COPIES
 from kestrel.meta import codec
 from kestrel.meta.store import MetaStore
+from kestrel.net.tls import trusting
 from kestrel.node.supervisor import PORTS_FOR_EACH_NODE, Child, Supervisor, node_command, say
 from kestrel.settings import Settings
 from kestrel.storage.bucket import bucket_url
@@ -72,7 +72,7 @@ class _Gateway(Struct, frozen=True):
     def connect(self) -> http.client.HTTPConnection:
         if self.ca_file is None:
             return http.client.HTTPConnection(HOST, self.port, timeout=3)
-        context = ssl.create_default_context(cafile=self.ca_file)
+        context = trusting(self.ca_file)
         return http.client.HTTPSConnection(HOST, self.port, timeout=3, context=context)
 
 

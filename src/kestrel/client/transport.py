@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import io
 import math
-import ssl
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Mapping
 from contextlib import asynccontextmanager, closing, contextmanager
@@ -23,6 +22,7 @@ from kestrel.client.gateways import Gateways
 from kestrel.client.watchdog import READY_S, Patience, Watchdog
 from kestrel.errors import Invalid, KestrelError, Outdated, Overloaded, Unavailable, Unconfirmed, Unreachable
 from kestrel.hints import AVOID_COMMENT, AVOID_HEADER, IF_DONE, VERSION_HEADER
+from kestrel.net.tls import trusting
 
 if TYPE_CHECKING:
     import aiohttp
@@ -259,7 +259,7 @@ class Transport:
         if self._session is None:
             ca_file = self.access.ca_file
             try:
-                trust = ssl.create_default_context(cafile=ca_file) if ca_file else True
+                trust = trusting(ca_file) if ca_file else True
             except OSError as error:
                 raise Invalid(f"can't read {ca_file} as a PEM certificate: {error.strerror}") from error
             self._session = aiohttp.ClientSession(

@@ -10,7 +10,7 @@ from msgspec import Struct
 from kestrel.errors import Invalid
 from kestrel.meta.store import MetaStore
 from kestrel.net.certificates import Certificates
-from kestrel.net.tls import Tls
+from kestrel.net.tls import Tls, trusting
 from kestrel.settings import Settings
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,99}")
@@ -38,7 +38,7 @@ class TlsFiles(Struct, frozen=True, forbid_unknown_fields=True):
         return TlsFiles(*paths)
 
     def client_context(self) -> ssl.SSLContext:
-        context = ssl.create_default_context(cafile=self.ca)
+        context = trusting(self.ca)
         context.load_cert_chain(self.cert, self.key, password="")
         return context
 

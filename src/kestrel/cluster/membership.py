@@ -26,7 +26,7 @@ from kestrel.meta import codec
 from kestrel.meta.store import ABSENT, MetaStore
 from kestrel.net.admission import Origin
 from kestrel.net.connection import Counters, Dialled, Identity
-from kestrel.net.dial import dial
+from kestrel.net.dial import dial, is_listening
 from kestrel.topics import topic
 
 _COORDINATOR_WAIT_S = 0.3
@@ -42,8 +42,11 @@ class AskObjection(Struct, frozen=True):
     peer: Origin
 
 
-async def register(meta: MetaStore, config: NodeConfig) -> Member:
-    """Records this run of the node in the store. Raises `Conflict` if the name is another running process's."""
+async def register(meta: MetaStore, config: NodeConfig) -> tuple[Member, str]:
+    """Records this run of the node in the store, and returns it with the run before.
+
+    Raises `Conflict` if the name is another running process's.
+    """
     roles, key = tuple(sorted(config.roles)), MEMBERS + config.name
     run = f"{token_hex(8)} {levels.NEWEST} {levels.RELEASE}"
     me = Member(config.name, config.address, config.url, config.machine, roles, config.zone, run=run)
@@ -51,20 +54,22 @@ async def register(meta: MetaStore, config: NodeConfig) -> Member:
         item = await meta.get(key)
         stored = codec.decode(item.value, Member, key) if item else None
         me = replace(me, draining=bool(stored and stored.draining))
-        if stored and stored.address != me.address and await _is_running(meta, config, stored, me):
+        # This node doesn't listen yet. If something does at its address, that DNS name has passed to another machine.
+        has_rival = stored and (stored.address != me.address or await is_listening(me.address))
+        if stored and has_rival and await _is_running(meta, config, stored, me):
             raise Conflict(
                 f"node {me.name} of this cluster is running at {stored.address}, and may have replaced this one; "
                 "stop that one first, or give this one another name and an empty folder"
             )
         try:
             if await meta.cas(key, codec.encode(me), item.revision if item else ABSENT):
-                return me
+                return me, stored.run if stored else ""
         except Unconfirmed:
             raise
         except Unavailable:
             # A store that is out of space answers reads, and a node that hasn't changed can start from it.
             if stored and stored.run and stored == replace(me, run=stored.run) and await meta.get(key) == item:
-                return stored
+                return stored, stored.run
             raise
 
 
@@ -98,9 +103,11 @@ class _Claim(Struct, frozen=True):
 
 
 class Membership:
-    def __init__(self, cluster: Callable[[], Cluster], me: Member, directory: Directory, meta: CheckedStore) -> None:
+    def __init__(
+        self, cluster: Callable[[], Cluster], me: Member, former_run: str, directory: Directory, meta: CheckedStore
+    ) -> None:
         self.origin = _origin_of(cluster().id, me)
-        self._cluster, self._me = cluster, me
+        self._cluster, self._me, self._former_run = cluster, me, former_run
         self._directory, self._meta = directory, meta
         self._admitted: dict[str, Origin] = {}
         self._strangers: OrderedDict[Origin, float] = OrderedDict()
@@ -149,7 +156,7 @@ class Membership:
         if stored.run == self._me.run:
             return
         await self._meta.check()
-        if stored.address != self._me.address:
+        if (stored.address, stored.run) != (self._me.address, self._former_run):
             raise Conflict(f"another process has started as node {stored.name}, at {stored.address}")
         # The store was put back to before this run, and lacks nothing else.
         await self._meta.cas(key, codec.encode(replace(self._me, draining=stored.draining)), item.revision)

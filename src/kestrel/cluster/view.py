@@ -225,8 +225,8 @@ class ClusterView:
         await asyncio.to_thread(identity.claim_folder, config, self.cluster)
         self.folder = config.dir
         await self.meta.attach(config.dir, seen)
-        self.me = await register(self.meta, config)
-        self.membership = Membership(lambda: self.cluster, self.me, self.directory, self.meta)
+        self.me, former_run = await register(self.meta, config)
+        self.membership = Membership(lambda: self.cluster, self.me, former_run, self.directory, self.meta)
 
     def _likely_route(self, partition: int) -> tuple[Route | None, int]:
         item = self._items.get(f"{ROUTES}{partition}")

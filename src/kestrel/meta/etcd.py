@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import re
+import socket
 import ssl
 from collections.abc import AsyncGenerator, Callable, Collection, Mapping, Sequence
 from email.utils import parsedate_to_datetime
@@ -12,9 +13,11 @@ from urllib.parse import unquote
 
 import aiohttp
 import msgspec
+from aiohttp.abc import AbstractResolver, ResolveResult
 from msgspec import Struct, field
 
 from kestrel.errors import Unavailable, Unconfirmed
+from kestrel.hosts import look_up
 from kestrel.meta.store import Attempt, Changes, Item, MetaStore, Quorum, T, end_of
 
 _FIRST_TIMEOUT_S = 0.75
@@ -96,6 +99,17 @@ _FAILURES = (aiohttp.ClientError, OSError, msgspec.DecodeError, _Refused)
 def _login_in(endpoint: str) -> dict[str, str] | None:
     name, _, password = endpoint.partition("//")[2].rpartition("@")[0].partition(":")
     return {"name": unquote(name), "password": unquote(password)} if name else None
+
+
+class _Resolver(AbstractResolver):
+    async def resolve(self, host: str, port: int = 0, family: int = 0) -> list[ResolveResult]:
+        return [
+            ResolveResult(hostname=host, host=at[0], port=port, family=found, proto=proto, flags=socket.AI_NUMERICHOST)
+            for found, _, proto, _, at in await look_up(host, port)
+        ]
+
+    async def close(self) -> None:
+        pass
 
 
 class EtcdStore(MetaStore):
@@ -372,7 +386,7 @@ class EtcdStore(MetaStore):
 
     async def _post(self, endpoint: str, path: str, body: object, token: str) -> aiohttp.ClientResponse:
         if self._session is None:
-            connector = aiohttp.TCPConnector(limit_per_host=_CONNECTIONS, keepalive_timeout=60)
+            connector = aiohttp.TCPConnector(limit_per_host=_CONNECTIONS, keepalive_timeout=60, resolver=_Resolver())
             self._session = aiohttp.ClientSession(
                 connector=connector, headers=_NEEDS_LEADER, timeout=aiohttp.ClientTimeout()
             )

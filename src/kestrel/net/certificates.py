@@ -8,7 +8,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
-from kestrel.net.tls import Tls
+from kestrel.hosts import certified_name
+from kestrel.net.expiry import expiry
+from kestrel.net.tls import Tls, trusting
 from kestrel.resources import memory_file
 
 log = logging.getLogger(__name__)
@@ -16,6 +18,8 @@ log = logging.getLogger(__name__)
 READ_EVERY_S = 1.0
 _NO_CHECK_TIME = 0x200000
 """OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which `ssl` has no name."""
+_OTHER_HOST = (62, 64)
+"""X509_V_ERR_HOSTNAME_MISMATCH and X509_V_ERR_IP_ADDRESS_MISMATCH."""
 _FLIGHTS = 4
 
 
@@ -25,7 +29,7 @@ class PemFiles(Tls, Protocol):
     @property
     def paths(self) -> tuple[str, ...]: ...
 
-    def at(self, *paths: str) -> Tls:
+    def at(self, *paths: str) -> "PemFiles":
         """The same, from other files."""
 
 
@@ -62,7 +66,7 @@ class Certificates:
 
     @property
     def expires(self) -> float:
-        """When the certificate in use or its authority's ends, in epoch seconds. 0 if the two don't belong together."""
+        """When the first link of the chain in use ends, in epoch seconds. 0 if no trusted authority has signed it."""
         return self._loaded.expires
 
     def client_context(self) -> ssl.SSLContext:
@@ -100,7 +104,7 @@ class Certificates:
         return [Path(path).read_bytes() for path in self._files.paths]
 
     @contextlib.contextmanager
-    def _in_memory(self, content: list[bytes]) -> Iterator[Tls]:
+    def _in_memory(self, content: list[bytes]) -> Iterator[PemFiles]:
         """`ssl` loads keys only from paths."""
         with contextlib.ExitStack() as stack:
             copies = [stack.enter_context(open(memory_file("pem"), "wb")) for _ in content]
@@ -111,13 +115,9 @@ class Certificates:
 
     def _load(self, content: list[bytes]) -> _Loaded:
         with self._in_memory(content) as copies:
-            server, client, lenient = copies.server_context(), copies.client_context(), copies.client_context()
+            server, client = copies.server_context(), copies.client_context()
+            expires = _expires(copies, server)
         server.set_alpn_protocols(["http/1.1"])
-        lenient.check_hostname = False
-        lenient.verify_flags |= _NO_CHECK_TIME
-        expires = 0.0
-        with contextlib.suppress(ssl.SSLError):
-            expires = _expiry(_handshake(lenient, server, None), lenient.get_ca_certs())
         return _Loaded(client, server, expires, content)
 
     def _choose(self, connection: ssl.SSLSocket | ssl.SSLObject, name: str | None, _: ssl.SSLContext) -> None:
@@ -128,16 +128,39 @@ class Certificates:
 def _handshake(client: ssl.SSLContext, server: ssl.SSLContext, host: str | None) -> Any:
     """Connects the two in memory, and returns the server's certificate. Raises what a peer would meet."""
     up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
-    ends = client.wrap_bio(down, up, server_hostname=host), server.wrap_bio(up, down, server_side=True)
+    ends = (
+        client.wrap_bio(down, up, server_hostname=host and certified_name(host)),
+        server.wrap_bio(up, down, server_side=True),
+    )
     for end in ends * _FLIGHTS:
         with contextlib.suppress(ssl.SSLWantReadError):
             end.do_handshake()
     return ends[0].getpeercert()
 
 
-def _expiry(certificate: Any, authorities: list[Any]) -> float:
-    def end_of(each: Any) -> float:
-        return ssl.cert_time_to_seconds(each["notAfter"])
+def is_for_another_host(files: Tls, host: str) -> bool:
+    try:
+        _handshake(files.client_context(), files.server_context(), host)
+    except ssl.SSLError as error:
+        return getattr(error, "verify_code", 0) in _OTHER_HOST
+    return False
 
-    issuers = [end_of(each) for each in authorities if each["subject"] == certificate["issuer"]]
-    return min(end_of(certificate), max(issuers, default=end_of(certificate)))
+
+def _expires(files: PemFiles, server: ssl.SSLContext) -> float:
+    def shown_to(client: ssl.SSLContext) -> Any:
+        client.check_hostname = False
+        client.verify_flags |= _NO_CHECK_TIME
+        with contextlib.suppress(ssl.SSLError):
+            return _handshake(client, server, None)
+
+    if not (own := shown_to(client := files.client_context())):
+        return 0.0
+    intermediates = trusting(files.paths[0]).get_ca_certs()
+    named = [each["issuer"] for each in (own, *intermediates)]
+    # While an authority is being replaced, two may have the same name. Only a handshake shows which of them signed.
+    authorities = [
+        each
+        for each, der in zip(client.get_ca_certs(), client.get_ca_certs(binary_form=True), strict=True)
+        if each["subject"] not in named or shown_to(trusting(cadata=der))
+    ]
+    return expiry(own, [*intermediates, *authorities])

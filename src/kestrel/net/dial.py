@@ -5,6 +5,7 @@ import socket
 import ssl
 
 from kestrel.errors import Unreachable
+from kestrel.hosts import certified_name, look_up
 from kestrel.net.connection import HANDSHAKE_S, Dialled
 
 CONNECT_S = 0.9
@@ -12,14 +13,13 @@ CONNECT_S = 0.9
 
 
 async def dial(address: str, connection: Dialled, tls: ssl.SSLContext | None) -> None:
-    host, _, port = address.rpartition(":")
-    host = host.strip("[]")
-    sock = await _connect(host, int(port))
+    host, port = _split(address)
+    sock = await _connect(host, port)
     await asyncio.get_running_loop().create_connection(
         lambda: connection,
         sock=sock,
         ssl=tls,
-        server_hostname=host if tls else None,
+        server_hostname=certified_name(host) if tls else None,
         ssl_handshake_timeout=HANDSHAKE_S if tls else None,
     )
     try:
@@ -32,10 +32,22 @@ async def dial(address: str, connection: Dialled, tls: ssl.SSLContext | None) ->
         raise Unreachable(connection.refusal or unexplained)
 
 
+async def is_listening(address: str) -> bool:
+    try:
+        (await _connect(*_split(address))).close()
+    except OSError:
+        return False
+    return True
+
+
+def _split(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)
+
+
 async def _connect(host: str, port: int) -> socket.socket:
-    loop = asyncio.get_running_loop()
     failure = OSError(f"{host} has no address")
-    for family, kind, protocol, _, address in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+    for family, kind, protocol, _, address in await look_up(host, port):
         try:
             return await _attempt(socket.socket(family, kind, protocol), address)
         except OSError as error:
