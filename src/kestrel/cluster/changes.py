@@ -16,6 +16,10 @@ KEY = "settings"
 CHANGEABLE = ("lateness_ms", "retention_ms")
 
 
+class _Stored(Change, frozen=True, forbid_unknown_fields=False):
+    """The document also holds the history of changes, which no log does."""
+
+
 class Known(Protocol):
     """What a `ClusterView` has heard from the store."""
 
@@ -70,4 +74,4 @@ async def write(store: Store, change: Change, revision: int) -> bool:
 
 
 def _decode(value: bytes | None) -> Change | None:
-    return msgspec.json.decode(value, type=Change) if value else None
+    return Change(*msgspec.structs.astuple(msgspec.json.decode(value, type=_Stored))) if value else None
