@@ -16,8 +16,8 @@ from kestrel.timeline.timeline import Timeline
 def skip_positions(*flags: str) -> None:
     """Restores a running, empty cluster onto itself. A restore skips positions, which the history can then have."""
     with TemporaryDirectory() as folder:
-        for command in "backup", "restore":
-            subprocess.run([sys.executable, "-m", "kestrel", command, folder, *flags], check=True)
+        for command in ["backup"], ["restore", "--keep-tokens"]:
+            subprocess.run([sys.executable, "-m", "kestrel", *command, folder, *flags], check=True)
 
 
 def adopt(node: Path, files_of: Callable[[int], Iterable[FileRef]]) -> None:

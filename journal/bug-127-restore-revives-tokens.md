@@ -42,12 +42,11 @@ After a restore without the old metadata, everyone needs a new token, ad servers
 revoked. A token from the secret is 15 bytes longer. On such a cluster, checking one takes up to 34 more look-ups, and one that is made on a
 machine whose clock is far behind is refused.
 
-## Given up
+## How it was closed
 
-No fix is possible in two cases, short of ending all tokens at every restore, or every token from the secret.
+The sections above describe 0.4.0, which left two cases. An etcd whose folder was put back from a copy holds the same bytes as one in
+which nothing was revoked since. And a token that was made from the secret after the new cluster had started looked like that
+cluster's own.
 
-An etcd whose folder was put back from a copy that is newer than the backup holds the same bytes as one that stopped at that moment
-with nothing revoked since. A new secret ends all tokens there.
-
-A token that was made from the secret after the new cluster had started, and was then revoked on the old one, whose store was then
-lost, looks like the new cluster's own.
+Now the operator says whether tokens stay, which the options above had rejected. `--end-tokens` covers both cases. See
+[Tokens after a restore](tokens-after-a-restore.md), and `tests/backup/test_ending_tokens.py`.

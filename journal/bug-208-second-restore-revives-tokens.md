@@ -33,3 +33,8 @@ Searching all of etcd for namespaces needs rights that a confined role lacks.
 
 A restore writes one key in the old namespace. If the namespace of a trial restore is deleted, later restores end the old
 tokens, unless they are given `--keep-tokens`.
+
+## Since 0.5.0
+
+A restore is told whether tokens stay, and no longer infers it. [Tokens after a restore](tokens-after-a-restore.md)
+names the tests that took the place of those above.

@@ -30,3 +30,8 @@ The first fix ended the tokens of every cluster that A's namespace names, which 
 ## Cost
 
 Two more entries among the revocations. An unrelated cluster that shares the secret can no longer issue tokens for this one.
+
+## Since 0.5.0
+
+A restore is told whether tokens stay, and no longer infers it. [Tokens after a restore](tokens-after-a-restore.md)
+names the tests that took the place of those above.

@@ -37,3 +37,8 @@ A backup reads the list of tokens, and its manifest grows by 38 bytes for each s
 That leaves `--keep-tokens` with a backup that 0.3.0 made, once its metadata store is gone, and a store that was lost before the
 upgrade. No fix is possible. If a root issued two admin tokens and one of them issued a third token, the same bytes survive whichever it was.
 Ending the root's whole family would end the tokens of every ad server with any one admin's; revoking the root does just that.
+
+## How it was closed
+
+A restore no longer keeps any token unless it is told to. For such a backup the manual says to pass `--end-tokens`, and after such a
+recovery to rotate the secret. See [Tokens after a restore](tokens-after-a-restore.md).

@@ -33,3 +33,8 @@ Comparing only with the backup would miss every snapshot that is newer than it.
 ## Cost
 
 An etcd that was restored long before the backup can end tokens too. `--keep-tokens` keeps them.
+
+## Since 0.5.0
+
+A restore is told whether tokens stay, and no longer infers it. [Tokens after a restore](tokens-after-a-restore.md)
+names the tests that took the place of those above.

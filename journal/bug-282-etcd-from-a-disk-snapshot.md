@@ -29,3 +29,8 @@ Ending tokens unless the old cluster had stopped cleanly would end them in nearl
 ## Cost
 
 None.
+
+## Since 0.5.0
+
+A restore is told whether tokens stay, and no longer infers it. [Tokens after a restore](tokens-after-a-restore.md)
+names the tests that took the place of those above.

@@ -27,3 +27,8 @@ None.
 ## Cost
 
 None.
+
+## Since 0.5.0
+
+A restore is told whether tokens stay, and no longer infers it. [Tokens after a restore](tokens-after-a-restore.md)
+names the tests that took the place of those above.

@@ -28,3 +28,8 @@ The restore could retire the secret itself, but only if every node has the next 
 ## Cost
 
 One more command in such a restore.
+
+## Since 0.5.0
+
+A restore is told whether tokens stay, and no longer infers it. [Tokens after a restore](tokens-after-a-restore.md)
+names the tests that took the place of those above.

@@ -16,17 +16,9 @@ unknown, and since the fix of bug 127 that ends ingest tokens too.
 
 ## Fix
 
-**Open.** It was found too late to try a fix. Left to try: to record only successors that share a secret, and to refuse before any
-change unless the operator has chosen.
+The operator now says whether tokens stay. A namespace that is missing only makes the restore say whose revocations it could not
+read. [Tokens after a restore](tokens-after-a-restore.md) has the options.
 
 ## Test
 
-`tests/known_bugs/test_347_drill_ends_senders_tokens.py`, expected to fail.
-
-## Options and wrong guesses
-
-None yet.
-
-## Cost
-
-None.
+The first test of `tests/backup/test_keeping_tokens.py`.

@@ -16,16 +16,9 @@ that cluster.
 
 ## Fix
 
-**Open.** It was found too late to try a fix. Left to try: to pass over a successor that is older than the backup.
+Only the backup's own list of retired secrets refuses a restore. If the old cluster retired the secret after the backup, the restore
+warns. What its copies retired is ignored. [Tokens after a restore](tokens-after-a-restore.md) has the options.
 
 ## Test
 
-`tests/known_bugs/test_348_staging_retires_secret.py`, expected to fail.
-
-## Options and wrong guesses
-
-None yet.
-
-## Cost
-
-None.
+`tests/backup/test_keeping_tokens.py`.

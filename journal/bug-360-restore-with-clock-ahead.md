@@ -16,17 +16,9 @@ time.
 
 ## Fix
 
-**Open.** It was found too late to try a fix. Left to try: to cap that limit, or to pass over one that lies in the gateway's
-future.
+A restore no longer reads a clock to decide about tokens. An admin token names the cluster that it was made for, and that also gets
+past a limit that 0.4.0 has written. [Tokens after a restore](tokens-after-a-restore.md) has the options.
 
 ## Test
 
-`tests/known_bugs/test_360_restore_with_clock_ahead_locks_out.py`, expected to fail.
-
-## Options and wrong guesses
-
-None yet.
-
-## Cost
-
-None.
+`tests/backup/test_ending_tokens.py`.

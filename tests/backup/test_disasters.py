@@ -62,7 +62,7 @@ def test_more_revocations_than_fit_in_one_request_outlast_a_backup_and_a_restore
 
     with Cluster(first, *FLAGS, "--restoring") as new:
         begin = {"backup": Restoration(Folder(old.folder)).id, "settings": new.status()["settings"], "revoked": many}
-        ok(new.post("/v1/restore", begin))
+        ok(new.post("/v1/restore", begin | {"keep_tokens": True}))
         run(new, "restore", old.folder, "--keep-tokens")
         run(new, "backup", tmp_path / "backup")
         assert len(Mirror.read(new.node_dir(0)).items) < 100
@@ -109,10 +109,10 @@ def test_a_backup_is_private_also_in_a_folder_that_was_there(old):
         assert not stat.S_IMODE(path.stat().st_mode) & 0o077, path
 
 
-@pytest.mark.parametrize("command", ["backup", "restore"])
+@pytest.mark.parametrize("command", ["backup", "restore --keep-tokens"])
 @pytest.mark.parametrize("address", ["gs://bucket/key", "ftp://host/key"])
 def test_an_address_is_not_taken_for_a_folder(old, command, address, tmp_path):
-    result = old.cluster.cli(command, address, cwd=tmp_path)
+    result = old.cluster.cli(*command.split(), address, cwd=tmp_path)
     assert result.returncode == 1 and f"{address.partition(':')[0]}://" in result.stderr
     assert not list(tmp_path.iterdir())
 

@@ -83,7 +83,7 @@ def test_nodes_die_under_load_during_both_and_nothing_acknowledged_is_missing(st
             new.restart(*lost)
 
     with meddling(new, fail_the_new) as (client, wait):
-        assert wait(restoration.run(client))
+        assert not wait(restoration.run(client, keep_tokens=True)).done
     assert lost
     new.wait_healthy()
     wait_until(lambda: new.status()["summary"]["missing_copies"] == 0, "three copies of every file", 120)
@@ -203,7 +203,7 @@ def test_an_epoch_that_only_some_partitions_had_switched_rolls_forward(start_clu
         assert wait(backup.take()).shared.orders[0].finished_events is None
     assert [(each.last_epoch, each.has_finished(2, True)) for each in backup._progress] == [(2, False), (2, True)]
     new = start_cluster(*FLAGS, nodes=4)
-    run(new, "restore", folder.root)
+    run(new, "restore", folder.root, "--keep-tokens")
     story.reach(new, 2, "active")
     found = story.counts(new, start, start + 2 * DAY)
     assert found == story.counts(old, start, start + 2 * DAY)

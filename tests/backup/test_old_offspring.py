@@ -15,12 +15,10 @@ from kestrel.http.tokens import Kind, Tokens
 from kestrel.meta import codec
 from kestrel.meta.sqlite import SqliteStore
 from tests.backup.story import FLAGS, run
-from tests.backup.test_lapsed_tokens import issue, restored, statuses
+from tests.backup.tokens import KEEP, issue, namespace_of, restored, revoke, statuses
 from tests.cluster import Etcd, wait_until
 from tests.meta.test_recovery import FLAG, lose_store
 from tests.serving.reading import ok
-
-KEEP = ["--keep-tokens"]
 
 
 async def old_line(cluster, store) -> list[str]:
@@ -43,18 +41,14 @@ def strip_lineage(folder) -> None:
     (folder / MANIFEST).write_bytes(envelope_of(msgspec.structs.replace(manifest, shared=shared, namespace="")))
 
 
-def revoke(cluster, text, token=None):
-    return cluster.request("DELETE", f"/v1/tokens/{text.split('.')[2]}", token=token)
-
-
 async def test_offspring_end_with_their_issuer_after_two_restores(start_cluster, tmp_path):
     old = start_cluster(*FLAGS)
     line, other = await old_line(old, SqliteStore(old.dir / "meta.sqlite")), issue(old, "analyst")
     run(old, "backup", tmp_path / "backup")
     old.stop()
-    with restored(old, tmp_path / "second", keep=KEEP) as second:
+    with restored(old, tmp_path / "second", KEEP) as second:
         run(second, "backup", tmp_path / "backup", "--replace")
-    with restored(old, tmp_path / "third", keep=KEEP) as third:
+    with restored(old, tmp_path / "third", KEEP) as third:
         line.append(newest := issue(third, "analyst", line[1]))
         assert statuses(third, *line) == [200] * 4
         assert revoke(third, line[0], token=line[1]).status == 409
@@ -65,12 +59,11 @@ async def test_offspring_end_with_their_issuer_after_two_restores(start_cluster,
 async def test_a_surviving_etcd_makes_up_for_an_older_backup(start_cluster, tmp_path):
     with Etcd(tmp_path / "etcd", 1) as etcd:
         old = start_cluster(*FLAGS, "--etcd", etcd.location)
-        command = old.nodes[0]["command"]
-        line = await old_line(old, open_meta(etcd.location, command[command.index("--namespace") + 1]))
+        line = await old_line(old, open_meta(etcd.location, namespace_of(old)))
         run(old, "backup", tmp_path / "backup")
         strip_lineage(tmp_path / "backup")
         old.stop()
-        with restored(old, tmp_path / "new", "--etcd", etcd.location) as new:
+        with restored(old, tmp_path / "new", KEEP, "--etcd", etcd.location) as new:
             assert statuses(new, *line) == [200] * 3
             ok(revoke(new, line[0]))
             wait_until(lambda: statuses(new, *line) == [401] * 3, "the line to end")

@@ -46,7 +46,7 @@ def new(old, tmp_path_factory):
     folder = tmp_path_factory.mktemp("restored")
     shutil.copy(old.cluster.dir / "secret", folder)
     with Cluster(folder, *FLAGS, nodes=5) as cluster:
-        assert run(cluster, "restore", old.folder)["outcome"] == "restored"
+        assert run(cluster, "restore", old.folder, "--keep-tokens")["outcome"] == "restored"
         yield cluster
     shutil.rmtree(folder)
 
@@ -57,7 +57,7 @@ def test_a_larger_cluster_gives_the_same_answers(old, new):
     assert story.raw_log(new, old.start, old.end) == old.log
     story.check_books(new, old.invoice, old.start, old.end)
     assert story.total(story.counts(new, old.end, this_minute() + MINUTE)) == 2
-    assert run(new, "restore", old.folder)["outcome"] == "already restored"
+    assert run(new, "restore", old.folder, "--keep-tokens")["outcome"] == "already restored"
 
 
 def test_readers_from_after_the_backup_are_told(old, new):
@@ -94,7 +94,7 @@ def test_life_goes_on_after_a_restore_and_after_a_second_one(old, new, start_clu
     run(new, "backup", tmp_path / "second")
     cursor = ok(new.get("/v1/counts", old.query))["cursor"]
     third = start_cluster(*FLAGS)
-    run(third, "restore", tmp_path / "second")
+    run(third, "restore", tmp_path / "second", "--keep-tokens")
     assert ok(third.get("/v1/counts", old.query))["cursor"] > cursor
     assert third.get("/v1/counts", old.query | {"after": old.late_cursor}).status != 200
     for cluster in new, third:
@@ -120,7 +120,7 @@ def test_a_half_restored_cluster_is_closed_and_a_rerun_finishes(old, start_clust
 
     async def begin():
         async with Stopping(Access.from_dir(cluster.dir)) as client:
-            await Restoration(Folder(old.folder)).run(client)
+            await Restoration(Folder(old.folder)).run(client, keep_tokens=True)
 
     with pytest.raises(Stopped):
         asyncio.run(begin())
@@ -134,13 +134,13 @@ def test_a_half_restored_cluster_is_closed_and_a_rerun_finishes(old, start_clust
             cluster.get("/v1/backup", node=node),
         ):
             assert reply.status == 503 and "being restored" in reply.json()["detail"]
-    assert run(cluster, "restore", old.folder)["outcome"] == "restored"
+    assert run(cluster, "restore", old.folder, "--keep-tokens")["outcome"] == "restored"
     assert story.counts(cluster, old.start, old.end) == old.counts
 
 
 def test_clients_that_were_already_connected_are_held_off(old, start_cluster):
     cluster, restoration = start_cluster(*FLAGS), Restoration(Folder(old.folder))
-    begin = {"backup": restoration.id, "settings": ok(cluster.get("/v1/backup"))["settings"]}
+    begin = {"backup": restoration.id, "settings": ok(cluster.get("/v1/backup"))["settings"], "keep_tokens": True}
 
     async def send_around_the_start():
         async with AsyncClient(cluster.gateways[0], cluster.admin_token) as client:
@@ -158,23 +158,23 @@ def test_clients_that_were_already_connected_are_held_off(old, start_cluster):
             return not line or b'"stale":true' in line or b"restore" in line
 
         wait_until(goes_stale_or_ends, "the open stream to stop showing fresh zeros", 30)
-    assert run(cluster, "restore", old.folder)["outcome"] == "restored"
+    assert run(cluster, "restore", old.folder, "--keep-tokens")["outcome"] == "restored"
 
 
 def test_refusals_change_nothing(old, start_cluster, tmp_path):
     assert "--partitions 2 --lateness 1s --ahead 1s" in refusal(
-        start_cluster("--partitions", "1"), "restore", old.folder
+        start_cluster("--partitions", "1"), "restore", old.folder, "--keep-tokens"
     )
     used = start_cluster(*FLAGS)
     assert used.send([event("not yet archived")]).status in (200, 202)
-    assert "already holds events" in refusal(used, "restore", old.folder)
+    assert "already holds events" in refusal(used, "restore", old.folder, "--keep-tokens")
     assert used.send([event("still open")]).status in (200, 202)
     manifest = (old.folder / "manifest.json").read_bytes()
     assert "another cluster" in refusal(used, "backup", old.folder)
     assert (old.folder / "manifest.json").read_bytes() == manifest
     (tmp_path / "other/files").mkdir(parents=True)
     assert "other files" in refusal(used, "backup", tmp_path / "other")
-    assert "no complete backup" in refusal(used, "restore", tmp_path / "other")
+    assert "no complete backup" in refusal(used, "restore", tmp_path / "other", "--keep-tokens")
     for path in "/v1/backup", "/v1/backup/file":
         assert used.get(path, token=used.token("ingest")).status == 403
 
@@ -185,9 +185,9 @@ def test_damage_is_named_and_mended(old, start_cluster, tmp_path):
     flip(victim, 100)
     cluster = start_cluster(*FLAGS)
     assert victim.name in refusal(cluster, "restore", folder, "--check")
-    assert victim.name in refusal(cluster, "restore", folder)
+    assert victim.name in refusal(cluster, "restore", folder, "--keep-tokens")
     shutil.copy(old.folder / victim.relative_to(folder), victim)
-    run(cluster, "restore", folder)
+    run(cluster, "restore", folder, "--keep-tokens")
     assert story.counts(cluster, old.start, old.end) == old.counts
 
     for path in folder.glob("files/*/*"):
@@ -197,15 +197,20 @@ def test_damage_is_named_and_mended(old, start_cluster, tmp_path):
     text = (folder / "manifest.json").read_text()
     (folder / "manifest.json").write_text(text.replace('"partitions":2', '"partitions":3'))
     assert "damaged" in refusal(cluster, "restore", folder, "--check")
-    (folder / "manifest.json").write_text(text.replace('"format":3', '"format":4', 1))
+    (folder / "manifest.json").write_text(text.replace('"format":4', '"format":5', 1))
     assert "newer Kestrel" in refusal(cluster, "restore", folder, "--check")
 
 
 def test_restore_requests_are_bounded_and_checked_before_a_working_cluster_is_touched(old):
     cluster, settings = old.cluster, old.cluster.status()["settings"]
     counts = story.counts(cluster, old.start, old.end)
+    begin = {"backup": "0" * 32, "settings": settings}
+    for choice in {}, {"keep_tokens": False}, {"keep_tokens": True, "end_tokens": True}:
+        assert "--end-tokens" in cluster.post("/v1/restore", begin | choice).json()["detail"]
+    assert cluster.post("/v1/restore", begin | {"end_tokens": True}).status == 409
+    assert cluster.get("/v1/token", token=cluster.token("ingest")).status == 200
     for revoked, status in (["0" * 16] * 200_000, 409), (["0" * 16] * 250_000, 413), (["../cluster"], 422):
-        reply = cluster.post("/v1/restore", {"backup": "0" * 32, "settings": settings, "revoked": revoked})
+        reply = cluster.post("/v1/restore", begin | {"revoked": revoked, "keep_tokens": True})
         assert reply.status == status, reply.body
     assert cluster.post("/v1/restore/finish", {"backup": "0" * 32, "orders": "0\n" * 100}).status == 409
     assert story.counts(cluster, old.start, old.end) == counts

@@ -8,7 +8,7 @@ from kestrel.backup.in_bucket import InBucket
 from kestrel.backup.put_back import Restoration
 from tests.backup import story
 from tests.backup.story import refusal, run
-from tests.cluster import Cluster, Etcd, event, wait_until
+from tests.cluster import Cluster, event, wait_until
 from tests.serving.reading import MINUTE, ok, save
 
 FLAGS = ("--partitions", "1")
@@ -69,7 +69,7 @@ def test_a_cursor_from_after_the_last_event_works_after_a_restore(start_cluster,
     (tmp_path / "new").mkdir()
     shutil.copy(cluster.dir / "secret", tmp_path / "new")
     with Cluster(tmp_path / "new", *FLAGS, "--restoring") as new:
-        run(new, "restore", folder)
+        run(new, "restore", folder, "--keep-tokens")
         wait_until(lambda: ok(new.get("/v1/counts", query)))
         ok(new.get("/v1/counts", query | {"after": cursor}))
 
@@ -99,24 +99,3 @@ def test_an_update_deletes_no_object_that_a_restore_reads(shared_cluster, s3):
     run(shared_cluster, "backup", url)
     assert not s3.sizes("backup/readers/")
     assert not any(f"backup/files/{ref.name}" in s3.sizes("backup/") for ref in files if ref.kind == "incoming")
-
-
-def test_a_token_revoked_after_the_backup_stays_revoked_if_etcd_has_survived(start_cluster, tmp_path):
-    with Etcd(tmp_path / "etcd", 1) as etcd:
-        old = start_cluster(*FLAGS, "--etcd", etcd.location)
-        kept, leaked, sound = (old.post("/v1/tokens", {"kind": "analyst"}).json() for _ in range(3))
-        run(old, "backup", tmp_path / "backup")
-        ok(old.request("DELETE", f"/v1/tokens/{leaked['id']}"))
-        old.stop()
-        (tmp_path / "new").mkdir()
-        shutil.copy(old.dir / "secret", tmp_path / "new")
-        with Cluster(tmp_path / "new", *FLAGS, "--etcd", etcd.location, "--restoring") as new:
-            run(new, "restore", tmp_path / "backup")
-            assert [new.get("/v1/token", token=each["token"]).status for each in (kept, leaked)] == [200, 401]
-            ok(new.request("DELETE", f"/v1/tokens/{kept['id']}"))
-        (tmp_path / "newer").mkdir()
-        shutil.copy(old.dir / "secret", tmp_path / "newer")
-        with Cluster(tmp_path / "newer", *FLAGS, "--etcd", etcd.location, "--restoring") as newer:
-            run(newer, "restore", tmp_path / "backup")
-            for token, status in (kept, 401), (leaked, 401), (sound, 200):
-                wait_until(lambda t=token["token"], status=status: newer.get("/v1/token", token=t).status == status)

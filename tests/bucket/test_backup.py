@@ -37,7 +37,7 @@ def test_a_backup_outlives_the_clusters_objects_and_a_restored_cluster_makes_its
 
     for flags in ("--archive", s3.url), ():
         new = start_cluster(*FLAGS, "--restoring", *flags)
-        assert run(new, "restore", backup)["outcome"] == "restored"
+        assert run(new, "restore", backup, "--keep-tokens")["outcome"] == "restored"
         if flags:
             assert all(key_of(file).startswith(f"history/{new.status()['cluster']}/") for file in offload(new))
         assert (story.counts(new, START, END), story.raw_log(new, START, END)) == (counts, log)
@@ -52,7 +52,7 @@ def test_damage_strangers_and_rivals_are_refused(start_cluster, s3: S3):
     s3.put("theirs/files/0/precious", b"not a backup")
     assert "other objects" in refusal(cluster, "backup", f"s3://{s3.name}/theirs")
     assert "NoSuchBucket" in refusal(cluster, "backup", "s3://no-such-bucket/backup")
-    assert "no complete backup" in refusal(cluster, "restore", backup)
+    assert "no complete backup" in refusal(cluster, "restore", backup, "--keep-tokens")
 
     run(cluster, "backup", backup)
     key = next(key for key in s3.sizes("backup/") if key.endswith(".parquet"))

@@ -84,7 +84,7 @@ def test_a_cut_asks_first_acts_at_once_and_is_never_undone(start_cluster, tmp_pa
 
     restored = start_cluster(*FLAGS, "--lateness", "1h", "--retention", "40d", "--restoring")
     assert restored.post("/v1/settings", {"lateness": "1s"}).status == 503
-    assert (result := restored.cli("restore", str(tmp_path / "backup"))).returncode == 0, result.stderr
+    assert (result := restored.cli("restore", str(tmp_path / "backup"), "--keep-tokens")).returncode == 0, result.stderr
     holds(restored)
     outcome = restored.post("/v1/settings", {"lateness": "2s"}).json()
     assert outcome["after"] == {"lateness": "2s", "retention": "40d"} and parse_minute(outcome["floor"]) > old

@@ -68,7 +68,7 @@ def test_a_million_users_are_blocked_on_open_windows_and_survive_disks_and_a_bac
     wait_until(lambda: counted(cluster, now) == (3, 2, 2), "the counts")
     assert cluster.cli("backup", str(tmp_path / "backup")).returncode == 0
     restored = start_cluster("--partitions", "2", "--restoring")
-    assert restored.cli("restore", str(tmp_path / "backup")).returncode == 0
+    assert restored.cli("restore", str(tmp_path / "backup"), "--keep-tokens").returncode == 0
     wait_until(lambda: counted(restored, now) == (3, 2, 2), "the counts")
     assert order(restored, undo=3) == 4
     assert counted(restored, now) == (4, 3, 1)

@@ -86,7 +86,7 @@ def test_a_lost_archive_is_put_back_from_a_backup_and_another_is_given_up(start_
     cluster.stop()
 
     restored = start_cluster(*FLAGS, "--restoring")
-    outcome = restored.cli("restore", str(backup))
+    outcome = restored.cli("restore", str(backup), "--keep-tokens")
     assert outcome.returncode == 0 and gone_name in outcome.stdout, outcome.stderr
     wait_until(lambda: impressions(restored, kept) == 4, "the restored cluster to count what was waiting")
     assert impressions(restored, gone) == 3

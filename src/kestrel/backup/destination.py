@@ -6,11 +6,13 @@ Every method but `receive` blocks.
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable, Container, Iterable
 from contextlib import AbstractContextManager
+from typing import Annotated
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.backup.wire import Shared
 from kestrel.errors import Conflict, Damaged, NotFound
 from kestrel.log.entry import Snapshot
@@ -19,8 +21,11 @@ from kestrel.storage.store import Checksum
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 
-FORMAT = 3
-"""2 records the definition of epoch 1. The timelines of 3 have fields that earlier releases would ignore."""
+FORMATS = {levels.PREVIOUS: 3, levels.NEWEST: 4}
+"""By the cluster's level, so that the previous release can restore a backup that was taken during an upgrade.
+
+Format 2 records the definition of epoch 1. Each later one has fields that the releases before it would ignore.
+"""
 MANIFEST = "manifest.json"
 
 Chunks = Callable[[int], AsyncIterator[bytes]]
@@ -42,6 +47,8 @@ class Manifest(Struct, frozen=True):
     namespace: str = ""
     """Formats before 3 name none."""
     ancestors: tuple[str, ...] = ()
+    level: Annotated[int, levels.NEW] = levels.PREVIOUS
+    """The highest level of the cluster and of its timelines."""
 
 
 class _Envelope(Struct, frozen=True):
@@ -52,7 +59,8 @@ class _Envelope(Struct, frozen=True):
 
 def envelope_of(manifest: Manifest) -> bytes:
     body = msgspec.json.encode(manifest)
-    return msgspec.json.encode(_Envelope(FORMAT, Checksum(body).hexdigest(), msgspec.Raw(body))) + b"\n"
+    envelope = _Envelope(FORMATS[manifest.level], Checksum(body).hexdigest(), msgspec.Raw(body))
+    return msgspec.json.encode(envelope) + b"\n"
 
 
 def _decode_manifest(body: msgspec.Raw) -> Manifest:
@@ -106,7 +114,7 @@ class Destination(ABC):
             raise NotFound(f"{self.name} holds no complete backup; take or finish one with `kestrel backup`")
         try:
             envelope = msgspec.json.decode(content, type=_Envelope)
-            if not 1 <= envelope.format <= FORMAT:
+            if not 1 <= envelope.format <= FORMATS[levels.NEWEST]:
                 raise Conflict(f"{self.name} has backup format {envelope.format}, which needs a newer Kestrel")
             if Checksum(bytes(envelope.backup)).hexdigest() == envelope.checksum:
                 return envelope.checksum, _decode_manifest(envelope.backup)

@@ -84,6 +84,7 @@ async def _get_outline(node: Host, request: Request) -> Response:
             shared,
             node.config.namespace,
             node.restore_lock.source(),
+            view.level,
         )
     )
 
@@ -118,7 +119,9 @@ async def _archived_timeline(node: Host, request: AskTimeline) -> bytes:
         timeline = partition.timeline
         if timeline.position < request.through or timeline.has_lost(request.through):
             raise Conflict(f"partition {request.partition} does not hold position {request.through}; start again")
-        if timeline.archived >= request.through or not partition.state.unarchived_events:
+        is_archived = timeline.archived >= request.through or not partition.state.unarchived_events
+        # A timeline's level is what stops an earlier release's command, whose backup would lack the newer fields.
+        if is_archived and timeline.level >= node.view.level:
             if timeline.table.encode_some():
                 # A restore keeps the cursors up to `archived`, and no event lies between there and the log's end.
                 covered = timeline.archived if partition.state.unarchived_events else timeline.position

@@ -7,15 +7,14 @@ import msgspec
 
 from kestrel.backup.destination import Destination
 from kestrel.backup.succession import missing_orders
-from kestrel.backup.wire import BINARY, Begin, Finish, file_parameter
+from kestrel.backup.wire import BINARY, Begin, Begun, Finish, file_parameter
 from kestrel.backup.work import FILES_AT_ONCE, PARTITIONS_AT_ONCE, Transferred, for_each
 from kestrel.client import AsyncClient
 from kestrel.client.transport import ANSWER_S, Request
 from kestrel.epochs.orders import Order
-from kestrel.errors import Unavailable
+from kestrel.errors import Conflict, Unavailable
 from kestrel.limits import MIB
 from kestrel.timeline.files import FileRef
-from kestrel.times import now_ms
 
 CHUNK_BYTES = 2 * MIB
 REVOCATIONS_AT_ONCE = 50_000
@@ -29,7 +28,7 @@ class Restoration:
     def __init__(self, source: Destination) -> None:
         """Raises unless every file is there, before any cluster is touched."""
         self.id, self.manifest = source.read()
-        self._source, self.ended_tokens = source, False
+        self._source = source
         lacking = set(self.manifest.lacking)
         self._partitions = [(timeline, source.files_of(timeline, lacking)) for timeline in self.manifest.timelines]
         self.files = [ref for _, refs in self._partitions for ref in refs]
@@ -44,11 +43,8 @@ class Restoration:
 
         await for_each(self.files, check, FILES_AT_ONCE)
 
-    async def run(self, client: AsyncClient, keep_tokens: bool = False, overtaken: tuple[str, ...] = ()) -> bool:
-        """False if the cluster had been restored from this backup already.
-
-        No partition takes its timeline until all files are there, so it can go on from the `overtaken` backups.
-        """
+    async def run(self, client: AsyncClient, *, keep_tokens: bool, overtaken: tuple[str, ...] = ()) -> Begun:
+        """No partition takes its timeline until all files are there, so it can go on from the `overtaken` backups."""
 
         async def upload(partition: tuple[FileRef, list[FileRef]]) -> None:
             await for_each(partition[1], lambda ref: self._upload(client, ref), FILES_AT_ONCE)
@@ -70,22 +66,27 @@ class Restoration:
                 self.manifest.namespace,
                 self.manifest.ancestors,
                 keep_tokens,
+                not keep_tokens,
                 dict(lineage[start : start + REVOCATIONS_AT_ONCE]),
                 overtaken,
                 shared.retired,
-                now_ms() // 1000,
             )
             answer = await client.call("POST", "/v1/restore", begin, silence=4 * ANSWER_S)
-            self.ended_tokens = answer.get("ended_tokens", False)
-            if answer["done"]:
-                return False
+            begun = msgspec.convert(answer, Begun)
+            if not (keep_tokens or begun.ended_tokens):
+                raise Conflict(
+                    "this cluster has kept the old tokens, and a restore can't end them now. "
+                    "To end them, follow 'Rotating the secret' in docs/deploy.md"
+                )
+            if begun.done:
+                return begun
         await for_each(self._partitions, upload, PARTITIONS_AT_ONCE)
         await for_each(self.manifest.timelines, adopt, PARTITIONS_AT_ONCE)
         parts = list(_in_parts([*shared.orders, *self.rebuilt_orders]))
         for number, orders in enumerate(parts, 1):
             finish = Finish(self.id, orders, shared.definition, more=number < len(parts))
             await client.call("POST", "/v1/restore/finish", finish, silence=4 * ANSWER_S)
-        return True
+        return begun
 
     async def _upload(self, client: AsyncClient, ref: FileRef) -> None:
         parameter, offset, restarts = file_parameter(ref), 0, 0

@@ -10,18 +10,19 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.backup import revoking
 from kestrel.backup.adoption import Adopt, AskCondition, Condition, Upload
 from kestrel.backup.export import stored_orders
 from kestrel.backup.host import Host
-from kestrel.backup.wire import Begin, Finish, flags_of, parse_file, parse_number
+from kestrel.backup.wire import Begin, Begun, Finish, flags_of, parse_file, parse_number
 from kestrel.cluster.records import CLUSTER, SHARED
 from kestrel.cluster.restore import Restore
 from kestrel.cluster.view import ClusterView
 from kestrel.epochs import orders
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.http.messages import Request, Response, decode_json, json_response
-from kestrel.http.tokens import LAPSED
+from kestrel.http.tokens import ENDED, Kind, Token
 from kestrel.limits import MIB
 from kestrel.meta import codec
 from kestrel.meta.batches import batches
@@ -50,18 +51,14 @@ def install(node: Host) -> None:
 
 async def _begin(node: Host, request: Request) -> Response:
     begin = request.json(Begin)
+    await revoking.check_request(begin)
+    levels.require(node.view.level, "a restore")
     if begin.settings != node.view.settings:
         raise Conflict(
             "the backup was counted under other settings than this cluster's; "
             f"start a new cluster with {flags_of(begin.settings)}, or with the same under [counting] in machine.toml"
         )
-    verdict = await revoking.judge(node, begin, request.token)
     current, revision = await node.restore_lock.read()
-    is_done = current is not None and current.stage == "done"
-    if not is_done:
-        revoking.require_fresh_secrets(node.keyring.secrets, verdict)
-    if request.token:
-        revoking.require_unharmed(request.token, verdict, node.view.cluster.id, is_done)
     if current and current.backup != begin.backup and await _may_follow_update(node, current, begin):
         await node.restore_lock.write(replace(current, backup=begin.backup), revision)
         return await _begin(node, request)
@@ -69,27 +66,27 @@ async def _begin(node: Host, request: Request) -> Response:
         if current.backup != begin.backup:
             how = "was restored" if current.stage == "done" else "is being restored"
             raise Conflict(f"this cluster {how} from another backup; a restore needs a new one")
-        if current.stage == "loading":
-            await revoking.carry_out(node.view, verdict)
-        return _begun(node.view, begin, is_done)
-    if current is None or not current.closed:
-        # Checked before closing as well, so that a restore aimed at a working cluster never interrupts it.
-        if not await _is_new(node):
-            raise Conflict(_NOT_NEW)
+        if current.stage == "done":
+            return json_response(Begun(True, node.view.cluster.id, ENDED + begin.cluster in node.view.revoked))
+    is_open = current is None or not current.closed
+    # Checked before closing as well, so that a restore aimed at a working cluster never interrupts it.
+    if is_open and not await _is_new(node):
+        raise Conflict(_NOT_NEW)
+    caller, later = request.token or Token("", Kind.ADMIN), await revoking.read_later(node, begin)
+    revoked = await revoking.revocations_for(node, begin, later, caller)
+    if current is None or is_open:
         await node.restore_lock.write(Restore(begin.backup, "checking"), revision)
         return await _begin(node, request)
-    new = await _is_new(node)
-    if new:
-        await revoking.carry_out(node.view, verdict)
-    loading = Restore(begin.backup, "loading", source=begin.cluster, ancestors=begin.ancestors)
-    await node.restore_lock.write(loading if new else Restore(begin.backup, "refused"), revision)
-    if not new:
+    if current.stage != "loading" and not await _is_new(node):
+        await node.restore_lock.write(Restore(begin.backup, "refused"), revision)
         raise Conflict(_NOT_NEW)
-    return _begun(node.view, begin, False)
-
-
-def _begun(view: ClusterView, begin: Begin, is_done: bool) -> Response:
-    return json_response({"done": is_done} | ({"ended_tokens": True} if LAPSED + begin.cluster in view.revoked else {}))
+    await revoking.carry_out(node.view, begin, later, revoked, caller)
+    if current.stage != "loading":
+        loading = Restore(begin.backup, "loading", source=begin.cluster, ancestors=begin.ancestors)
+        await node.restore_lock.write(loading, revision)
+    ended = begin.end_tokens or ENDED + begin.cluster in node.view.revoked
+    retired = sorted(node.keyring.secrets.keys() & later.retired)
+    return json_response(Begun(False, node.view.cluster.id, ended, later.read, later.unread, retired))
 
 
 async def _may_follow_update(node: Host, current: Restore, begin: Begin) -> bool:

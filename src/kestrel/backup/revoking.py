@@ -1,11 +1,14 @@
-"""Which tokens a restore ends. A restored cluster may be given the old secret, which must revive none."""
+"""Which tokens a restore ends. It matters if the new cluster has the old secret, and so accepts the old signatures.
+
+The operator says whether the old tokens stay. Nothing that is read from another namespace changes that choice.
+"""
 
 from __future__ import annotations
 
 import contextlib
 import logging
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -13,149 +16,121 @@ from msgspec.structs import replace
 from kestrel.backup.host import Host
 from kestrel.backup.wire import DEFAULT_NAMESPACE, NAMESPACE, Begin
 from kestrel.cluster import identity, lineage, revocations, rotation
-from kestrel.cluster.issued import issued
+from kestrel.cluster.issued import Issued, issued
 from kestrel.cluster.records import OUTDATED, RESTORED_TO, REVOKED, SHARED
 from kestrel.cluster.view import ClusterView
 from kestrel.errors import Conflict, Damaged, Invalid, KestrelError, Unavailable
 from kestrel.files.slices import in_slices
-from kestrel.http.tokens import KNOWN, LAPSED, OLDER, STRANGERS, Token, Unauthorized, is_too_old, made_before
+from kestrel.http.tokens import ALL_UNSPARED, ENDED, SPARED, Kind, Token, Unauthorized, is_mark_of_restore, spared_in
 from kestrel.meta import codec
 
 log = logging.getLogger(__name__)
 
 _ORIGIN_DIGITS = 32
 _TOKEN_OR_ORIGIN = re.compile("([0-9a-f]{16}){1,2}")
-_CLUSTER = re.compile("[0-9a-f]{16}")
 
 
 @dataclass
-class Verdict:
-    barred: set[str]
-    lapsed: set[str]
-    """Clusters whose later revocations are unknown. If there are any, so are those of clusters that nothing names."""
-    lineage: dict[str, str]
-    retired: set[str]
-    too_old: set[str]
-    """If any cluster has lapsed, so have the tokens that were made from the secret before this one existed."""
+class Later:
+    """What this etcd holds of the backed-up cluster, and of the clusters that were restored from it."""
 
-
-@dataclass
-class _OnRecord:
-    """What this etcd holds of the backed-up cluster, and of those that were restored from it."""
-
-    clusters: set[str]
-    is_all: bool = True
     revoked: list[str] = field(default_factory=list)
     lineage: dict[str, str] = field(default_factory=dict)
-    retired: set[str] = field(default_factory=set)
+    retired: tuple[str, ...] = ()
+    """The fingerprints of the secrets that the backed-up cluster has retired."""
+    read: list[str] = field(default_factory=list)
+    unread: list[str] = field(default_factory=list)
+    """The ids of the clusters whose revocations are missing, or are known to be incomplete."""
 
 
-async def judge(node: Host, begin: Begin, caller: Token | None) -> Verdict:
-    own, found = node.view.cluster.id, await _still_on_record(node, begin)
-    barred, lapsed = await _barred(node.view, [*begin.revoked, *found.revoked]), set()
-    if not (found.is_all or begin.keep_tokens or begin.cluster == own):
-        known = (each.removeprefix(KNOWN) for each in barred - {STRANGERS} if each.startswith(KNOWN))
-        lapsed = set(filter(_CLUSTER.fullmatch, (*found.clusters, *begin.ancestors, *known))) - {own}
-    if lapsed or STRANGERS in barred:
-        barred.add(KNOWN + own)
-    too_old = set[str]()
-    if lapsed:
-        too_old = made_before(min(node.view.cluster.created, begin.now or node.view.cluster.created))
-        if caller:
-            root = caller.ancestors[0] if caller.origin else caller.id
-            lapsed.discard(root)
-            too_old.add(KNOWN + root)
-    return Verdict(barred, lapsed, begin.lineage | found.lineage, {*begin.retired, *found.retired}, too_old)
-
-
-def require_unharmed(token: Token, verdict: Verdict, cluster: str, is_done: bool) -> None:
-    """The restore must not end the token that runs it."""
-    if token.is_among(verdict.barred):
-        raise Unauthorized(f"the backup says that token {token.id} was revoked; use another admin token")
-    is_foreign = token.clusters[0] not in ("", cluster) or not verdict.lapsed.isdisjoint(token.clusters)
-    if verdict.lapsed and is_foreign and not is_done:
-        raise Unauthorized(
-            "the old cluster issued your token, and may have revoked it since the backup; use one from "
-            "`kestrel cluster admin-token`, or pass --keep-tokens if no token was revoked since"
+async def check_request(begin: Begin) -> None:
+    if begin.keep_tokens == begin.end_tokens:
+        raise Invalid(
+            "a restore needs either keep_tokens or end_tokens, to say whether the old cluster's tokens stay valid; "
+            "run `kestrel restore` of this release with --keep-tokens or --end-tokens"
         )
+    async for some in in_slices(begin.revoked):
+        if not all(map(_TOKEN_OR_ORIGIN.fullmatch, some)):
+            raise Invalid("revoked holds something that is not a token's id; use `kestrel restore`")
 
 
-def require_fresh_secrets(secrets: Collection[str], verdict: Verdict) -> None:
-    """A retired secret may have leaked, and whoever has it can make any token."""
-    if old := verdict.retired.intersection(secrets):
+async def revocations_for(node: Host, begin: Begin, later: Later, caller: Token) -> set[str]:
+    """Raises if the cluster accepts a secret that the backup calls retired, or if the caller's own token would end."""
+    if retired := node.keyring.secrets.keys() & begin.retired:
         raise Conflict(
-            f"this cluster accepts the secret {min(old)}, which the backed-up one had retired. "
+            f"this cluster accepts the secret {min(retired)}, which the backed-up one had retired. "
             "Retire it here too, as under 'Rotating the secret' in docs/deploy.md, and restore again"
         )
+    revoked = await _with_offspring(node.view, [*begin.revoked, *later.revoked])
+    if begin.end_tokens:
+        spared = {node.view.cluster.id, caller.root}
+        ended = {begin.cluster, *spared_in(revoked), *spared_in(node.view.revoked)} - {"", *spared}
+        revoked |= {*ALL_UNSPARED, *(SPARED + each for each in spared), *(ENDED + each for each in ended)}
+    elif any(map(is_mark_of_restore, revoked)):
+        revoked.add(SPARED + node.view.cluster.id)
+    if caller.is_among(revoked):
+        raise Unauthorized(
+            f"this restore would end your own token {caller.id}; use one from "
+            f"`kestrel cluster admin-token SECRET_FILE --cluster {node.view.cluster.id}`"
+        )
+    return revoked
 
 
-async def carry_out(view: ClusterView, verdict: Verdict) -> None:
-    """It also ends what the tokens that it ends have just issued here."""
-    await lineage.inherit(view.meta, verdict.lineage)
-    await rotation.inherit(view, verdict.retired)
-    ended = verdict.barred | {LAPSED + each for each in verdict.lapsed} | ({STRANGERS} if verdict.lapsed else set())
-    ended |= verdict.too_old
-    await view.revoke(*{each for each in ended - {STRANGERS} if each.startswith(KNOWN)} - view.revoked)
-    await view.revoke(*ended - view.revoked)
-    if STRANGERS in ended:
-        records = [each async for each in issued(view)]
-        tokens = {each.token.id: each.token for each in records}
-        # `between` begins with a cluster's id if the line comes from another cluster, and else with a token's.
-        sources = {name: token.between[0] for name, token in tokens.items() if token.between}
-        offspring = {
-            name
-            for name, source in sources.items()
-            if source not in tokens and (verdict.lapsed or KNOWN + source not in ended)
-        }
-        children = (each for each in records if not each.token.between)
-        offspring |= {each.token.origin for each in children if is_too_old(each.by, each.issuer_made, view.revoked)}
-        await view.revoke(*offspring - view.revoked)
+async def carry_out(view: ClusterView, begin: Begin, later: Later, revoked: set[str], caller: Token) -> None:
+    await lineage.inherit(view.meta, begin.lineage | later.lineage)
+    await rotation.inherit(view, set(begin.retired))
+    # These go first, so that no gateway refuses a spared token even for a moment.
+    await view.revoke(*{SPARED + each for each in spared_in(revoked)} - view.revoked)
+    await view.revoke(*revoked - view.revoked)
+    # The ended tokens worked here until just now, and may have issued others. No more can follow: see `Register.add`.
+    children = [each async for each in issued(view) if each.by == each.token.root]
+    origins = {each.token.origin for each in children if _issuer_of(each).is_among(view.revoked)}
+    await view.revoke(*origins - {caller.origin_of_offspring(view.cluster.id)} - view.revoked)
 
 
-async def _still_on_record(node: Host, begin: Begin) -> _OnRecord:
-    record = _OnRecord({node.view.cluster.id})
+def _issuer_of(child: Issued) -> Token:
+    """The token from outside this cluster that issued it. The record doesn't say for which cluster that was made."""
+    line = child.token.between
+    return Token(child.by, Kind.ADMIN, origin="".join(line[:2]), between=line[2:], made=child.issuer_made)
+
+
+async def read_later(node: Host, begin: Begin) -> Later:
+    later, own = Later(), node.view.cluster.id
     clusters = {begin.cluster: begin.namespace or await _find_namespace(node, begin.cluster)}
     while clusters:
         cluster, namespace = clusters.popitem()
-        if cluster in record.clusters:
+        if cluster in (own, *later.read, *later.unread):
             continue
-        record.clusters.add(cluster)
-        store = replace(node.config, namespace=namespace).open_meta(node.certificates)
+        store, is_whole = replace(node.config, namespace=namespace).open_meta(node.certificates), False
         try:
-            if not (found := await identity.read_cluster(store)) or found.id != cluster:
-                record.is_all = False
-                continue
-            record.lineage |= await lineage.read(store)
-            record.retired.update(found.retired)
-            ids = [each for item in await store.list(REVOKED) for each in revocations.ids_in(item)]
-            if begin.keep_tokens and cluster != begin.cluster:  # That an earlier restore ended tokens was only a guess.
-                ids = [each for each in ids if each != STRANGERS and not each.startswith((LAPSED, OLDER))]
-            record.revoked += ids
-            lacks_some = cluster == begin.cluster and not set(begin.revoked).issubset(ids)
-            if lacks_some or await store.get(OUTDATED) or await store.was_put_back():
-                log.warning("the namespace %s has gone back, and may lack revocations", namespace)
-                record.is_all = False
-            for item in await store.list(RESTORED_TO):
-                clusters[item.key.removeprefix(RESTORED_TO)] = codec.unwrap(item.value, item.key).decode()
-            if cluster == begin.cluster:  # So that another restore of its backups finds this cluster's too.
-                await store.commit({}, {RESTORED_TO + node.view.cluster.id: codec.wrap(node.config.namespace.encode())})
+            if (found := await identity.read_cluster(store)) and found.id == cluster:
+                ids = {each for item in await store.list(REVOKED) for each in revocations.ids_in(item)}
+                later.revoked += (each for each in ids if not is_mark_of_restore(each))
+                later.lineage |= await lineage.read(store)
+                for item in await store.list(RESTORED_TO):
+                    clusters[item.key.removeprefix(RESTORED_TO)] = codec.unwrap(item.value, item.key).decode()
+                is_whole = not await store.get(OUTDATED)
+                if cluster == begin.cluster:
+                    later.retired, is_whole = found.retired, is_whole and ids.issuperset(begin.revoked)
+                    # Another restore of its backups will then find this cluster's revocations too.
+                    await store.commit({}, {RESTORED_TO + own: codec.wrap(node.config.namespace.encode())})
         except (Damaged, Unavailable) as error:
-            if _passes(error):
+            if _is_outage(error):
                 raise
-            log.warning("can't use the revocations in the namespace %s: %s", namespace, error)
-            record.is_all = False
+            log.warning("can't use the namespace %s: %s", namespace, error)
         finally:
             await store.close()
-    return record
+        (later.read if is_whole else later.unread).append(cluster)
+    return later
 
 
 async def _find_namespace(node: Host, cluster: str) -> str:
-    """Of several, as after a recovery into a new one, that which has changed last."""
+    """Backups of 0.3.0 name none. If several hold the cluster, as after a recovery, it is the one that changed last."""
     newest = 0, DEFAULT_NAMESPACE
     try:
         names = await node.view.meta.namespaces()
     except Unavailable as error:
-        if _passes(error):
+        if _is_outage(error):
             raise
         names = ()
     for name in (each for each in names if each and re.fullmatch(NAMESPACE, each)):
@@ -169,16 +144,14 @@ async def _find_namespace(node: Host, cluster: str) -> str:
     return newest[1]
 
 
-def _passes(error: KestrelError) -> bool:
-    """An outage does, and the command tries again. A role that is confined to this namespace doesn't."""
+def _is_outage(error: KestrelError) -> bool:
+    """The command tries again after an outage. That wouldn't help an etcd role that is confined to this namespace."""
     return isinstance(error, Unavailable) and "permission denied" not in str(error)
 
 
-async def _barred(view: ClusterView, revoked: Sequence[str]) -> set[str]:
+async def _with_offspring(view: ClusterView, revoked: Sequence[str]) -> set[str]:
     """Those tokens, and all that they have been used to issue on this cluster."""
-    barred: set[str] = set()
+    found: set[str] = set()
     async for some in in_slices(revoked):
-        if not all(map(_TOKEN_OR_ORIGIN.fullmatch, some)):
-            raise Invalid("revoked holds something that is not a token's id; use `kestrel restore`")
-        barred |= {name for each in some for name in (each, view.cluster.id + each) if len(name) <= _ORIGIN_DIGITS}
-    return barred
+        found |= {name for each in some for name in (each, view.cluster.id + each) if len(name) <= _ORIGIN_DIGITS}
+    return found

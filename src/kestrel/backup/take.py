@@ -9,6 +9,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from kestrel import levels
 from kestrel.backup import succession
 from kestrel.backup.destination import Destination, Manifest
 from kestrel.backup.wire import ANCESTORS, Outline, file_parameter
@@ -80,6 +81,7 @@ class Backup:
             marked=True,
             namespace=outline.namespace,
             ancestors=outline.ancestors[:ANCESTORS],
+            level=max(latest.level, *(each.level for each in self._progress)),
         )
         await asyncio.to_thread(self._destination.commit, manifest, self.files)
         return manifest
@@ -125,7 +127,10 @@ class Backup:
         return (await self._client.transport.call(request, min(patience_s, self._client.timeout))).body
 
     async def _outline(self) -> Outline:
-        return msgspec.json.decode(await self._get("/v1/backup"), type=Outline)
+        outline = msgspec.json.decode(await self._get("/v1/backup"), type=Outline)
+        if outline.level > levels.NEWEST:
+            raise Conflict(f"the cluster is at level {outline.level}, so its backup needs a newer `kestrel` command")
+        return outline
 
     async def _copy_partition(self, partition: int, position: int) -> None:
         have: set[str] = set()

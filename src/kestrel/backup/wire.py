@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
+from kestrel import levels
 from kestrel.epochs.orders import Order
 from kestrel.errors import Invalid
 from kestrel.http.tokens import decode, encode
@@ -17,7 +18,7 @@ DEFAULT_NAMESPACE = "kestrel"
 NAMESPACE = "^[A-Za-z0-9._-]{0,100}$"
 ANCESTORS = 1000
 """Receipts outlast this many restores."""
-ClusterId = Annotated[str, Meta(max_length=64)]
+ClusterId = Annotated[str, Meta(pattern="^([0-9a-f]{16})?$")]
 TokenId = Annotated[str, Meta(pattern="^[0-9a-f]{16}$")]
 Fingerprint = Annotated[str, Meta(max_length=64)]
 BackupId = Annotated[str, Meta(pattern="^[0-9a-f]{32}$")]
@@ -48,6 +49,7 @@ class Outline(Struct, frozen=True):
     """Required, so that no backup is taken of a cluster before 0.4.0: its logs would not record their marks."""
     ancestors: tuple[str, ...] = ()
     """The ids of the clusters that it was restored from, the latest first."""
+    level: Annotated[int, levels.NEW] = levels.PREVIOUS
 
 
 class Begin(Struct, frozen=True):
@@ -59,13 +61,26 @@ class Begin(Struct, frozen=True):
     """Where that cluster kept its metadata, if it used etcd and its backup says so."""
     ancestors: Annotated[tuple[ClusterId, ...], Meta(max_length=ANCESTORS)] = ()
     keep_tokens: bool = False
-    """That cluster's tokens stay valid even if its later revocations can't be read."""
+    end_tokens: bool = False
+    """Exactly one of these two must be set. The command of 0.4.0 sends `keep_tokens: false` if nobody has chosen."""
     lineage: dict[TokenId, TokenId] = {}
     overtaken: tuple[BackupId, ...] = ()
     """The backups that the same command began with, and whose files an update has deleted."""
     retired: Annotated[tuple[Fingerprint, ...], Meta(max_length=10_000)] = ()
-    now: Annotated[int, Meta(ge=0)] | None = None
-    """In epoch seconds, by the clock that will date the operator's next tokens."""
+
+
+class Begun(Struct, frozen=True):
+    done: bool
+    """The cluster had been restored from this backup already, so nothing was changed."""
+    cluster: str = ""
+    """The id of the new cluster."""
+    ended_tokens: bool = False
+    revocations_read: list[str] = []
+    """The ids of the clusters whose revocations since the backup were applied."""
+    revocations_unread: list[str] = []
+    """The ids of those whose revocations are missing from this metadata store, or are incomplete."""
+    retired_secrets: list[str] = []
+    """The fingerprints of the secrets that this cluster accepts, and that the old one retired after the backup."""
 
 
 class Finish(Struct, frozen=True):

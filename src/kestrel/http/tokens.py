@@ -4,7 +4,7 @@ import base64
 import hmac
 import secrets
 import time
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -20,15 +20,19 @@ _REMEMBERED = 1024
 _ID_DIGITS = 16
 OFFSPRING = "0" * _ID_DIGITS
 """A revocation of this and a token's id ends every token that came from that one."""
-LAPSED = "f" * _ID_DIGITS
-"""A revocation of this and a cluster's id ends every token that came from that cluster."""
-KNOWN = "e" * _ID_DIGITS
-STRANGERS = KNOWN * 2
-"""A revocation of this ends every token that a cluster issued whose id is not listed among the revocations after
-`KNOWN`."""
-OLDER = "d" * _ID_DIGITS
-"""Begins the revocations of `made_before`. They spare a token whose id follows `KNOWN`, until it has `LAPSED`."""
+
+# `kestrel restore --end-tokens` writes the following marks. They are stored, spread and backed up as revocations are.
+SPARED = "e" * _ID_DIGITS
+"""This and an id exempt that cluster's tokens, or that one token from the secret, from `ALL_UNSPARED`."""
+ENDED = "f" * _ID_DIGITS
+"""This and an id end them all the same. A later restore needs that, since no revocation is ever taken back."""
+_ALL_ISSUED = SPARED * 2
+_MADE = "d" * _ID_DIGITS
+"""This and a block of seconds end the tokens that were made from the secret then. Doubled, it says that such marks
+exist. Release 0.4.0 wrote the blocks before its restore. Now there is one block of all times, so no clock matters."""
 _TIME_BITS = 34
+ALL_UNSPARED = frozenset({_ALL_ISSUED, _MADE * 2, f"{_MADE}{_TIME_BITS - 1:02x}{0:014x}"})
+
 MOST_ANCESTORS = 200
 
 
@@ -59,13 +63,19 @@ class Token(NamedTuple):
     secret: str = ""
     """The fingerprint of the one that signed it."""
     between: tuple[str, ...] = ()
-    """The ids of its other ancestors, and of earlier clusters that issued those. Tokens of 0.3.0 name none."""
+    """The ids of its other ancestors, and of earlier clusters that issued those. Tokens of 0.3.0 name none.
+    A token that was made straight from the secret may name here the cluster that it was made for."""
     made: int = 0
     """If it was made straight from the secret: when, in epoch seconds. Tokens of 0.3.0 don't say."""
 
     @property
     def ancestors(self) -> tuple[str, ...]:
         return (self.origin[_ID_DIGITS:], *self.between) if self.origin else ()
+
+    @property
+    def root(self) -> str:
+        """The id of its first ancestor on the cluster that issued it. Its own, if no cluster did."""
+        return self.origin[_ID_DIGITS:] or self.id
 
     @property
     def clusters(self) -> tuple[str, ...]:
@@ -81,11 +91,28 @@ class Token(NamedTuple):
         if not revoked:
             return False
         if not self.origin:
-            return is_too_old(self.id, self.made, revoked)
+            return self.lacks_cluster(revoked)
         if any(OFFSPRING + each in revoked for each in self.ancestors):
             return True
-        is_strange = STRANGERS in revoked and KNOWN + self.clusters[0] not in revoked
-        return is_strange or any(LAPSED + each in revoked for each in self.clusters)
+        is_unspared = _ALL_ISSUED in revoked and SPARED + self.clusters[0] not in revoked
+        return is_unspared or any(ENDED + each in revoked for each in self.clusters)
+
+    def lacks_cluster(self, revoked: Container[str]) -> bool:
+        """Whether it comes straight from the secret, and a restore has ended such tokens unless they name a cluster."""
+        if self.origin or _MADE * 2 not in revoked:
+            return False
+        if any(SPARED + each in revoked and ENDED + each not in revoked for each in (self.id, *self.between)):
+            return False
+        return any(f"{_MADE}{bits:02x}{self.made >> bits:014x}" in revoked for bits in range(_TIME_BITS))
+
+    def refusal(self, revoked: Container[str]) -> Unauthorized:
+        """The error for a token that is among the revoked."""
+        if self.id not in revoked and self.lacks_cluster(revoked):
+            return Unauthorized(
+                f"token {self.id} was not made for this cluster, and a restore has revoked all such tokens; "
+                "make one with `kestrel cluster admin-token SECRET_FILE --cluster ID`, as docs/backup.md says"
+            )
+        return Unauthorized(f"token {self.id} was revoked; ask an admin for a new one")
 
     def origin_of_offspring(self, cluster: str) -> str:
         """A cluster that has an old secret accepts revoked tokens until a restore names them. Origins let the restore
@@ -103,22 +130,13 @@ class Token(NamedTuple):
         return (self.origin[:_ID_DIGITS], *self.ancestors) if self.origin else ()
 
 
-def made_before(seconds: int) -> set[str]:
-    """The revocations that end the tokens which were made straight from the secret before that time.
-
-    Each names an aligned block of seconds, so that checking a token takes a few look-ups, however many there are.
-    """
-    return {OLDER * 2, *(_block(seconds ^ (1 << bits), bits) for bits in range(_TIME_BITS) if seconds >> bits & 1)}
+def is_mark_of_restore(revocation: str) -> bool:
+    return len(revocation) > _ID_DIGITS and revocation.startswith((SPARED, ENDED, _MADE))
 
 
-def is_too_old(token_id: str, made: int, revoked: Container[str]) -> bool:
-    if OLDER * 2 not in revoked or (KNOWN + token_id in revoked and LAPSED + token_id not in revoked):
-        return False
-    return any(_block(made, bits) in revoked for bits in range(_TIME_BITS))
-
-
-def _block(second: int, bits: int) -> str:
-    return f"{OLDER}{bits:02x}{second >> bits:014x}"
+def spared_in(revoked: Iterable[str]) -> set[str]:
+    """The ids of the clusters and tokens that a restore has spared."""
+    return {each[_ID_DIGITS:] for each in revoked if each.startswith(SPARED)} - {"", SPARED}
 
 
 class Author(Struct, frozen=True):

@@ -81,7 +81,6 @@ class _Reply(Struct):
     canceled: bool = False
     token: str = ""
     members: list[_Member] = []
-    raft_index: int = field(name="raftIndex", default=0)
 
 
 class _StreamLine(Struct):
@@ -241,11 +240,6 @@ class EtcdStore(MetaStore):
 
         shown = sorted(filter(None, await asyncio.gather(*map(ask, self._endpoints))))
         return next(iter(shown[len(self._endpoints) // 2 :]), None)
-
-    async def was_put_back(self) -> bool:
-        """Each revision takes an entry of etcd's log. A restore keeps the revision, and begins that log anew."""
-        status, _ = await self._request("maintenance/status", {})
-        return status.raft_index < status.header.revision
 
     async def namespaces(self) -> tuple[str, ...]:
         """It reads one key of each, and skips the rest."""

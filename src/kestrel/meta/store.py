@@ -92,10 +92,6 @@ class MetaStore(ABC):
         """A time that most of the store's servers have not passed, in epoch milliseconds, if it has any that answer."""
         return None
 
-    async def was_put_back(self) -> bool:
-        """Whether it shows that it has ever been restored from a snapshot."""
-        return False
-
     async def namespaces(self) -> tuple[str, ...]:
         """All that share this store."""
         return ()
