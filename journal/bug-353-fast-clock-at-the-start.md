@@ -17,17 +17,20 @@ the wrong one.
 
 They are briefed before the gateway listens.
 
-**Open** for a gateway that has not heard two other machines since it started. One fix is left to try: 503 for a token about which
-its own clock and a lone peer's disagree.
+A gateway that had heard fewer than two other machines still went by its own clock. Now it takes two clocks to say whether a token
+has expired. If a lone peer's clock gives another verdict, or no peer has answered yet, the request gets 503, which clients retry
+elsewhere. Such a gateway issues no token with an expiry either. Tokens without one are not affected.
 
 ## Test
 
-`tests/gateway/test_expiry_by_peers.py`. `tests/known_bugs/test_353_fast_clock_at_start.py` shows what is left.
+`tests/gateway/test_expiry_by_peers.py`, with the clock ahead and behind.
 
 ## Options and wrong guesses
 
-Refusing every token with an expiry until there are bounds would stop them whenever a node restarts beside one that is down.
+Refusing every token with an expiry until two peers have answered would stop them whenever a node restarts beside one that is down.
+Turning only the 401 into a 503 would have left the other half: a slow clock that accepts an expired token.
 
 ## Cost
 
-None.
+A gateway that has reached no other machine since its start answers 503 to tokens with an expiry. A cluster on a single machine has no
+second clock, and goes by its own.

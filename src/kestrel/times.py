@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta
 from functools import lru_cache
 from typing import NamedTuple
 
-from kestrel.errors import Invalid
+from kestrel.errors import Invalid, Unavailable
 
 TICK_S = 0.05
 """Timers fire at multiples of this on the wall clock. Waking up costs more than most of what a process wakes for."""
@@ -33,18 +33,43 @@ def uptime() -> float:
 
 
 class ClockBounds(NamedTuple):
-    """The right time lies between so many seconds after this machine's `uptime`."""
+    """What other machines' clocks say: the time lies between so many seconds after this machine's `uptime`."""
 
     least_s: float
     most_s: float
+    outvote: bool = True
+    """They overrule this machine's clock. A single peer does not, since either of the two may be the wrong one."""
 
     def now_ms(self) -> int:
-        """This machine's clock, unless it is outside them."""
+        """This machine's clock, unless it is outvoted."""
+        return self._nearest(now_ms()) if self.outvote else now_ms()
+
+    def span_ms(self) -> tuple[float, float]:
+        """The earliest and the latest time that it may be now, if at most one clock is wrong."""
+        if self == NO_PEER_HEARD:
+            return -math.inf, math.inf
+        theirs = self._nearest(own := now_ms())
+        return (theirs, theirs) if self.outvote else (min(own, theirs), max(own, theirs))
+
+    def has_passed(self, time_ms: int) -> bool:
+        """Raises `Unavailable` if that depends on which clock is right."""
+        earliest, latest = self.span_ms()
+        if earliest < time_ms <= latest:
+            raise Unavailable(UNCONFIRMED_CLOCK)
+        return time_ms <= earliest
+
+    def _nearest(self, time_ms: int) -> int:
         since_s = uptime()
-        return int(min(max(now_ms(), 1000 * (since_s + self.least_s)), 1000 * (since_s + self.most_s)))
+        return int(min(max(time_ms, 1000 * (since_s + self.least_s)), 1000 * (since_s + self.most_s)))
 
 
 ANY_TIME = ClockBounds(-math.inf, math.inf)
+"""For a machine that has no peers, and so must trust its own clock."""
+NO_PEER_HEARD = ANY_TIME._replace(outvote=False)
+UNCONFIRMED_CLOCK = (
+    "no other machine has confirmed this gateway's clock, so it can't tell when a token expires; "
+    "try again, or at another gateway, and check the clocks"
+)
 
 
 def until_next(every_s: float, offset_s: float = 0.0, wall_s: float | None = None) -> float:

@@ -14,7 +14,7 @@ from kestrel import limits, times
 from kestrel.cluster import lineage
 from kestrel.cluster.issued import TOKENS_IN_TURN, Issued, Register, issued
 from kestrel.cluster.view import ClusterView
-from kestrel.errors import Conflict, Invalid, NotFound
+from kestrel.errors import Conflict, Invalid, NotFound, Unavailable
 from kestrel.http.api import Access, Api
 from kestrel.http.messages import JSON, Download, Request, Response, json_response
 from kestrel.http.tokens import OFFSPRING, Kind, Token, Tokens
@@ -101,7 +101,9 @@ def install(api: Api, tokens: Tokens, view: ClusterView) -> None:
     async def issue(request: Request) -> Response:
         order, issuer, now_ms = request.json(TokenRequest), request.token or Token("", Kind.ADMIN), api.now_ms()
         origin, between = issuer.origin_of_offspring(view.cluster.id), issuer.between_of_offspring(view.cluster.id)
-        asked = _asked_expiry(order, now_ms)
+        asked, (earliest, latest) = _asked_expiry(order, now_ms), api.clock_bounds().span_ms()
+        if asked and earliest < latest:
+            raise Unavailable(times.UNCONFIRMED_CLOCK)
         expires = min(filter(None, (asked, issuer.expires)), default=None)  # No token outlives its issuer.
         # Under the issuer's own secret, so that whoever has a leaked one gains nothing that outlasts it.
         text = tokens.mint(order.kind, order.advertiser, origin, expires, issuer.secret, between)

@@ -105,14 +105,13 @@ class Token(NamedTuple):
             return False
         return any(f"{_MADE}{bits:02x}{self.made >> bits:014x}" in revoked for bits in range(_TIME_BITS))
 
-    def refusal(self, revoked: Container[str]) -> Unauthorized:
-        """The error for a token that is among the revoked."""
+    def why_revoked(self, revoked: Container[str]) -> str:
         if self.id not in revoked and self.lacks_cluster(revoked):
-            return Unauthorized(
+            return (
                 f"token {self.id} was not made for this cluster, and a restore has revoked all such tokens; "
                 "make one with `kestrel cluster admin-token SECRET_FILE --cluster ID`, as docs/backup.md says"
             )
-        return Unauthorized(f"token {self.id} was revoked; ask an admin for a new one")
+        return f"token {self.id} was revoked; ask an admin for a new one"
 
     def origin_of_offspring(self, cluster: str) -> str:
         """A cluster that has an old secret accepts revoked tokens until a restore names them. Origins let the restore
