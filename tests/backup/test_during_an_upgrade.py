@@ -1,0 +1,44 @@
+"""Backups beside the real previous release."""
+
+import json
+import subprocess
+import sys
+
+from tests import cluster as clusters
+from tests.backup import story
+from tests.backup.story import DAY, FLAGS, refusal, run
+from tests.serving.reading import save
+from tests.upgrade.conftest import previous  # noqa: F401
+
+
+def test_it_restores_what_is_backed_up_before_the_finish_and_takes_no_backup_after(
+    start_cluster,
+    previous,  # noqa: F811
+    monkeypatch,
+    tmp_path,
+):
+    def old_command(cluster, *words):
+        return subprocess.run([previous, "-m", "kestrel", *words, "--dir", cluster.dir], capture_output=True, text=True)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(clusters, "KESTREL", [previous, "-m", "kestrel"])
+        cluster, fallback = start_cluster(*FLAGS), start_cluster(*FLAGS, "--restoring")
+    start, backup = story.days_ago(3), tmp_path / "backup"
+    save(cluster, story.history(start))
+    for node in range(3):
+        cluster.terminate(node)
+        cluster.nodes[node]["command"][0] = sys.executable
+        cluster.restart(node)
+        cluster.wait_healthy()
+    run(cluster, "backup", backup)
+    assert "finish-upgrade" in refusal(cluster, "restore", backup, "--keep-tokens")
+    assert (restored := old_command(fallback, "restore", backup)).returncode == 0, restored.stderr
+    assert story.counts(fallback, start, start + 2 * DAY) == story.counts(cluster, start, start + 2 * DAY)
+
+    assert cluster.cli("cluster", "finish-upgrade").returncode == 0
+    manifest = (backup / "manifest.json").read_bytes()
+    assert "format 5" in old_command(cluster, "backup", backup).stderr
+    assert (backup / "manifest.json").read_bytes() == manifest
+    run(cluster, "backup", backup)
+    assert json.loads((backup / "manifest.json").read_bytes())["format"] == 4
+    assert "newer Kestrel" in old_command(fallback, "restore", backup, "--check").stderr
