@@ -37,6 +37,7 @@ def test_the_same_kinds_of_record_are_logged(shapes):
 def test_no_shape_has_changed(shapes):
     old, new = (each["structs"] for each in shapes)
     assert {"Timeline", "Cutover", "Route", "Cluster", "Bundle", "Status"} <= old.keys() & new.keys()
+    del old["_Reply"]  # What we read of etcd's answers. No node sends or stores it.
     kept = {name: [each for each in old[name] if each in new[name]] for name in old.keys() & new.keys()}
     assert not {name: (old[name], new[name]) for name in kept if len(kept[name]) < min(len(old[name]), len(new[name]))}
 

@@ -20,14 +20,13 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from kestrel.cli import configure, options
+from kestrel.cli import admin_token, configure, options
 from kestrel.cli.output import note, plural, say, whole_file
 from kestrel.client import Client
 from kestrel.client.transport import segment
 from kestrel.cluster.secret_files import read_secret
 from kestrel.control.status import WRITTEN_OFF, Status
 from kestrel.errors import Conflict, Invalid, NotFound, Overloaded, Unavailable
-from kestrel.http.tokens import Kind, Tokens
 from kestrel.keyring import fingerprint
 from kestrel.times import parse_duration
 
@@ -66,13 +65,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     for action in actions.choices.values():
         options.add_cluster(action, json=False)
     first = actions.add_parser("admin-token", help="print an admin token, made from the cluster's secret")
-    first.add_argument("secret_file", type=Path, metavar="SECRET_FILE")
+    admin_token.add_arguments(first)
 
 
 def run(args: argparse.Namespace) -> int:
     if args.action == "admin-token":
-        say(Tokens(read_secret(args.secret_file)).mint(Kind.ADMIN))
-        return 0
+        return admin_token.run(args)
     if args.action == "wait":
         _wait(args)
         return 0

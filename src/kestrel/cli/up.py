@@ -22,13 +22,12 @@ import msgspec
 from msgspec import Struct
 
 from kestrel import levels
-from kestrel.cli import disasters, launching
+from kestrel.cli import admin_token, disasters, launching
 from kestrel.cluster import changes, identity, recovery, restore
 from kestrel.cluster.config import etcd_location, open_meta
 from kestrel.cluster.secret_files import read_secrets
 from kestrel.control.status import LISTED, Status
 from kestrel.errors import Conflict, Invalid, Unavailable
-from kestrel.http.tokens import Kind, Tokens
 from kestrel.keyring import fingerprint
 from kestrel.log.logtime import HALTING
 from kestrel.log.route import COPIES
@@ -80,14 +79,14 @@ class _Admin:
     """The token in cluster.json. It moves to the newest secret once no gateway refuses that."""
 
     def __init__(self, path: Path, secret: str, gateways: list[_Gateway]) -> None:
-        self.token = Tokens(secret).mint(Kind.ADMIN)
+        self.token = admin_token.make(secret, path.parent)
         self._path, self._secret, self._gateways = path, secret, gateways
 
     def follow_rotation(self) -> bool:
         """Returns whether the token has changed."""
         with contextlib.suppress(Invalid):
             if (secret := read_secrets(self._path)[-1]) != self._secret:
-                token = Tokens(secret).mint(Kind.ADMIN)
+                token = admin_token.make(secret, self._path.parent)
                 statuses = {_ask(gateway, "/v1/token", token)[0] for gateway in self._gateways}
                 if 200 in statuses and 401 not in statuses:
                     self.token, self._secret = token, secret
@@ -212,8 +211,11 @@ async def _open_cluster(
                 if cluster:
                     identity.check(cluster, secrets, settings, changed)
                 identity.write_private(folder / "setup", codec.encode(setup))
-                await (restore.create_closed if restoring else identity.find_or_create)(meta, secrets, settings)
-                return cluster.retired if cluster else ()
+                if restoring:
+                    await restore.create_closed(meta, secrets, settings)
+                cluster = await identity.find_or_create(meta, secrets, settings)
+                identity.write_private(folder / admin_token.CLUSTER_FILE, f"{cluster.id}\n".encode())
+                return cluster.retired
             except Unavailable as error:
                 if time.monotonic() > deadline:
                     raise

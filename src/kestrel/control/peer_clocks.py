@@ -2,7 +2,7 @@
 
 import math
 
-from kestrel.times import ANY_TIME, ClockBounds
+from kestrel.times import NO_PEER_HEARD, ClockBounds
 
 LONGEST_TRIP_S = 1.0
 KEPT_S = 10.0
@@ -21,6 +21,6 @@ class PeerClocks:
         """Of two peers one is right, so a right clock always lies within them. The last two outlast any silence."""
         latest = enumerate(sorted(self._heard.items(), key=lambda item: item[1], reverse=True))
         self._heard = {name: each for rank, (name, each) in latest if rank < 2 or each[0] >= uptime_s - KEPT_S}
-        if len(ahead := [each for _, each in self._heard.values()]) < 2:
-            return ANY_TIME
-        return ClockBounds(math.floor(min(ahead) - 0.5), math.ceil(max(ahead) + LONGEST_TRIP_S))
+        if not (ahead := [each for _, each in self._heard.values()]):
+            return NO_PEER_HEARD
+        return ClockBounds(math.floor(min(ahead) - 0.5), math.ceil(max(ahead) + LONGEST_TRIP_S), len(ahead) > 1)

@@ -41,7 +41,7 @@ class Pulse:
     def __init__(self, view: ClusterView, network: Network, sync_s: Callable[[], float | None]) -> None:
         self._view, self._network, self._sync_s = view, network, sync_s
         self._comparison = comparison = Comparison()
-        self._clocks, self.clock_bounds = PeerClocks(), ANY_TIME
+        self._clocks, self.clock_bounds, self._has_peers = PeerClocks(), ANY_TIME, False
         self._callbacks: list[Callable[[], None]] = []
         network.listen(Ping, lambda sender, ping: network.send(sender, comparison.answer(ping, now_ms())))
         network.listen(Pong, self._hear)
@@ -65,7 +65,10 @@ class Pulse:
     async def hear_clocks(self) -> None:
         """Waits a moment for the first `clock_bounds`, if there are peers to give them."""
         until = time.monotonic() + FIRST_CLOCKS_S
-        while self.clock_bounds == ANY_TIME and len(self._peers()) > 1 and time.monotonic() < until:
+        while self._peers() and time.monotonic() < until:
+            self.clock_bounds = self._clocks.bounds(uptime())
+            if self.clock_bounds.outvote:
+                return
             await asyncio.sleep(until_tick(TICK_S))
 
     async def run(self) -> None:
@@ -74,7 +77,8 @@ class Pulse:
             began, computed = time.monotonic(), time.process_time()
             if began > chosen_at + _CHOOSE_EVERY_S:
                 chosen_at = began
-                self._comparison.compare_with(self._peers())
+                self._comparison.compare_with(peers := self._peers())
+                self._has_peers |= bool(peers)
             await asyncio.sleep(pause_s := until_tick(TICK_S))
             now, computed_s = time.monotonic(), time.process_time() - computed + children.since_last()
             self._tick(Tick(now, max(0.0, now - began - pause_s), computed_s, self._sync_s(), pause_s))
@@ -84,7 +88,8 @@ class Pulse:
         self._clocks.hear(sender, pong.wall_ms, now - pong.sent, uptime())
 
     def _tick(self, tick: Tick) -> None:
-        self.clock_bounds = self._clocks.bounds(uptime())
+        if self._has_peers:
+            self.clock_bounds = self._clocks.bounds(uptime())
         was_slow, was_cut_off = self.slow, self.cut_off
         for name in self._comparison.tick(tick):
             self._network.send(name, Ping(tick.now))

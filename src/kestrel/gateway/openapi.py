@@ -283,8 +283,15 @@ OPERATIONS = {
     "GET /v1/backup/file": Operation("Read a piece of a file", TEXT, required=_PIECE, media_type=_BINARY),
     "POST /v1/restore": Operation(
         "Close a new cluster for a restore",
-        record(done=FLAG, optional={"ended_tokens": FLAG}),
-        body=record(backup=TEXT, settings=mapping(COUNT), optional={"keep_tokens": FLAG}),
+        record(
+            done=FLAG,
+            cluster=TEXT,
+            ended_tokens=FLAG,
+            revocations_read=array(TEXT),
+            revocations_unread=array(TEXT),
+            retired_secrets=array(TEXT),
+        ),
+        body=record(backup=TEXT, settings=mapping(COUNT), optional={"keep_tokens": FLAG, "end_tokens": FLAG}),
     ),
     "PUT /v1/restore/file": Operation("Upload a piece of a file, as the body", record(received=COUNT), required=_PIECE),
     "POST /v1/restore/timeline": Operation("Restore one partition", record(restored=FLAG), required={"file": TEXT}),

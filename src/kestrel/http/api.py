@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 from urllib.parse import parse_qsl, unquote
 
 from kestrel import limits, times
-from kestrel.errors import Invalid, KestrelError, NotFound
+from kestrel.errors import Invalid, KestrelError, NotFound, Unavailable
 from kestrel.http.messages import BadRequest, Caller, Forbidden, MethodNotAllowed, Reply, Request, Response
 from kestrel.http.tokens import Kind, Token, Tokens, Unauthorized
 
@@ -231,20 +231,20 @@ class Api:
     def check(self, token: Token) -> None:
         """Raises unless a token whose signature was right is still valid."""
         if token.is_among(self.revoked()):
-            raise TokenEnded(token, f"token {token.id} was revoked; ask an admin for a new one")
+            raise TokenEnded(token, token.why_revoked(self.revoked()))
         if self.tokens is not None and token.secret not in self.tokens.keyring.secrets:
             raise TokenEnded(token, f"the secret that signed token {token.id} was retired; ask an admin for a new one")
-        if token.expires is not None and token.has_expired(self.now_ms()):
+        if token.expires is not None and self.clock_bounds().has_passed(token.expires):
             ended = times.format_time(token.expires)
             raise TokenEnded(token, f"token {token.id} expired at {ended}; ask for a new one")
         self.next_expiry = min(self.next_expiry, token.expires or math.inf)
 
-    def ending_of(self, token: Token | None) -> Unauthorized | None:
+    def ending_of(self, token: Token | None) -> KestrelError | None:
         """Why a token that was accepted is no longer valid, if so."""
         try:
             if token is not None:
                 self.check(token)
-        except Unauthorized as error:
+        except (Unauthorized, Unavailable) as error:
             return error
         return None
 

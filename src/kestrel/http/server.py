@@ -151,7 +151,7 @@ class Server:
 
     def enforce_expiry(self) -> None:
         """Call before taking requests, since a repeated head is not checked again."""
-        if self.api.next_expiry < math.inf and self.api.next_expiry <= self.api.now_ms():
+        if self.api.next_expiry < math.inf and self.api.next_expiry <= self.api.clock_bounds().span_ms()[1]:
             self.review_tokens()
 
     def enforce_revocations(self) -> None:
