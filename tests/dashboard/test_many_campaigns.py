@@ -66,3 +66,25 @@ def test_small_campaigns_count_at_their_own_prices(cluster, dashboard, span):
     for time, spend in (start, "$1,210.00"), (minutes_ago(0), "$1,220.00"), (minutes_ago(0), "$1,230.00"):
         save(cluster, events(1, name, "small7", type="click", time=time))
         board.expect_tiles(spend=spend)
+
+
+@pytest.mark.parametrize("others", [3, 250], ids=["searched by the page", "searched by the server"])
+def test_a_search_finds_any_case_and_denies_no_traffic(cluster, dashboard, others):
+    name, campaigns = f"searched{others}", ["Straße", *(f"c{n}" for n in range(others))]
+    save(cluster, [each for campaign in campaigns for each in events(1, name, campaign)])
+    board = dashboard(cluster, name, search="STRASSE")
+    expect(board.names).to_have_text(["Straße"])
+    assert [row["campaign"] for row in board.csv("table")] == ["Straße"]
+    board.page.fill("#search", "absent")
+    expect(board.page.locator("#campaigns .empty")).to_have_text("Nothing matches the search.")
+
+
+def test_a_failed_save_is_forgotten_after_the_outage(cluster, dashboard):
+    save(cluster, [each for n in range(201) for each in events(1, "unsaved", f"c{n}")])
+    page = dashboard(cluster, "unsaved").page
+    expect(page.locator("#campaign-count")).to_contain_text("of 201 campaigns")
+    page.route("**/v1/counts?*", lambda route: route.fulfill(status=503, json={"detail": "away"}))
+    press(page, "Save the table as CSV")
+    expect(page.locator("#campaign-count")).to_contain_text("Not saved")
+    page.unroute_all()
+    expect(page.locator("#campaign-count")).to_contain_text("of 201 campaigns")

@@ -2,10 +2,12 @@
 
 import csv
 import json
+from urllib.parse import parse_qsl
 
 import pytest
 from playwright.sync_api import expect
 
+import kestrel
 from tests.dashboard.pages import PHONE, Dashboard, column, events, fits_the_screen, minutes_ago, press, save
 
 ODD = "<b>a&b #1</b>"
@@ -94,3 +96,40 @@ def test_an_analyst_sees_traffic_and_rules_but_no_nodes_or_invoices(cluster, vis
     Dashboard(page).expect_tiles(impressions="3")
     expect(page.locator("#show-invoices")).to_be_hidden()
     assert 200 in statuses and 403 not in statuses
+
+
+def test_an_advertiser_opens_in_a_new_tab_and_going_back_keeps_the_view(cluster, visit):
+    page = visit(cluster, "/admin", token=cluster.admin_token)
+    press(page, "24 hours")
+    page.get_by_label("Search advertisers").fill("earl")
+    link = page.get_by_role("link", name="earlier")
+    with page.context.expect_page() as opened:
+        link.click(button="middle")
+    expect(opened.value.locator("#who")).to_have_text("earlier")
+    elsewhere = visit(cluster, **dict(parse_qsl(link.get_attribute("href").partition("#")[2])))
+    expect(elsewhere.get_by_label("Token", exact=True)).to_be_visible()
+
+    link.click()
+    expect(page.locator("#who")).to_have_text("earlier")
+    page.go_back()
+    expect(page.get_by_role("button", name="24 hours")).to_have_attribute("aria-pressed", "true")
+    expect(column(page, "traffic")).to_have_text(["earlier"])
+
+
+def test_senders_with_ended_tokens_are_named_and_an_import_hides_no_alarm(start_cluster, visit):
+    cluster = start_cluster("--partitions", "1")
+    for name in "Paris", "Lyon":
+        issued = cluster.post("/v1/tokens", {"kind": "ingest", "name": name}).json()
+        assert cluster.request("DELETE", f"/v1/tokens/{issued['id']}").status == 200
+        assert cluster.send(events(1, "a1"), token=issued["token"]).status == 401
+    save(cluster, events(5000, "a1"))
+    cluster.send(events(12, "a1", type="hover"))
+    page = visit(cluster, "/admin", token=cluster.admin_token)
+    for name in "Paris", "Lyon":
+        expect(page.locator("#rejections tr", has_text=f"token “{name}”")).to_contain_text("was revoked")
+    expect(page.locator("#rejections-lost")).to_contain_text("12 of 5,012 events were rejected")
+
+
+def test_each_node_shows_its_release(cluster, visit):
+    page = visit(cluster, "/admin", token=cluster.admin_token)
+    expect(page.locator("#nodes td[data-title=Release]")).to_have_text([kestrel.__version__] * 3)

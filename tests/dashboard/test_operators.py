@@ -269,7 +269,7 @@ def test_the_page_reports_its_own_gateways_death_and_still_takes_orders(cluster,
     expect(page.locator("#banner")).to_contain_text("Connection lost")
     press(row, "Drain")
     press(page.get_by_role("dialog"), "Drain")
-    expect(page.locator("#failure")).to_contain_text("may or may not have taken effect")
+    expect(page.locator("#failure")).to_contain_text("the order was not sent")
     cluster.restart(0, 1, 2)
     expect(page.locator("#banner")).to_be_hidden()
     cluster.wait_healthy()

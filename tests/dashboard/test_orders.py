@@ -5,7 +5,9 @@ import re
 import pytest
 from playwright.sync_api import expect
 
-from tests.dashboard.pages import PHONE, events, fits_the_screen, minutes_ago, press, save
+from kestrel import levels
+from tests.dashboard.pages import PHONE, events, fits_the_screen, minutes_ago, press, save, set_rates
+from tests.known_bugs.clusters import order
 
 
 @pytest.fixture
@@ -121,3 +123,57 @@ def test_an_order_that_the_browser_sends_twice_undoes_no_later_one(cluster, visi
     press(row(page, 2), "Pause")
     expect(page.locator("#failure")).to_contain_text("Another request has changed epoch 2")
     assert copies == [200, 200] and epochs(cluster)[1]["state"] == "staged"
+
+
+@pytest.mark.parametrize("sent_twice", [False, True])
+def test_another_order_at_the_same_moment_neither_fails_nor_doubles_a_press(shared_cluster, visit, sent_twice):
+    cluster, others = shared_cluster, []
+    page, before = visit(cluster, "/admin", token=cluster.admin_token), len(epochs(cluster))
+    expect(page.locator("#level")).to_have_text(f"The cluster is at level {levels.NEWEST}.")
+
+    def overtake(route):
+        headers = {name: route.request.headers.get(name, "") for name in ("if-version", "idempotency-key")}
+        if headers["if-version"].isdecimal() and not others:
+            if sent_twice:
+                cluster.post("/v1/epochs", route.request.post_data_buffer, headers=headers)
+            others.append(cluster.post("/v1/epochs", {"add": {"block_users": ["feed"]}}).status)
+        route.continue_()
+
+    page.route("**/v1/epochs", overtake)
+    edit_list(page, "Block", "p7")
+    expect(page.get_by_role("dialog")).to_be_hidden()
+    staged = [each["epoch"] - before for each in epochs(cluster)[before:] if not each["activated"]]
+    assert others == [202] and staged == [1 if sent_twice else 2]
+
+
+def test_the_form_names_mistakes_in_its_own_words(shared_cluster, visit):
+    page = visit(shared_cluster, "/admin", token=shared_cluster.admin_token)
+    dialog = page.get_by_role("dialog")
+    edit_list(page, "Block", "fine.example\na.example, b.example")
+    expect(dialog.get_by_role("alert")).to_contain_text("Line 2 has a comma")
+    press(dialog, "Go back")
+    press(page, "New replay")
+    for rules, complaint in {
+        '{"block_user_agents": [" "]}': "The value ' ' of block_user_agents is blank",
+        '{"block_ips": ["nowhere"]}': re.compile("^block_ips: "),
+        '{"block_ips": "10.0.0.1"}': "block_ips must be a list.",
+        '{"block_sites": []}': "There is no rule called “block_sites”.",
+    }.items():
+        dialog.locator("[name=rules]").fill(rules)
+        press(dialog, "Stage the replay")
+        expect(dialog.get_by_role("alert")).to_contain_text(complaint)
+
+
+def test_the_question_before_activating_gains_its_money(cluster, visit):
+    set_rates(cluster, "a1", cpc="2")
+    save(cluster, events(5, "a1", type="click", publisher="bot", time=minutes_ago(60)))
+    order(cluster, "staged", add={"block_publishers": ["bot"]}, replay_from=minutes_ago(70), activate=False)
+    first, second = epochs(cluster)
+    page = visit(cluster, "/admin", token=cluster.admin_token)
+    page.route("**/v1/epochs?", lambda route: route.fulfill(json={"epochs": [first, second | {"state": "replaying"}]}))
+    page.route("**/preview*", lambda route: route.fulfill(status=409, json={"detail": "epoch 2 is replaying"}))
+    expect(row(page, 2)).to_contain_text("replaying")
+    press(row(page, 2), "Activate")
+    expect(page.locator("#question-stakes")).to_contain_text("until the recount has finished")
+    page.unroute_all()
+    expect(page.locator("#question-stakes")).to_contain_text("-$10.00 for 1 advertiser")

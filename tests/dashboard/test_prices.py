@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 import pytest
 from playwright.sync_api import expect
 
+from tests.cluster import wait_until
 from tests.dashboard.pages import DAY, HOUR, MINUTE, QUICK, column, events, minutes_ago, press, save, set_rates
 
 
@@ -42,7 +43,8 @@ def test_an_invoice_shows_prices_and_causes_and_currencies_are_never_added(clust
 
     board = dashboard(cluster, "mover", range="1h")
     board.expect_tiles(clicks="3", spend="€5.00")
-    expect(board.page.locator("#tile-spend")).to_contain_text("priced in EUR only")
+    expect(board.page.locator("#tile-spend")).to_contain_text("and $3.50; estimates")
+    expect(column(board.page, "campaigns", 5)).to_have_text("€5.00 + $3.50")
     press(board.page, "Invoices")
     expect(board.page.locator("#invoice-facts")).to_contain_text("Adjustments in USD$0.50")
     press(board.page, "Adjustments only")
@@ -68,7 +70,8 @@ def test_past_days_are_estimated_in_their_own_currency(cluster, dashboard):
     board.expect_tiles(clicks="57", spend="$57.00")
     assert [(row["currency"], row["omitted_currencies"]) for row in board.csv("table")] == [("USD", "")]
     press(board.page, "7 days")
-    board.expect_tiles(clicks="57", spend="€0.00")
+    board.expect_tiles(clicks="57", spend="$57.00")
+    expect(column(board.page, "campaigns", 5)).to_have_text("$57.00")
     assert [(row["currency"], row["omitted_currencies"]) for row in board.csv("table")] == [("EUR", "USD")]
 
 
@@ -83,3 +86,20 @@ def test_prices_are_current_or_the_page_is_not_live(cluster, dashboard):
     board.page.route("**/rates/history*", lambda route: route.fulfill(status=422, json={"detail": "unreadable"}))
     expect(board.banner).to_contain_text("the last prices that could be read")
     assert [row["stale"] for row in board.csv("table")] == ["true"]
+
+
+def test_a_new_invoice_replaces_only_the_one_shown_by_default(cluster, dashboard):
+    start = minutes_ago(30)
+    set_rates(cluster, "monthly", cpc="1")
+
+    def issue(number):
+        period = {"advertiser": "monthly", "from": start + number * MINUTE, "to": start + (number + 1) * MINUTE}
+        return f"Invoice {wait_until(lambda: cluster.post('/v1/invoices', period).json().get('id'))}"
+
+    first = issue(0)
+    page, chosen = (dashboard(cluster, "monthly", view="invoices").page for _ in range(2))
+    chosen.locator("#invoice-list tbody button").click()
+    expect(page.locator("#invoice-title")).to_have_text(first)
+    expect(page.locator("#invoice-title")).to_have_text(issue(1))
+    expect(column(chosen, "invoice-list")).to_have_count(2)
+    expect(chosen.locator("#invoice-title")).to_have_text(first)

@@ -1,50 +1,24 @@
-"""Both pages behind a proxy that serves them under a path."""
-
-import contextlib
-import http.client
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from types import SimpleNamespace
-from urllib.parse import urlsplit
+"""Both pages from far away: behind 100 ms of latency, under TLS, and behind a proxy that serves them under a path."""
 
 import pytest
 from playwright.sync_api import expect
 
-from tests.dashboard.pages import Dashboard, events, press, save
+from tests.dashboard.distant import distant
+from tests.dashboard.pages import HOUR, Dashboard, events, minutes_ago, press, save, set_rates
 
-PREFIX = "/ads/counts"
+OWN_CERTIFICATE = {"ignore_https_errors": True}
 
 
-@pytest.fixture
-def proxied(shared_cluster):
-    """Like nginx by default, it names the gateway itself as the host."""
-    gateway = urlsplit(shared_cluster.gateways[0]).netloc
-
-    class Proxy(BaseHTTPRequestHandler):
-        def do_GET(self):
-            headers = {name: value for name, value in self.headers.items() if name != "Host"}
-            upstream = http.client.HTTPConnection(gateway)
-            with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(upstream):
-                upstream.request("GET", self.path.removeprefix(PREFIX), headers=headers)
-                answer = upstream.getresponse()
-                self.send_response_only(answer.status)
-                for name, value in answer.getheaders():
-                    if name.lower() not in ("transfer-encoding", "connection"):
-                        self.send_header(name, value)
-                self.end_headers()
-                while piece := answer.read1():
-                    self.wfile.write(piece)
-
-    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as server:
-        threading.Thread(target=server.serve_forever).start()
-        yield SimpleNamespace(gateways=[f"http://127.0.0.1:{server.server_port}{PREFIX}"])
-        server.shutdown()
+@pytest.fixture(scope="module")
+def proxied(shared_cluster, tmp_path_factory):
+    with distant(shared_cluster.gateways[0], tmp_path_factory.mktemp("proxy")) as stand_in:
+        yield stand_in
 
 
 def test_every_request_stays_under_the_proxys_path(shared_cluster, proxied, visit):
     """`visit` fails the test on any other request."""
     save(shared_cluster, events(3, "a1"))
-    page = visit(proxied, "/admin", token=shared_cluster.admin_token)
+    page = visit(proxied, "/admin", options=OWN_CERTIFICATE, token=shared_cluster.admin_token)
     expect(page.locator("#summary")).to_contain_text("3 / 3")
     page.get_by_role("link", name="a1").click()
     Dashboard(page).expect_tiles(impressions="3")
@@ -53,3 +27,17 @@ def test_every_request_stays_under_the_proxys_path(shared_cluster, proxied, visi
     press(page, "Sign out")
     expect(page.get_by_label("Token", exact=True)).to_be_visible()
     assert page.url == f"{proxied.gateways[0]}/" and "kst1" not in page.evaluate("JSON.stringify(sessionStorage)")
+
+
+@pytest.mark.parametrize("priced", [1, 5])
+def test_small_campaigns_own_prices_cost_no_read_for_each_window(shared_cluster, proxied, visit, priced):
+    """It counts reads, since a busy machine can stretch any time. One campaign is read by name, and five with all."""
+    name, times = f"wide{priced}", [minutes_ago(20) - hours * HOUR for hours in range(150)]
+    set_rates(shared_cluster, name, cpc="1", campaigns={f"small{n}": {"cpc": "10"} for n in range(priced)})
+    save(shared_cluster, [each for n in range(200) for each in events(151, name, f"large{n}", time=times[0])])
+    save(shared_cluster, [events(1, name, f"small{n}", type="click", time=at)[0] for n in range(100) for at in times])
+    page = visit(proxied, options=OWN_CERTIFICATE, token=shared_cluster.token("advertiser", name), range="7d")
+    reads = []
+    page.on("request", lambda request: reads.append(request.url) if "/v1/counts" in request.url else None)
+    Dashboard(page).expect_tiles(spend=f"${150 * (100 + 9 * priced):,}.00")
+    assert len(reads) <= 10

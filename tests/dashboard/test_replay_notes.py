@@ -1,10 +1,13 @@
 """An advertiser who comes after a replay is told what it changed, and no other advertiser is."""
 
+import re
+
 from playwright.sync_api import expect
 
 from tests.cluster import wait_until
 from tests.dashboard.pages import (
     CLOSING_MS,
+    DAY,
     MINUTE,
     PHONE,
     QUICK,
@@ -16,6 +19,7 @@ from tests.dashboard.pages import (
     save,
     set_rates,
 )
+from tests.known_bugs.clusters import order
 
 
 def test_a_later_visitor_sees_the_counts_before_and_after(start_cluster, dashboard):
@@ -49,10 +53,7 @@ def test_a_note_has_each_campaigns_part_comes_back_and_explains_the_right_credit
     invoice(0)
     credits = []
     for number, publisher in enumerate(["bot", "farm"], 2):
-        order = {"add": {"block_publishers": [publisher]}, "replay_from": old, "notice": f"<b>{publisher}</b> is out"}
-        assert cluster.post("/v1/epochs", order).status == 202
-        path = f"/v1/epochs/{number}"
-        wait_until(lambda path=path: cluster.get(path).json()["state"] == "active", "the replay", CLOSING_MS / 1000)
+        order(cluster, add={"block_publishers": [publisher]}, replay_from=old, notice=f"<b>{publisher}</b> is out")
         credits.append(invoice(number - 1))
 
     board = dashboard(cluster, "shop", options=PHONE, range="7d")
@@ -63,7 +64,9 @@ def test_a_note_has_each_campaigns_part_comes_back_and_explains_the_right_credit
     press(page, "c2")
     expect(notes).to_contain_text([f"In c2, billable clicks went from {change}." for change in ("4 to 3", "6 to 4")])
     press(page, "c1")
-    expect(notes.first).to_contain_text("In c1, nothing changed.")
+    expect(notes.first).to_contain_text(
+        re.compile(r"In c1, billable impressions and clicks between .* add up as before")
+    )
     press(notes.last, "Dismiss")
     expect(notes).to_have_count(1)
     press(page, "Show 1 earlier note")
@@ -74,3 +77,29 @@ def test_a_note_has_each_campaigns_part_comes_back_and_explains_the_right_credit
         board = dashboard(cluster, "shop", view="invoices", invoice=name)
         expect(column(board.page, "invoice-adjustments", 5)).to_have_text(f"new rules“<b>{publisher}</b> is out”")
         assert f"<b>{publisher}</b> is out" in [row["notice"] for row in board.csv("invoice")]
+
+
+def test_each_replay_speaks_only_for_what_it_is_known_to_have_changed(start_cluster, dashboard):
+    cluster, old = start_cluster("--partitions", "1"), minutes_ago(3000)
+    for campaign, publisher, time in ("c1", "bot", old), ("c2", "farm", old), ("open", "bot", minutes_ago(0)):
+        save(cluster, events(7, "shop", campaign, type="click", time=time, publisher=publisher))
+        save(cluster, events(1, "shop", campaign, time=time))
+    board = dashboard(cluster, "shop", range="30d", campaign="open")
+    board.expect_tiles(clicks="7")
+    for publisher in "bot", "farm":
+        order(cluster, add={"block_publishers": [publisher]}, replay_from=old - DAY, notice=f"No {publisher}.")
+
+    board.expect_tiles(clicks="0")
+    note = board.page.locator("#replays p", has_text="No bot.")
+    expect(note).to_contain_text("In open, billable impressions and clicks between")
+    expect(note).to_contain_text("were still open and may have changed too")
+
+    notices = board.detail.locator("dd", has_text="changed by epoch")
+    press(board.page, "c1")
+    board.select_last_window_with_traffic()
+    expect(board.detail).to_contain_text("epoch 3, which left these impressions and clicks as they were")
+    expect(notices).to_have_text(["These counts were changed by epoch 2: No bot."])
+    press(board.page, "Show all campaigns")
+    expect(notices).to_contain_text(["were changed by epoch 3: No farm.", "were changed by epoch 2: No bot."])
+    board.page.get_by_role("slider").press("ArrowRight")
+    expect(notices).to_have_count(0)

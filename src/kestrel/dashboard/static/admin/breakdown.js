@@ -74,9 +74,18 @@ export class Breakdown {
   #show(by, { from, advertiser }, answer) {
     const { rows, other, kind, as_of, epochs } = answer;
     const [since, asOf] = [this.#times.dayAndMinute(from), this.#times.second(as_of)];
-    this.#end(advertiser ? foreign(advertiser) : "All advertisers", ` since ${since} UTC, as of ${asOf}. `, sentence(kind));
+    this.#end(
+      advertiser ? foreign(advertiser) : "All advertisers",
+      ` since ${since} UTC, as of ${asOf}. `,
+      sentence(kind),
+    );
     const named = (value) => (value ? foreign(value) : element("span", { class: "muted" }, "(none)"));
-    const fields = by.map((name) => ({ title: FIELDS[name], kind: "name", value: (row) => row[name] ?? "", show: named }));
+    const fields = by.map((name) => ({
+      title: FIELDS[name],
+      kind: "name",
+      value: (row) => row[name] ?? "",
+      show: named,
+    }));
     new Table(byId("breakdown"), {
       label: "Breakdown",
       key: (row) => JSON.stringify(by.map((name) => row[name])),

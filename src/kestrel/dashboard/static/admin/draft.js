@@ -8,6 +8,8 @@ const NAMED = 5;
 const OVERTAKING = " If this is activated first, that replay can correct only older minutes.";
 /** A comment, or a spreadsheet's quotes or columns. As part of a value, they would make it block nothing. */
 const NOT_BARE = /^["“#]|\s#|\t/;
+/** Several values on one line. Only user agents often have these characters. */
+const SEVERAL = /[,;]/;
 
 const asInput = (time) => new Date(time).toISOString().slice(0, 16);
 
@@ -36,6 +38,16 @@ function listEdit({ action, list, values }) {
   const lines = values.value.split("\n").map((line) => line.trim());
   const odd = lines.findIndex((line) => NOT_BARE.test(line));
   if (odd >= 0) throw new Error(`Line ${odd + 1} has a comment, quotes or columns. Give only the value.`);
+  const several =
+    list.value === "block_user_agents" || action.value === "remove"
+      ? -1
+      : lines.findIndex((line) => SEVERAL.test(line));
+  if (several >= 0) {
+    throw new Error(
+      `Line ${several + 1} has a comma or a semicolon. Put each value on its own line. ` +
+        "If one value really has such a character, add it to the whole set of rules instead.",
+    );
+  }
   if (!lines.some(Boolean)) throw new Error("Give at least one value.");
   return `"${action.value}":${JSON.stringify({ [list.value]: lines.filter(Boolean) })}`;
 }
@@ -55,7 +67,13 @@ export function draftEpoch(order, { edits, inForce, replaying, clock }) {
   const dialog = byId("draft");
   const form = dialog.querySelector("form");
   const { rules, values, from, note, notice } = form.elements;
-  const report = (text) => fill(byId("draft-error"), text);
+  const isOpen = () => dialog.open && form.onsubmit === submit;
+  const report = (text) => isOpen() && (fill(byId("draft-error"), text), true);
+  const showSending = (sending) => {
+    byId("stage").ariaDisabled = sending;
+    fill(byId("draft-sending"), sending && "Sending the order…");
+  };
+  let sending = false;
   byId("draft-whole").hidden = byId("draft-whole").disabled = edits;
   byId("draft-edit").hidden = byId("draft-edit").disabled = !edits;
   rules.value = asText(inForce);
@@ -75,10 +93,15 @@ export function draftEpoch(order, { edits, inForce, replaying, clock }) {
     fill(byId("stage"), from.value ? "Stage the replay" : "Stage the change");
   };
   (from.oninput = name)();
-  report(edits || inForce.rules ? "" : "The lists in force are too long to edit here. Use Block or unblock.");
   byId("close-draft").onclick = () => dialog.close();
-  form.onsubmit = async (event) => {
+  form.onsubmit = submit;
+  dialog.showModal();
+  showSending(false);
+  report(edits || inForce.rules ? "" : "The lists in force are too long to edit here. Use Block or unblock.");
+
+  async function submit(event) {
     event.preventDefault();
+    if (sending) return;
     if (from.value > asInput(clock())) {
       return report("Replay from is in the future. New rules can't be scheduled; they apply once they are activated.");
     }
@@ -96,7 +119,10 @@ export function draftEpoch(order, { edits, inForce, replaying, clock }) {
       activate: false,
     });
     const warning = (answer) => answer.not_removed && describeLeftovers(answer);
-    if (await order("/v1/epochs", { body: `{${change},${rest.slice(1)}`, report, warning })) dialog.close();
-  };
-  dialog.showModal();
+    showSending((sending = true));
+    const done = await order("/v1/epochs", { body: `{${change},${rest.slice(1)}`, report, warning });
+    if (!isOpen()) return;
+    showSending((sending = false));
+    if (done) dialog.close();
+  }
 }

@@ -26,7 +26,13 @@ const { api, isAdmin } = await signIn((api, { kind }) => {
 byId("nodes-card").hidden = byId("refusals-card").hidden = !isAdmin;
 const times = timesIn("UTC");
 const freshness = new Freshness(times);
-const order = ordersThrough(api, () => (hurryStatus(), hurryReplays()));
+/** The cluster's. Release 0.4.0 doesn't give it. */
+let level;
+const order = ordersThrough(
+  api,
+  () => level,
+  () => (hurryStatus(), hurryReplays()),
+);
 const partitions = partitionTable();
 const nodes = nodeTable(api, order);
 const replays = new Replays(api, order, times, () => Date.now() + clockOffset);
@@ -46,6 +52,8 @@ async function readStatus() {
   const status = await api.get("/v1/status", { nodes: listAll ? "all" : null });
   const took = performance.now() - at.steady;
   clockOffset = Date.parse(status.time) - Date.now();
+  level = status.level;
+  fill(byId("level"), level && `The cluster is at level ${level}.`);
   showOverview(status, times);
   showProblems(status);
   partitions.show(status.partitions);

@@ -40,7 +40,7 @@ export function nodeTable(api, order) {
   return new Table(byId("nodes"), {
     label: "Nodes",
     key: (row) => row.name,
-    words: (row) => [row.name, row.state, row.machine, row.zone, ...row.roles].join(" "),
+    words: (row) => [row.name, row.state, row.machine, row.zone, row.release, ...row.roles].join(" "),
     search: byId("search-nodes"),
     pageSize: 10,
     sortBy: 1,
@@ -50,6 +50,7 @@ export function nodeTable(api, order) {
       { title: "State", value: (row) => `${urgency(row.state)} ${row.name}`, show: state },
       { title: "Machine", value: (row) => [row.zone, row.machine].filter(Boolean).join(" / ") },
       { title: "Roles", value: (row) => row.roles.join(", ") },
+      { title: "Release", value: (row) => row.release || NONE },
       held("Leads", "leads"),
       held("Follows", "follows"),
       reported("CPU", "cpu", (cpu) => shortPercent(Math.round(cpu * 100) / 100)),

@@ -1,33 +1,45 @@
 // Sends an operator's orders, after a question if they are hard to undo, and says how they went.
 
-import { NoAnswer } from "../shared/api.js";
+import { NoAnswer, randomName } from "../shared/api.js";
 import { byId, fill } from "../shared/dom.js";
 import { sentence } from "../shared/format.js";
+import { plainly } from "./errors.js";
+
+/** From this level on, the cluster knows a new epoch's order by its key. */
+const LEVEL_WITH_KEYS = 5;
 
 /**
  * Returns `order(path, {body, question, report, warning, explain})`, which resolves to whether the order was carried
  * out. `warning(answer)` may give text to show all the same, and `explain(error)` other words for a refusal.
+ * `report(text)` shows a failure in a form, and returns false if that form has been closed.
  */
-export function ordersThrough(api, onSent) {
+export function ordersThrough(api, level, onSent) {
   const underWay = new Set();
   byId("dismiss").onclick = () => showFailure("");
   ignoreRepeatedPresses();
-  return async (path, { body, question, report = showFailure, warning, explain } = {}) => {
+  return async (path, { body, question, report, warning, explain } = {}) => {
     if (question && !(await confirmed(question))) return false;
     const key = JSON.stringify([path, body]);
     if (underWay.has(key)) return false;
     underWay.add(key);
-    report("");
+    if (!report?.("")) showFailure("");
+    byId("sending").hidden = false;
     try {
-      const answer = await api.post(path, body);
+      const answer = await api.post(
+        path,
+        body,
+        path === "/v1/epochs" && level() >= LEVEL_WITH_KEYS ? randomName() : null,
+      );
       if (warning) showFailure(warning(answer));
       return true;
     } catch (error) {
       const unknown = "No answer came, so the order may or may not have taken effect. Look before you repeat it.";
-      report(error instanceof NoAnswer ? unknown : sentence(explain?.(error) || error.message));
+      const text = error instanceof NoAnswer ? unknown : sentence(explain?.(error) || plainly(error));
+      if (!report?.(text)) showFailure(text);
       return false;
     } finally {
       underWay.delete(key);
+      byId("sending").hidden = !underWay.size;
       onSent();
     }
   };
@@ -53,7 +65,7 @@ function showFailure(text) {
   fill(byId("failure-text"), text);
 }
 
-/** `stakes(signal)` resolves to text that must be seen before the answer can be yes. */
+/** `stakes(signal, meanwhile)` resolves to text. The answer can't be yes until it has, or has called `meanwhile(text)`. */
 function confirmed({ title, text, verb, stakes }) {
   const dialog = byId("question");
   fill(byId("question-title"), title);
@@ -68,7 +80,8 @@ function confirmed({ title, text, verb, stakes }) {
     byId("yes").disabled = waiting;
   };
   state(stakes ? "Working out what it changes…" : "", Boolean(stakes));
-  stakes?.(wanted.signal).then((text) => wanted.signal.aborted || state(text, false));
+  const tell = (text) => wanted.signal.aborted || state(text, false);
+  stakes?.(wanted.signal, tell).then(tell);
   dialog.showModal();
   return new Promise((resolve) => (dialog.onclose = () => (wanted.abort(), resolve(dialog.returnValue === "yes"))));
 }

@@ -31,7 +31,7 @@ export function showOverview({ state, summary, coordinator, background }, times)
   const pending = served > 0 && `${count(summary.pending_events)} pending`;
   fill(
     byId("summary"),
-    tile("Cluster", state, coordinator ? `coordinated by ${coordinator}` : "no coordinator", toneOf(state)),
+    tile("Cluster", ...verdict(state, served, coordinator)),
     tile("Nodes up", share(nodes_up, nodes), `on ${plural(summary.machines, "machine")}`, missing && "warn"),
     tile("Partitions", share(served, partitions), "available", served < partitions && "bad"),
     tile("Events a second", served ? count(summary.events_per_s) : NONE, pending),
@@ -42,6 +42,12 @@ export function showOverview({ state, summary, coordinator, background }, times)
   const work = background.slice(0, WORK_LISTED).map(({ partition, what }) => `partition ${partition} (${what})`);
   const more = background.length > WORK_LISTED ? ` and ${count(background.length - WORK_LISTED)} more` : "";
   fill(byId("background"), `Background work: ${work.join(", ") || "none"}${more}.`);
+}
+
+/** The state is only "degraded" while no partition is known to be down, even if none is known to be up. */
+function verdict(state, served, coordinator) {
+  if (state === "degraded" && !served) return ["unreachable", "no partition is known to work", "bad"];
+  return [state, coordinator ? `coordinated by ${coordinator}` : "no coordinator", toneOf(state)];
 }
 
 const share = (part, whole) => `${count(part)} / ${count(whole)}`;

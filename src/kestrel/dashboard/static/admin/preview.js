@@ -2,9 +2,11 @@
 
 import { byId, element, fact, fill, foreign } from "../shared/dom.js";
 import { NONE, count, moneyIn, plural, sentence, signed } from "../shared/format.js";
+import { sleep } from "../shared/pace.js";
 import { Table, numeric } from "../shared/table.js";
 
 const PATIENCE_MS = 600_000;
+const AGAIN_MS = 2000;
 const CAUGHT = "What the changed rules catch";
 const AMONG = {
   history: "The replayed events",
@@ -33,15 +35,22 @@ function exactCounts({ total, advertisers_affected: affected }) {
   return `${money} for ${plural(affected, "advertiser")}: ${counts}.`;
 }
 
-/** The preview in a few sentences, or why there is none. An `overtaken` replay leaves the open windows alone. */
-export async function stakesOf(api, times, { epoch, state, replay_from: from }, overtaken, signal) {
+/**
+ * Resolves to the preview in a few sentences. Until there is one, it tells `meanwhile` why, and keeps asking.
+ * An `overtaken` replay leaves the open windows alone.
+ */
+export async function stakesOf(api, times, { epoch, state, replay_from: from }, overtaken, signal, meanwhile) {
   const unknown = `${from ? "the money" : "what it catches"} is not known`;
-  try {
-    const preview = await read(api, epoch, signal);
-    return [from && exactCounts(preview), !overtaken && openWindows(preview, times)].filter(Boolean).join(" ");
-  } catch (error) {
-    const running = state !== "staged" && error.status === 409;
-    return sentence(running ? `${unknown} until the recount has finished` : `${unknown}: ${error.message}`);
+  for (; ; await sleep(AGAIN_MS)) {
+    try {
+      const preview = await read(api, epoch, signal);
+      return [from && exactCounts(preview), !overtaken && openWindows(preview, times)].filter(Boolean).join(" ");
+    } catch (error) {
+      const running = state !== "staged" && error.status === 409;
+      const why = sentence(running ? `${unknown} until the recount has finished` : `${unknown}: ${error.message}`);
+      if (!running && !error.passing) return why;
+      meanwhile(why);
+    }
   }
 }
 

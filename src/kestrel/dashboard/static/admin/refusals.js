@@ -21,16 +21,20 @@ function sender({ address, forwarded_for: forwardedFor, token, node }, name) {
   return [foreign(forwardedFor || address), muted(...through.flatMap((part) => [", ", part].flat()).slice(1))];
 }
 
-/** What was lost in the last five minutes, if that is much. */
+/** What was lost in the last five minutes. Its share only sets the tone, since an import can make any share small. */
 function alarm(answers) {
   const [events, rejected, failed] = ["events", "rejected", "failed_requests"].map((field) =>
     answers.reduce((sum, { lately }) => sum + lately[field], 0),
   );
   const losses = [
-    rejected >= Math.max(MANY, LARGE_SHARE * events) && `${count(rejected)} of ${count(events)} events were rejected`,
+    rejected >= MANY && `${count(rejected)} of ${count(events)} events were rejected`,
     failed >= MANY && `${plural(failed, "request")} failed`,
   ].filter(Boolean);
-  return losses.length ? `In the last five minutes ${losses.join(" and ")}. Those events will not be billed.` : "";
+  const text = `In the last five minutes ${losses.join(" and ")}. Those events will not be billed.`;
+  return {
+    text: losses.length ? text : "",
+    tone: failed >= MANY || rejected >= LARGE_SHARE * events ? "error" : "warn",
+  };
 }
 
 function* entriesOf(answer) {
@@ -95,8 +99,8 @@ export class Refusals {
 
   #showRejections(answers) {
     this.#samples.show(answers.flatMap(({ node, samples }) => samples.map((sample) => ({ node, ...sample }))));
-    const text = alarm(answers);
-    byId("rejections-alarm").hidden = !text;
+    const { text, tone } = alarm(answers);
+    Object.assign(byId("rejections-alarm"), { hidden: !text, className: tone });
     fill(byId("rejections-lost"), text);
   }
 

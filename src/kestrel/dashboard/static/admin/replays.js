@@ -170,7 +170,7 @@ export class Replays {
       title: `Activate epoch ${epoch}?`,
       text: `${history}${reach} Only a further epoch can undo it.`,
       verb: "Activate",
-      stakes: (signal) => stakesOf(this.#api, this.#times, row, overtaken, signal),
+      stakes: (signal, meanwhile) => stakesOf(this.#api, this.#times, row, overtaken, signal, meanwhile),
     };
     const body = overtaken ? { history_only: true } : undefined;
     const explain = ({ message }) => message.includes("history_only") && OVERTAKEN;

@@ -1,13 +1,15 @@
 // The network's counts, and its largest advertisers.
 
+import { ROOT } from "../shared/api.js";
 import { button, byId, element, fact, fill, foreign } from "../shared/dom.js";
 import { count, sentence } from "../shared/format.js";
 import { repeat } from "../shared/pace.js";
-import { handToDashboard } from "../shared/session.js";
+import { amendFragment, dashboardLinks, fragment } from "../shared/session.js";
 import { Table } from "../shared/table.js";
 import { COUNT_COLUMNS, events, filtered, lastMinutes, totalOf } from "./tallies.js";
 
 const POLL_MS = 15_000;
+const LINKS_MS = 1000;
 const TOP = 1000;
 
 export class Traffic {
@@ -15,7 +17,8 @@ export class Traffic {
   #times;
   #clock;
   #table;
-  #minutes = 60;
+  #minutes;
+  #rows = null;
 
   /** `clock()` gives the cluster's time, since the browser's may be wrong. */
   constructor(api, times, clock, breakDown) {
@@ -23,10 +26,24 @@ export class Traffic {
     this.#times = times;
     this.#clock = clock;
     const action = (name) => button("Break down", () => breakDown(name, this.#minutes), { class: "link" });
+    const choices = [...byId("traffic-ranges").children];
+    const choose = (choice) => {
+      this.#minutes = Number(choice.dataset.minutes);
+      choices.forEach((each) => (each.ariaPressed = each === choice));
+    };
+    // The address holds the range and the search, so that they outlast a visit to an advertiser.
+    choose(choices.find(({ dataset }) => dataset.minutes === fragment().get("minutes")) ?? choices[0]);
+    const search = byId("search-traffic");
+    search.value = fragment().get("search") ?? "";
+    search.addEventListener("input", () => amendFragment({ search: search.value || null }));
+
+    let root = ROOT;
+    const linkTo = dashboardLinks(api);
+    const dashboardLink = (advertiser) => element("a", linkTo(root, advertiser), foreign(advertiser));
     this.#table = new Table(byId("traffic"), {
       label: "Advertisers",
       key: (row) => row.advertiser,
-      search: byId("search-traffic"),
+      search,
       pageSize: 5,
       sortBy: 1,
       empty: "No advertiser had traffic.",
@@ -41,11 +58,16 @@ export class Traffic {
       () => this.#read(),
       (error) => this.#blank(sentence(`not counted: ${error.message}`)),
     );
-    const choices = [...byId("traffic-ranges").children];
+    const redirectLinks = async () => {
+      const before = root;
+      root = await api.rootOfPages();
+      if (root !== before) this.#table.show(this.#rows);
+    };
+    repeat(() => LINKS_MS, redirectLinks, reportError);
     for (const choice of choices) {
       choice.onclick = () => {
-        this.#minutes = Number(choice.dataset.minutes);
-        choices.forEach((each) => (each.ariaPressed = each === choice));
+        choose(choice);
+        amendFragment({ minutes: this.#minutes });
         this.#blank("Counting…");
         hurry();
       };
@@ -75,12 +97,8 @@ export class Traffic {
       fact("Filtered", count(filtered(total))),
       fact("Advertisers", more ? `Over ${count(TOP)}` : count(answer.rows.length)),
     );
-    this.#table.show(answer.rows);
+    this.#rows = answer.rows;
+    this.#table.show(this.#rows);
     byId("traffic-figures").hidden = false;
   }
-}
-
-function dashboardLink(advertiser) {
-  const href = `./#${new URLSearchParams({ advertiser })}`;
-  return element("a", { href, onclick: () => handToDashboard(advertiser) }, foreign(advertiser));
 }

@@ -1,6 +1,6 @@
 // Whose counts these are, and the rates and time zone that go with them.
 
-import { NONE, moneyIn, timesIn } from "../shared/format.js";
+import { moneyIn, timesIn } from "../shared/format.js";
 import { Cursor } from "./cursor.js";
 import { COUNTS, hasEvents } from "./ledger.js";
 import { STEP_MS, roundDown } from "./ranges.js";
@@ -13,7 +13,6 @@ export class Account {
   zoneSettled = false;
   /** Of the estimates. Amounts in different currencies are never added. */
   currency = null;
-  money = () => NONE;
   shortMoney = () => "";
   /** Oldest first: `{from, rates, own}` for each change of a price, where `own` maps campaigns to their prices. */
   #history = [];
@@ -87,7 +86,6 @@ export class Account {
   takeCurrencyAt(time) {
     if (!this.rates) return;
     this.currency = this.currencyAt(time);
-    this.money = moneyIn(this.currency);
     this.shortMoney = moneyIn(this.currency, { notation: "compact", maximumSignificantDigits: 3 });
   }
 
@@ -107,18 +105,21 @@ export class Account {
     return this.#history.map(({ from }) => from).filter((from) => start < from && from < end);
   }
 
-  /** The other currencies in which some minute between the two was priced. The estimate leaves those minutes out. */
+  /** The other currencies in which some minute between the two was priced. */
   omittedCurrencies(start, end) {
     const used = [start, ...this.changesWithin(start, end)].map((time) => this.#inForceAt(time)?.rates.currency);
     return [...new Set(used)].filter((currency) => currency && currency !== this.currency);
   }
 
-  /** Gives `price(campaign, counts)` at the rates of that time, unrounded. It gives null if there are no rates. */
-  pricesAt = (time) => {
+  /**
+   * Gives `price(campaign, counts)` at the rates of that time, unrounded. That is null if there are no rates, and 0 if
+   * they were in another currency.
+   */
+  pricesAt(time, currency = this.currency) {
     if (!this.rates) return () => null;
     const { rates, own } = this.#inForceAt(time) ?? {};
-    if (rates?.currency !== this.currency) return () => 0;
+    if (rates?.currency !== currency) return () => 0;
     return (campaign, { impressions, clicks }) =>
       (impressions * (own.get(campaign)?.cpm ?? rates.cpm)) / 1000 + clicks * (own.get(campaign)?.cpc ?? rates.cpc);
-  };
+  }
 }

@@ -52,7 +52,7 @@ async function* minutes(account, range, scope, signal) {
   const query = { advertiser, after: cursor.after, delta: true, advice: true, ...scope };
   const provisional = new Map();
   let whole = true;
-  let mustPoll = false;
+  let unpriced = null;
   for await (const answer of api.stream("/v1/counts/stream", query, signal)) {
     for (const window of answer.windows) {
       if (window.delta) window.campaigns = { ...provisional.get(window.start), ...window.campaigns };
@@ -61,22 +61,22 @@ async function* minutes(account, range, scope, signal) {
     }
     // Such windows need further reads, for which a stream can't wait.
     if (answer.windows.some((window) => account.pricedApartIn(window).length)) {
-      mustPoll = true;
+      unpriced = answer;
       break;
     }
     yield [answer, { whole, dueMs: 0 }];
     whole = false;
   }
-  if (mustPoll) yield* rollUps(account, range, scope, signal);
+  if (unpriced) yield* rollUps(account, range, scope, signal, unpriced);
 }
 
 /** Each answer holds the whole range. Adding a fresh end to an older start could show half of a replay. */
-async function* rollUps(account, range, scope, signal) {
+async function* rollUps(account, range, scope, signal, recent = null) {
   const { api, advertiser, cursor, times } = account;
   const parts = new Parts(account, scope.campaign);
   const read = (query) => api.get("/v1/counts", { advertiser, after: cursor.after, ...scope, ...query }, { signal });
   // A minute that never expires gives the cluster's time and floor, so the browser's clock plays no part.
-  let answer = await read({ from: "2200-01-01T00:00:00Z", to: "2200-01-01T00:01:00Z", ...LABELS_ONLY });
+  let answer = recent ?? (await read({ from: "2200-01-01T00:00:00Z", to: "2200-01-01T00:01:00Z", ...LABELS_ONLY }));
   let tookBefore = Infinity;
   for (;;) {
     const began = performance.now();
@@ -86,7 +86,7 @@ async function* rollUps(account, range, scope, signal) {
       answer = await read({ ...bounds, step: range.step, tz: times.zone });
       answeredAt = performance.now();
       await parts.divide(answer, signal);
-      await parts.setApart(answer.windows, signal);
+      await parts.setApart(answer, range.step, signal);
     });
     if (answer.age_ms != null) answer.age_ms += performance.now() - answeredAt;
     const took = performance.now() - began;

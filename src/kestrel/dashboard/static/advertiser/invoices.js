@@ -14,6 +14,7 @@ const POLL_MS = 5000;
 export class Invoices {
   #account;
   #list;
+  /** Null until the reader chooses one. The newest is shown meanwhile. */
   #wanted = fragment().get("invoice");
   #shown = null;
   #zone = null;
@@ -70,11 +71,11 @@ export class Invoices {
     const { api, advertiser, times } = this.#account;
     const newestFirst = (await api.get("/v1/invoices", { advertiser })).invoices.reverse();
     this.#list.show(newestFirst);
-    const id = (this.#wanted ??= newestFirst[0]?.id);
+    const id = this.#wanted ?? newestFirst[0]?.id;
     const missing = id != null && !newestFirst.some((each) => each.id === id);
     if (id != null && !missing) {
       const invoice = id === this.#shown?.id && this.#shown.notices ? this.#shown : await this.#load(id, newestFirst);
-      if (id !== this.#wanted) return;
+      if (id !== (this.#wanted ?? id)) return;
       if (invoice !== this.#shown || times.zone !== this.#zone) showInvoice(invoice, times, false);
       [this.#shown, this.#zone] = [invoice, times.zone];
     }

@@ -4,7 +4,8 @@ import { STEP_MS } from "./ranges.js";
 
 export const COUNTS = ["impressions", "clicks", "invalid_impressions", "invalid_clicks"];
 
-const zero = () => ({ impressions: 0, clicks: 0, invalid_impressions: 0, invalid_clicks: 0, spend: 0 });
+/** `spend` is in the account's currency, and `otherSpend` has an amount for each other one that priced some minute. */
+const zero = () => ({ impressions: 0, clicks: 0, invalid_impressions: 0, invalid_clicks: 0, spend: 0, otherSpend: {} });
 
 /** Stands for the campaigns outside the top. No campaign has an empty name, so it gets the standard prices. */
 export const OTHER = "";
@@ -19,11 +20,14 @@ export const hasEvents = (window) => entriesOf(window).length > 0;
 function add(sum, counts, sign = 1) {
   for (const name of COUNTS) sum[name] += sign * counts[name];
   sum.spend += sign * counts.spend;
+  for (const currency in counts.otherSpend) {
+    sum.otherSpend[currency] = (sum.otherSpend[currency] ?? 0) + sign * counts.otherSpend[currency];
+  }
 }
 
 export class Ledger {
   #range;
-  #pricesAt;
+  #account;
   #windows = new Map();
   #campaigns = new Map();
 
@@ -32,10 +36,9 @@ export class Ledger {
   /** The newest answer, without its windows. */
   snapshot = null;
 
-  /** `pricesAt(time)(campaign, counts)` gives an amount, or null. */
-  constructor(range, pricesAt) {
+  constructor(range, account) {
     this.#range = range;
-    this.#pricesAt = pricesAt;
+    this.#account = account;
   }
 
   /** A `whole` answer replaces all windows. Returns whether anything but the time has changed. */
@@ -90,17 +93,27 @@ export class Ledger {
 
   /** Taking a window's spend away again can leave a speck below zero. */
   #priced(counts) {
-    return { ...counts, spend: this.#pricesAt(0)("", counts) == null ? null : Math.max(0, counts.spend) };
+    return { ...counts, spend: this.#account.rates ? Math.max(0, counts.spend) : null };
+  }
+
+  #withSpend(window) {
+    const rows = this.#pricedIn(this.#account.currency, window);
+    for (const currency of this.#account.omittedCurrencies(window.start, window.end)) {
+      for (const [name, { spend }] of this.#pricedIn(currency, window)) {
+        (rows.get(name).otherSpend ??= {})[currency] = spend;
+      }
+    }
+    return rows;
   }
 
   /** Prices all at the window's last rates, then corrects that for the `earlier` parts, which had other rates. */
-  #withSpend(window) {
+  #pricedIn(currency, window) {
     const { end, earlier = [], apart = [] } = window;
-    const last = this.#pricesAt(end - 1);
+    const last = this.#account.pricesAt(end - 1, currency);
     const rows = new Map(entriesOf(window).map(([name, each]) => [name, { ...each, spend: last(name, each) }]));
     for (const [name, counts] of apart) rows.get(OTHER).spend += last(name, counts) - last(OTHER, counts);
     for (const part of earlier) {
-      const own = this.#pricesAt(Date.parse(part.start));
+      const own = this.#account.pricesAt(Date.parse(part.start), currency);
       for (const [name, counts] of entriesOf(part)) {
         const listed = rows.has(name) ? name : OTHER;
         if (rows.has(listed)) rows.get(listed).spend += own(name, counts) - last(name, counts);

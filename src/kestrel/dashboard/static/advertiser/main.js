@@ -68,7 +68,7 @@ function connect() {
 function onAnswer(answer, { whole, dueMs }) {
   if (!ledger) account.takeCurrencyAt(lastMomentOf(answer, true));
   else if (account.currency !== account.currencyAt(lastMomentOf(answer, whole))) return startAfresh();
-  ledger ??= new Ledger(range, account.pricesAt);
+  ledger ??= new Ledger(range, account);
   const changed = ledger.apply(answer, whole) || undrawn?.changed;
   undrawn = { changed, asOf: answer.as_of, ageMs: answer.age_ms, stale: answer.stale, dueMs, at: now() };
   drawSoon();

@@ -1,15 +1,26 @@
 // The five figures that the page shows, each worked out from four counts and a price.
 
-import { compact, count, percent, plural, shortPercent } from "../shared/format.js";
+import { NONE, compact, count, moneyIn, percent, plural, shortPercent } from "../shared/format.js";
+
+/** Less than any currency shows. Adding amounts and taking them away again can leave this much. */
+const SPECK = 1e-6;
 
 export const clickRate = ({ impressions, clicks }) => (impressions ? clicks / impressions : null);
 
 export function measuresFor(account) {
   const noRates = () => (account.rates === null ? "no rates are set" : "waiting for the rates");
-  const estimate = (row) =>
-    row && account.omittedCurrencies(row.since, row.until).length
-      ? `an estimate, of the traffic priced in ${account.currency} only`
-      : "an estimate; invoices are final";
+  const formats = {};
+  const money = ([currency, amount]) => (formats[currency] ??= moneyIn(currency))(amount);
+  /** One for each currency in which something was spent. They are never added. */
+  const amounts = ({ spend, otherSpend = {} }) => {
+    if (spend == null) return [NONE];
+    const spent = Object.entries({ [account.currency]: spend, ...otherSpend }).filter(([, amount]) => amount > SPECK);
+    return (spent.length ? spent : [[account.currency, 0]]).map(money);
+  };
+  const estimate = (row) => {
+    const further = row ? amounts(row).slice(1) : [];
+    return further.length ? `and ${further.join(" and ")}; estimates` : "an estimate; invoices are final";
+  };
   const counted = { show: count, tick: compact, whole: true };
   return [
     { id: "impressions", title: "Impressions", ...counted, value: (row) => row.impressions, note: () => "billable" },
@@ -32,7 +43,8 @@ export function measuresFor(account) {
     {
       id: "spend",
       title: "Est. spend",
-      show: (amount) => account.money(amount),
+      show: (_, row) => amounts(row).join(" + "),
+      headline: (_, row) => amounts(row)[0],
       tick: (amount) => account.shortMoney(amount),
       value: (row) => row.spend,
       note: (row) => (account.rates ? estimate(row) : noRates()),

@@ -5,15 +5,31 @@ const NEVER = "9999";
 
 const inMs = ({ from, to }) => ({ from: Date.parse(from), to: Date.parse(to) });
 
-/** Gives `changed(campaign, from, to)` for one of the epoch notes' `replays`. That is null where it was not kept. */
+/**
+ * Gives `changed(campaign, from, to)` for one of the epoch notes' `replays`: whether it changed that campaign in those
+ * minutes, or any campaign if that is null. The answer is null where it was not kept.
+ */
 export function changedBy(replay) {
-  const { changed, complete, minutes, rough } = replay?.campaigns ?? {};
-  const [names, rangesOf] = [new Set(changed), new Map(Object.entries(minutes ?? {}))];
-  return (campaign, from, to) => {
+  if (!replay) return () => null;
+  const { changed, complete, minutes, rough } = replay.campaigns;
+  const [names, rangesOf] = [new Set(changed), new Map(Object.entries(minutes))];
+  const touching = (ranges, from, to) => ranges.map(inMs).filter((range) => range.from < to && from < range.to);
+  const inCampaign = (campaign, from, to) => {
     if (!names.has(campaign)) return complete ? false : null;
-    const ranges = (rangesOf.get(campaign) ?? [replay]).map(inMs).filter((range) => range.from < to && from < range.to);
+    const ranges = touching(rangesOf.get(campaign) ?? [replay], from, to);
     if (!ranges.length) return false;
     return (rangesOf.has(campaign) && !rough) || ranges.some((range) => from <= range.from && range.to <= to) || null;
+  };
+  return (campaign, from, to) => {
+    if (!touching([replay], from, to).length) return false;
+    if (campaign != null) return inCampaign(campaign, from, to);
+    let found = complete ? false : null;
+    for (const name of changed) {
+      const own = inCampaign(name, from, to);
+      if (own) return true;
+      if (own === null) found = null;
+    }
+    return found;
   };
 }
 

@@ -9,6 +9,10 @@ import { Ledger } from "./ledger.js";
 import { Parts } from "./parts.js";
 
 const POLL_MS = 2000;
+/** The largest `top` that the server takes. */
+const ALL = 999_999_999;
+/** A failed save is told for this long, and after that until the table is next read. */
+const NOT_SAVED_MS = 5000;
 
 export class Ranking {
   #account;
@@ -21,6 +25,7 @@ export class Ranking {
   #request = null;
   #error = null;
   #saveError = null;
+  #saveFailedAt = 0;
 
   /** Holds one window for the whole range. Null until an answer has come. */
   ledger = null;
@@ -62,15 +67,17 @@ export class Ranking {
     if (wasActive !== this.active) this.#restart(0);
   }
 
-  /** Resolves to a ledger of every campaign, or to null once the caption says why there is none. */
+  /** Resolves to a ledger of all that match the search, or to null once the caption says why there is none. */
   async readAll() {
     this.#saveError = null;
     try {
-      const ledger = new Ledger({ windows: 1 }, this.#account.pricesAt);
-      ledger.apply(await readRanking(this.#account, this.#span, new Parts(this.#account)), true);
+      const ledger = new Ledger({ windows: 1 }, this.#account);
+      const query = { ...this.#span, ...(this.#search && { top: ALL, search: this.#search }) };
+      ledger.apply(await readRanking(this.#account, query, new Parts(this.#account)), true);
       return ledger;
     } catch (error) {
       this.#saveError = error;
+      this.#saveFailedAt = performance.now();
       this.#onChange();
       return null;
     }
@@ -100,7 +107,8 @@ export class Ranking {
     // The feed's cursor stays where it is: moving it on would make the feed's next messages look old.
     if (signal.aborted || answer.cursor < (this.ledger?.snapshot.cursor ?? 0)) return;
     this.#error = null;
-    this.ledger = new Ledger({ windows: 1 }, this.#account.pricesAt);
+    if (performance.now() > this.#saveFailedAt + NOT_SAVED_MS) this.#saveError = null;
+    this.ledger = new Ledger({ windows: 1 }, this.#account);
     this.ledger.apply(answer, true);
     byId("ranks").hidden = answer.ranked <= TOP;
     byId("busier").ariaDisabled = this.#offset === 0;

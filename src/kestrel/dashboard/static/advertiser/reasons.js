@@ -1,17 +1,40 @@
 // Why a window last changed, in words.
 
-import { OTHER } from "./ledger.js";
 import { changedBy } from "./notices.js";
 import { LABELS_ONLY } from "./parts.js";
+import { STEP_MS } from "./ranges.js";
 
 const RETRY_MS = 5000;
+const NOTES_MS = 60_000;
+const UNSURE_SHOWN = 3;
+
+/** An hour or a day that is still provisional may have replayed minutes. */
+const mayBeReplayed = ({ start, end, kind, cause, epoch }) =>
+  epoch > 1 && cause !== "close" && (kind === "exact" || end - start > STEP_MS.minute);
+
+/** Of a replay whose figures are not kept, only the start is known. */
+function replaysOf({ notes, replays, replayed_from: starts }) {
+  const describe = (epoch) => ({
+    epoch: Number(epoch),
+    notice: notes[epoch],
+    from: Date.parse(replays[epoch]?.from ?? starts[epoch]),
+    to: Date.parse(replays[epoch]?.to),
+    changed: changedBy(replays[epoch]),
+  });
+  return Object.keys({ ...starts, ...replays })
+    .map(describe)
+    .reverse();
+}
 
 export class Reasons {
   #account;
   #onLearned;
-  #notes = {};
-  #changed = {};
-  #notesAskedAt = -Infinity;
+  /** Newest first: `{epoch, notice, from, to, changed}` for each replay that changed this advertiser's counts. */
+  #replays = [];
+  /** The `replayed_through` of the counts for which `#replays` was read, and for which it was last asked. */
+  #readFor = null;
+  #askedFor = null;
+  #askAgainAt = 0;
   #inner = null;
   #asking = false;
 
@@ -21,7 +44,22 @@ export class Reasons {
     this.#onLearned = onLearned;
   }
 
-  explain(window) {
+  /** Keeps the replays' notes as new as the counts on screen, while the window in the panel needs them. */
+  follow({ replayed_through: replayed = 0 }, window) {
+    if (!mayBeReplayed(window)) return;
+    if (replayed === this.#askedFor && performance.now() < this.#askAgainAt) return;
+    this.#askedFor = replayed;
+    this.#askAgainAt = performance.now() + RETRY_MS;
+    this.#learn("/v1/epoch-notes", { advertiser: this.#account.advertiser, campaigns: true }, (answer) => {
+      if (replayed !== this.#askedFor) return;
+      this.#replays = replaysOf(answer);
+      this.#readFor = replayed;
+      this.#askAgainAt = performance.now() + NOTES_MS;
+    });
+  }
+
+  /** `campaign` is the one that the page is narrowed to, if any. */
+  explain(window, campaign) {
     if (window.incomplete) return "Records were lost, so these counts may be too low.";
     if (window.kind !== "exact") {
       if (window.closed) return "Closed. A recount from the log is about to make it exact.";
@@ -31,25 +69,23 @@ export class Reasons {
     if (!minute) return "Looking it up…";
     if (minute.cause === "close") return "It closed, and was recounted from the log.";
     if (minute.cause === "amendment") return "Amended: events arrived after it had closed.";
-    return `Recounted under the rules of epoch ${minute.epoch}.`;
+    const replay = this.#replays.find(({ epoch }) => epoch === minute.epoch);
+    // Its figures say nothing of the minutes after its end, which were open and were counted again too.
+    const spared = replay && window.end <= replay.to && replay.changed(campaign, window.start, window.end) === false;
+    const effect = spared ? ", which left these impressions and clicks as they were" : "";
+    return `Recounted under the rules of epoch ${minute.epoch}${effect}.`;
   }
 
-  /** The operators' notice, if the window was recounted by an epoch that changed a campaign that is shown in it. */
-  noticeOf({ kind, cause, epoch, start, end, campaigns }, chosen) {
-    if (kind !== "exact" || cause === "close") return undefined;
-    if (epoch > 1 && !(epoch in this.#notes) && performance.now() > this.#notesAskedAt + RETRY_MS) {
-      this.#notesAskedAt = performance.now();
-      const { advertiser } = this.#account;
-      this.#learn("/v1/epoch-notes", { advertiser, campaigns: true }, ({ notes, replays }) => {
-        Object.assign(this.#notes, notes);
-        for (const number of Object.keys(notes)) this.#changed[number] = changedBy(replays[number]);
-      });
-    }
-    if (!(epoch in this.#notes)) return undefined;
-    const mayHide = (name) => name === OTHER && (chosen == null || !campaigns.has(chosen));
-    const mayHaveChanged = (name) => this.#changed[epoch](name, start, end) !== false;
-    const concerns = (name) => mayHide(name) || ((chosen ?? name) === name && mayHaveChanged(name));
-    return [...campaigns.keys()].some(concerns) ? this.#notes[epoch] : undefined;
+  /** `{epoch, notice, sure}` for each replay with a notice that changed the window's counts, or may have. */
+  noticesOf(window, campaign) {
+    const { start, end } = window;
+    if (!mayBeReplayed(window)) return [];
+    const found = this.#replays
+      .filter(({ epoch, notice, from }) => notice && epoch <= window.epoch && from < end)
+      .map(({ epoch, notice, changed }) => ({ epoch, notice, sure: changed(campaign, start, end) }));
+    const isCurrent = this.#readFor === this.#askedFor;
+    const unsure = isCurrent ? found.filter(({ sure }) => sure === null) : [];
+    return [...found.filter(({ sure }) => sure), ...unsure.slice(0, UNSURE_SHOWN)];
   }
 
   /** A roll-up has no cause of its own, but has the version of its minute that changed last. */

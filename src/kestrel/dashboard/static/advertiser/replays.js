@@ -11,18 +11,18 @@ const FIGURES = ["impressions", "clicks"];
 
 const reason = (notice) => ["The reason given: “", foreign(notice), /[.!?]$/.test(notice) ? "” " : "”. "];
 
-function moves({ before, after }, otherwise) {
+function moves({ before, after }) {
   const moved = FIGURES.filter((name) => before[name] !== after[name]);
   const each = (name) => `billable ${name} went from ${count(before[name])} to ${count(after[name])}`;
-  return moved.map(each).join(", and ") || otherwise;
+  return moved.map(each).join(", and ");
 }
 
-function ofCampaign(name, figures) {
-  const what = figures.changed
-    ? moves(figures, "billable counts stayed the same")
-    : figures.changed === false
-      ? "nothing changed"
-      : "the figures from before this replay were not kept";
+/** A replay's figures cover only the minutes that it replayed, so the sentence speaks for no others. */
+function ofCampaign(name, figures, span) {
+  const what =
+    figures.changed === null
+      ? "the figures from before this replay were not kept"
+      : (figures.changed && moves(figures)) || `billable impressions and clicks between ${span} add up as before`;
   return element("strong", {}, "In ", foreign(name), `, ${what}. `);
 }
 
@@ -35,6 +35,7 @@ export class Replays {
   /** The last answer, and the `campaign` that it was asked for. */
   #answer = { notes: {}, replays: {}, campaign: null };
   #epochs = new Map();
+  #replayed = null;
   #showsAll = false;
 
   constructor(account, campaign) {
@@ -56,8 +57,10 @@ export class Replays {
     byId("all-replays").onclick = () => ((this.#showsAll = !this.#showsAll), this.draw());
   }
 
-  /** Asks at once when a window on screen has changed its epoch. */
-  watch({ windows }) {
+  /** Asks at once when a replay has switched, or a window on screen has changed its epoch. */
+  watch({ windows, snapshot: { replayed_through: replayed = 0 } }) {
+    if (replayed !== (this.#replayed ?? replayed)) this.#hurry();
+    this.#replayed = replayed;
     const old = this.#epochs;
     this.#epochs = new Map(windows.map(({ start, epoch }) => [start, epoch]));
     if (windows.some(({ start, epoch }) => old.has(start) && old.get(start) !== epoch)) this.#hurry();
@@ -97,6 +100,7 @@ export class Replays {
       replays[epoch] && this.#describe(replays[epoch]),
       notes[epoch] && reason(notes[epoch]),
       "A change to what was already billed is an adjustment on the invoice that follows. ",
+      replays[epoch] && this.#openMinutes(replays[epoch]),
       replays[epoch] && this.#campaign == null && "Choose a campaign below to see its part. ",
       !this.#dismissed.has(epoch) && button("Dismiss", () => this.#dismiss(epoch), { class: "link" }),
     );
@@ -104,12 +108,18 @@ export class Replays {
 
   #describe(replay) {
     const { dayAndMinute, zone } = this.#account.times;
-    const span = `Between ${dayAndMinute(replay.from)} and ${dayAndMinute(replay.to)} (${zone})`;
+    const span = `${dayAndMinute(replay.from)} and ${dayAndMinute(replay.to)}`;
     const narrowed = this.#campaign != null && this.#campaign === this.#answer.campaign;
     return [
-      `${span}, ${moves(replay, "your billable totals stayed the same")}. `,
-      narrowed && ofCampaign(this.#campaign, replay.campaign),
+      `Between ${span} (${zone}), ${moves(replay) || "billable impressions and clicks add up as before"}. `,
+      narrowed && ofCampaign(this.#campaign, replay.campaign, span),
     ];
+  }
+
+  /** New rules also recount the minutes that are open, and the cluster keeps no figures of what that changed. */
+  #openMinutes({ to }) {
+    const since = this.#account.times.dayAndMinute(to);
+    return `These figures leave out the minutes from ${since} on, which were still open and may have changed too. `;
   }
 
   #dismiss(epoch) {

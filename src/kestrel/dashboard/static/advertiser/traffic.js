@@ -65,6 +65,7 @@ export class Traffic {
       label: "Campaigns",
       key: (row) => row.campaign,
       search: byId("search"),
+      searched: () => this.#ranking.active,
       sortBy: 1,
       empty: "No campaign has had traffic in this range.",
       columns: [
@@ -151,7 +152,7 @@ export class Traffic {
       fill(
         this.#tiles[index],
         element("span", {}, measure.title),
-        element("strong", {}, totals ? measure.show(measure.value(totals)) : NONE),
+        element("strong", {}, totals ? (measure.headline ?? measure.show)(measure.value(totals), totals) : NONE),
         element("small", {}, measure.note(totals)),
         only && element("small", { class: "campaign" }, foreign(this.#campaign)),
       );
@@ -197,8 +198,9 @@ export class Traffic {
     const selected = pointed < 0 ? windows.length - 1 : pointed;
     const values = totals.map(this.#measure.value);
     this.#chart.show({ windows, values, measure: this.#measure, step, selected });
+    this.#reasons.follow(this.#ledger.snapshot, windows[selected]);
     showDetail(windows[selected], totals[selected], context);
-    const spoken = `${byId("detail-title").innerText}, ${this.#measure.show(values[selected])}`;
+    const spoken = `${byId("detail-title").innerText}, ${this.#measure.show(values[selected], totals[selected])}`;
     Object.assign(byId("chart"), { ariaValueMax: windows.length, ariaValueNow: selected + 1, ariaValueText: spoken });
   }
 

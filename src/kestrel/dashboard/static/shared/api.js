@@ -2,13 +2,15 @@
 
 const FIRST_PATIENCE_MS = 5000;
 const MOST_PATIENCE_MS = 80_000;
+const ORDER_PATIENCE_MS = 30_000;
+const ORDER_TRIES = 10;
 const SILENCE_MS = 4000;
 const DOUBT_MS = 1100;
 const SIGN_OF_LIFE_MS = 400;
 const BETWEEN_MOVES_MS = 5000;
 
 /** Where the pages are served from, without the last slash. Behind a proxy it may have a path. */
-const ROOT = new URL(".", location.href).href.slice(0, -1);
+export const ROOT = new URL(".", location.href).href.slice(0, -1);
 
 /** A page under a path is behind a proxy, even if that has told the gateway its own name. */
 const others = () => (ROOT === location.origin ? document.querySelector("meta[name=gateways]").content : "");
@@ -32,12 +34,20 @@ export class NoAnswer extends Error {
   }
 }
 
+/** No gateway answered the question that comes before an order, so the order itself never left. */
+export class NotSent extends Error {
+  constructor() {
+    super("no gateway answers, so the order was not sent");
+  }
+}
+
 export class Api {
   #token;
   #gateways = [ROOT, ...others().split(" ").filter(Boolean)];
   #patience = new Map();
   #signOfLifeMs = SIGN_OF_LIFE_MS;
   #movedAt = -Infinity;
+  #lastToAnswer = ROOT;
 
   /** Called with the problem when the cluster stops accepting the token. */
   onUnauthorized = () => {};
@@ -48,6 +58,17 @@ export class Api {
 
   get gateway() {
     return this.#gateways[0];
+  }
+
+  get gateways() {
+    return [...this.#gateways];
+  }
+
+  /** Where to open another page: where this one came from, unless that has stopped answering. */
+  async rootOfPages() {
+    return this.#lastToAnswer === ROOT || (await answers(ROOT, AbortSignal.timeout(DOUBT_MS)))
+      ? ROOT
+      : this.#lastToAnswer;
   }
 
   /** Moves on to the next gateway, unless another request has already done so. */
@@ -64,20 +85,21 @@ export class Api {
 
   /** Tells a silent gateway from a slow query. The browser's own link may be slow, so each silence earns more time. */
   async #isSilent(gateway) {
-    const request = { mode: "no-cors", credentials: "omit", signal: AbortSignal.timeout(this.#signOfLifeMs) };
-    const silent = await fetch(`${gateway}/readyz`, request).then(
-      () => false,
-      () => request.signal.aborted,
-    );
+    const signal = AbortSignal.timeout(this.#signOfLifeMs);
+    const silent = !(await answers(gateway, signal)) && signal.aborted;
     this.#signOfLifeMs = silent ? Math.min(2 * this.#signOfLifeMs, SILENCE_MS) : SIGN_OF_LIFE_MS;
     return silent;
   }
 
+  get(path, query = {}, options = {}) {
+    return this.#anywhere(() => this.#whole("GET", `${path}?${parameters(query)}`, options));
+  }
+
   /** Tries up to three gateways. */
-  async get(path, query = {}, options = {}) {
+  async #anywhere(request) {
     for (let left = Math.min(3, this.#gateways.length) - 1; ; left--) {
       try {
-        return await this.#whole("GET", `${path}?${parameters(query)}`, options);
+        return await request();
       } catch (error) {
         if (!(error instanceof NoAnswer && left)) throw error;
       }
@@ -85,18 +107,25 @@ export class Api {
   }
 
   /**
-   * Learns the version of what it changes and names it, so that it can't undo a later order if it arrives late.
-   * A browser may send it twice, so once that version has passed it only asks whether it holds.
-   * Without an answer it is not repeated, since it may have taken effect. `body` may be JSON text already.
+   * Sends an order. `body` may be JSON text already.
+   *
+   * It first asks for the version of what the order changes. That has no effect, so it also finds a live gateway. The
+   * order names the version, so that it can't undo a later order if it arrives late.
+   *
+   * If the version has passed, the cause is another order, or a copy of this one that the browser sent by itself.
+   * With a `key` the cluster knows such a copy, so the order is sent again. Without one it only asks whether it holds.
    */
-  async post(path, body) {
-    const options = { body: typeof body === "string" ? body : JSON.stringify(body), patience: 30_000, version: "?" };
-    for (;;) {
+  async post(path, body, key = null) {
+    const options = { body: typeof body === "string" ? body : JSON.stringify(body), patience: ORDER_PATIENCE_MS, key };
+    const send = (version) => this.#whole("POST", path, { ...options, version });
+    const ask = () => ((options.gateway = this.gateway), send("?"));
+    for (let version = "?", tries = 0; ; tries++) {
       try {
-        return await this.#whole("POST", path, options);
+        return await (version === "?" ? this.#anywhere(ask) : send(version));
       } catch (error) {
-        if (error.status !== 412 || options.version === "=") throw error;
-        options.version = options.version === "?" ? error.version : "=";
+        if (version === "?" && error instanceof NoAnswer) throw new NotSent();
+        if (error.status !== 412 || version === "=") throw error;
+        version = version === "?" || (key && tries < ORDER_TRIES) ? error.version : "=";
       }
     }
   }
@@ -148,8 +177,7 @@ export class Api {
   }
 
   /** Yields the body as it arrives. A gateway that hangs counts as dead, but a slow query gets longer each time. */
-  async *#exchange(method, target, { body, signal, patience, version }) {
-    const gateway = this.gateway;
+  async *#exchange(method, target, { body, signal, patience, version, key, gateway = this.gateway }) {
     const path = target.split("?")[0];
     const allowed = patience ?? this.#patience.get(path) ?? FIRST_PATIENCE_MS;
     const began = performance.now();
@@ -158,7 +186,7 @@ export class Api {
     const within = (ms, promise) => {
       const timers = [setTimeout(cut, ms)];
       const doubt = async () => (await this.#isSilent(gateway)) && timers.length && cut();
-      if (method === "GET" && this.#gateways.length > 1) timers.push(setTimeout(doubt, DOUBT_MS));
+      if ((method === "GET" || version === "?") && this.#gateways.length > 1) timers.push(setTimeout(doubt, DOUBT_MS));
       return promise.finally(() => timers.splice(0).forEach(clearTimeout));
     };
     signal?.throwIfAborted();
@@ -166,8 +194,10 @@ export class Api {
     try {
       const headers = { Authorization: `Bearer ${this.#token}`, ...(body && { "Content-Type": "application/json" }) };
       if (version !== undefined) headers["If-Version"] = version;
-      const request = { method, headers, body, signal: connection.signal, credentials: "omit", redirect: "error" };
+      if (key) headers["Idempotency-Key"] = key;
+      const request = { method, headers, body, signal: connection.signal, redirect: "error" };
       const response = await within(allowed, fetch(gateway + target, request));
+      this.#lastToAnswer = gateway;
       this.#patience.set(path, Math.max(FIRST_PATIENCE_MS, 2 * (performance.now() - began)));
       if (response.headers.has("Kestrel-Avoid")) this.#avoid(gateway);
       if (!response.ok) throw this.#problem(gateway, await within(SILENCE_MS, problemOf(response)));
@@ -192,6 +222,12 @@ export class Api {
     return problem;
   }
 }
+
+const answers = (gateway, signal) => fetch(`${gateway}/readyz`, { mode: "no-cors", signal }).then(Boolean, () => false);
+
+/** Unlike `crypto.randomUUID`, this also works on a page that came without TLS. */
+export const randomName = () =>
+  [...crypto.getRandomValues(new BigUint64Array(2))].map((part) => part.toString(36)).join("");
 
 const parameters = (query) => new URLSearchParams(Object.entries(query).filter(([, value]) => value != null));
 

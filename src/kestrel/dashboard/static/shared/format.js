@@ -18,7 +18,9 @@ export const moneyIn = (currency, options) => numbers({ style: "currency", curre
 
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
-export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1) + (/[.?!]$/.test(text) ? "" : ".");
+/** Only a plain word gets a capital. A name such as `block_ips` or `n1` would no longer be that name. */
+export const sentence = (text) =>
+  text.replace(/^[a-z](?=[a-z']*[,;:.]?( |$))/, (first) => first.toUpperCase()) + (/[.?!]$/.test(text) ? "" : ".");
 
 export function duration(ms) {
   if (ms < 1000) return `${Math.round(ms)} ms`;

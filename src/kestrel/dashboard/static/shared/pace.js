@@ -1,5 +1,6 @@
 // When to ask again.
 
+export const LANES = 4;
 const RETRY_MS = 2000;
 const LONGEST_REST_MS = 5000;
 
@@ -13,6 +14,15 @@ export const pauseAfter = (tookMs, leastMs) => Math.max(leastMs, 3 * tookMs);
 
 /** An answer may be slow because it sat out an outage, which is no reason to wait long for the next. */
 export const restAfter = (tookMs, leastMs) => Math.max(leastMs, Math.min(pauseAfter(tookMs, 0), LONGEST_REST_MS));
+
+/** Runs `work` on each item, a few at a time, since a browser opens only six connections to a gateway. */
+export async function inParallel(items, work) {
+  const waiting = [...items];
+  const lane = async () => {
+    while (waiting.length) await work(waiting.shift());
+  };
+  await Promise.all(Array.from({ length: LANES }, lane)).finally(() => waiting.splice(0));
+}
 
 async function untilVisible() {
   while (document.hidden) {

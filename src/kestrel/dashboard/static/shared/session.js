@@ -1,8 +1,9 @@
 // Signing in, by a link's fragment or by the form. The token lasts as long as the tab.
 
-import { Api } from "./api.js";
+import { Api, ROOT } from "./api.js";
 import { byId, fill } from "./dom.js";
 import { sentence } from "./format.js";
+import { askForToken, offerToken } from "./handover.js";
 import { tabStorage } from "./storage.js";
 
 /** Each page has its own session. The argument is its address, relative to the dashboard's. */
@@ -25,8 +26,8 @@ export function amendFragment(changes) {
 
 /** Resolves to what `admit(api, claims, advertiser)` returns. If that throws, the form shows why. */
 export async function signIn(admit) {
-  takeLink();
-  addEventListener("hashchange", () => (takeLink(), location.reload()));
+  await takeLink();
+  addEventListener("hashchange", () => takeLink().then(() => location.reload()));
   let message = tabStorage.get(NOTICE) ?? "";
   tabStorage.remove(NOTICE);
   for (let given = linked ?? tabStorage.get(KEY); ; given = await ask(message, given)) {
@@ -36,6 +37,7 @@ export async function signIn(admit) {
       const api = new Api(given.token);
       const admitted = await admit(api, await api.get("/v1/token"), given.advertiser);
       api.onUnauthorized = (problem) => signOut(sentence(problem.message));
+      signedIn = given;
       tabStorage.set(KEY, given);
       byId("sign-out").onclick = () => signOut("");
       document.body.dataset.state = "signed-in";
@@ -47,18 +49,26 @@ export async function signIn(admit) {
   }
 }
 
-/** Lets the dashboard open with this page's token, which a copied link then doesn't hold. */
-export function handToDashboard(advertiser) {
-  const { token } = tabStorage.get(KEY) ?? {};
-  if (token) tabStorage.set(keyOf("."), { token, advertiser });
+/** Returns `attributes(root, advertiser)`, for a link that opens the dashboard at `root` with this page's token. */
+export function dashboardLinks(api) {
+  const { token } = signedIn;
+  const tab = offerToken(token, api.gateways);
+  return (root, advertiser) => {
+    const href = `${root}/#${new URLSearchParams({ advertiser, tab })}`;
+    if (root !== ROOT) return { href, target: "_blank", rel: "opener" };
+    // In this same tab, the page will be gone by the time that the dashboard could ask it.
+    return { href, onclick: () => tabStorage.set(keyOf("."), { token, advertiser }) };
+  };
 }
 
 let linked = null;
+let signedIn = null;
 
-function takeLink() {
+async function takeLink() {
   const link = fragment();
-  const token = link.get("token") ?? (link.has("advertiser") ? tabStorage.get(KEY)?.token : null);
-  amendFragment({ token: null, advertiser: null });
+  amendFragment({ token: null, advertiser: null, tab: null });
+  let token = link.get("token") ?? (link.has("advertiser") ? tabStorage.get(KEY)?.token : null);
+  if (link.has("tab")) token ??= await askForToken(link.get("tab"));
   const field = byId("sign-in").elements.advertiser;
   if (token == null && field) field.value = link.get("advertiser") ?? "";
   if (token == null) return;

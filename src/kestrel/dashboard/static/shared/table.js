@@ -5,16 +5,19 @@ import { count } from "./format.js";
 
 const { compare } = new Intl.Collator(undefined, { numeric: true });
 
+/** Like the server's search, this takes ß and ẞ for ss, and ς for σ. */
+const caseless = (text) => text.toLowerCase().toUpperCase();
+
 /**
  * A column has a `title`, a `value(row)` to sort by, and optionally `show(value, row)` and a `kind`: "number" or
  * "name". `key(row)` identifies a row from one update to the next. `words(row)` is what a search looks through.
+ * While `searched()` is true, the server has already applied the search to the rows.
  */
 export class Table {
   #options;
   #rows = null;
   #lines = new Map();
   #page = 0;
-  #query = "";
   #sort;
   #heads;
   #body = element("tbody");
@@ -42,7 +45,6 @@ export class Table {
     const table = element("table", { "aria-label": label }, head, this.#body);
     parent.replaceChildren(element("div", { class: "scroller" }, table), this.#note, this.#pager);
     search?.addEventListener("input", () => {
-      this.#query = search.value.trim().toLowerCase();
       this.#page = 0;
       this.show(this.#rows);
     });
@@ -58,8 +60,9 @@ export class Table {
 
   /** Those that match the search, in the order chosen. */
   select(rows) {
-    const { words } = this.#options;
-    const matching = rows.filter((row) => !this.#query || words(row).toLowerCase().includes(this.#query));
+    const { words, searched } = this.#options;
+    const query = searched?.() ? "" : caseless(this.#query);
+    const matching = rows.filter((row) => !query || caseless(words(row)).includes(query));
     return this.#sort ? this.#sorted(matching) : matching;
   }
 
@@ -68,6 +71,11 @@ export class Table {
     this.#sort = null;
     this.#page = 0;
     this.show(this.#rows);
+  }
+
+  /** Read each time, because going back to a page fills its fields in without an event. */
+  get #query() {
+    return this.#options.search?.value.trim() ?? "";
   }
 
   #sorted(rows) {
@@ -101,7 +109,7 @@ export class Table {
     });
     this.#note.hidden = total > 0;
     const none = typeof empty === "function" ? empty() : empty;
-    fill(this.#note, !this.#rows ? "Waiting for figures…" : this.#rows.length ? "Nothing matches the search." : none);
+    fill(this.#note, !this.#rows ? "Waiting for figures…" : this.#query ? "Nothing matches the search." : none);
     this.#pager.hidden = total <= pageSize;
     fill(this.#position, `${count(first + 1)}–${count(end)} of ${count(total)}`);
     this.#previous.ariaDisabled = first === 0;
