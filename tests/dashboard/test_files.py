@@ -2,6 +2,9 @@
 
 import hashlib
 
+import pytest
+
+from kestrel.dashboard.bundle import bundle
 from kestrel.dashboard.pages import STATIC
 
 
@@ -29,6 +32,13 @@ def test_files_are_revalidated_and_only_the_dashboards_are_served(shared_cluster
     assert (again.status, again.body) == (304, b"")
     for path in "shared/absent.js", "../pages.py", "shared/..%2F..%2Fpages.py":
         assert shared_cluster.get(f"/static/{path}", token="").status == 404
+
+
+@pytest.mark.parametrize("line", ['import { a as b } from "./a.js";', "export let a = 1;", "export default 1;"])
+def test_a_module_that_the_bundle_would_misread_is_refused(tmp_path, line):
+    (entry := tmp_path / "main.js").write_text(line + "\n")
+    with pytest.raises(ValueError, match="can't be bundled"):
+        bundle(entry)
 
 
 def test_the_chart_library_is_as_it_was_released():

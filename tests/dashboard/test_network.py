@@ -7,7 +7,6 @@ from urllib.parse import parse_qsl
 import pytest
 from playwright.sync_api import expect
 
-import kestrel
 from tests.dashboard.pages import PHONE, Dashboard, column, events, fits_the_screen, minutes_ago, press, save
 
 ODD = "<b>a&b #1</b>"
@@ -132,4 +131,4 @@ def test_senders_with_ended_tokens_are_named_and_an_import_hides_no_alarm(start_
 
 def test_each_node_shows_its_release(cluster, visit):
     page = visit(cluster, "/admin", token=cluster.admin_token)
-    expect(page.locator("#nodes td[data-title=Release]")).to_have_text([kestrel.__version__] * 3)
+    expect(page.locator("#nodes td[data-title=Release]")).to_have_text([cluster.status()["nodes"][0]["release"]] * 3)

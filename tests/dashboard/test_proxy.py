@@ -41,3 +41,4 @@ def test_small_campaigns_own_prices_cost_no_read_for_each_window(shared_cluster,
     page.on("request", lambda request: reads.append(request.url) if "/v1/counts" in request.url else None)
     Dashboard(page).expect_tiles(spend=f"${150 * (100 + 9 * priced):,}.00")
     assert len(reads) <= 10
+    assert page.evaluate("performance.getEntriesByType('resource').filter(({name}) => /js$/.test(name)).length") == 2

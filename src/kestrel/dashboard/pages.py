@@ -6,6 +6,7 @@ from pathlib import Path
 
 from xxhash import xxh3_64_hexdigest
 
+from kestrel.dashboard.bundle import bundle
 from kestrel.dashboard.gateways import Gateways
 from kestrel.errors import NotFound
 from kestrel.http.api import Access, Api
@@ -20,24 +21,16 @@ _POLICY = (
 
 
 def install(api: Api, gateways: Gateways) -> None:
-    api.route("GET", "/", partial(_page, gateways, "advertiser"), Access.PUBLIC)
-    api.route("GET", "/admin", partial(_page, gateways, "admin"), Access.PUBLIC)
+    api.route("GET", "/", partial(_page, gateways, "advertiser.html"), Access.PUBLIC)
+    api.route("GET", "/admin", partial(_page, gateways, "admin.html"), Access.PUBLIC)
     api.route("GET", "/static/{folder}/{name}", _file, Access.PUBLIC)
 
 
 async def _page(gateways: Gateways, name: str, request: Request) -> Response:
     fallbacks = " ".join(await gateways.fallbacks(request.headers.get("host", "")))
-    body = _html(name).replace(b"{gateways}", html.escape(fallbacks).encode())
+    body = _read(STATIC / name).replace(b"{gateways}", html.escape(fallbacks).encode())
     headers = {"Content-Security-Policy": f"{_POLICY} {fallbacks}".strip(), "Referrer-Policy": "no-referrer"}
     return Response(body, 200, "text/html; charset=utf-8", headers)
-
-
-@cache
-def _html(name: str) -> bytes:
-    """The page names all its modules, so that a browser needn't discover them one round trip at a time."""
-    modules = sorted(path for folder in ("shared", name) for path in STATIC.glob(f"{folder}/*.js"))
-    links = (f'<link rel="modulepreload" href="static/{path.parent.name}/{path.name}">' for path in modules)
-    return _read(STATIC / f"{name}.html").replace(b"<!-- modules -->", "\n  ".join(links).encode())
 
 
 async def _file(request: Request) -> Response:
@@ -59,4 +52,4 @@ def _served() -> dict[tuple[str, str], Path]:
 
 @cache
 def _read(path: Path) -> bytes:
-    return path.read_bytes()
+    return bundle(path).encode() if path.name == "main.js" else path.read_bytes()
