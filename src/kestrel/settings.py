@@ -1,7 +1,11 @@
 """The counting settings, and changes to them. A *minute* is always epoch milliseconds // 60,000."""
 
+from typing import Annotated
+
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
+
+from kestrel import levels
 
 MINUTE_MS = 60_000
 DAY_MINUTES = 1440
@@ -73,7 +77,7 @@ class Settings(Struct, frozen=True):
 
 
 class Change(Struct, frozen=True, forbid_unknown_fields=True):
-    """An operator's new lateness and retention."""
+    """An operator's new lateness, retention and types of event."""
 
     number: int
     lateness_ms: int
@@ -82,6 +86,8 @@ class Change(Struct, frozen=True, forbid_unknown_fields=True):
     """The operator was told that earlier minutes are gone, so the floor may leap to here."""
     closed_until: int = 0
     """Earlier windows had closed when it was made, and a longer lateness doesn't reopen them."""
+    types: Annotated[tuple[str, ...] | UnsetType, levels.NEW] = UNSET
+    """All that have been added so far."""
 
     def of(self, settings: Settings) -> Settings:
         return replace(settings, lateness_ms=self.lateness_ms, retention_ms=self.retention_ms)

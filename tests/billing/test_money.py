@@ -3,6 +3,7 @@ from decimal import Decimal
 import pytest
 
 from kestrel.billing.money import CampaignRates, Rates, add_up, installed_digits
+from kestrel.billing.usage import Usage
 from kestrel.errors import Invalid
 
 
@@ -23,7 +24,7 @@ from kestrel.errors import Invalid
     ],
 )
 def test_a_line_is_rounded_once_half_to_even(rates: Rates, impressions: int, clicks: int, amount: str) -> None:
-    assert format(rates.price("c1").amount(impressions, clicks, installed_digits(rates.currency)), "f") == amount
+    assert format(rates.price("c1").amount(Usage(impressions, clicks), installed_digits(rates.currency)), "f") == amount
 
 
 def test_sums_are_exact_and_keep_the_minor_unit() -> None:

@@ -14,6 +14,7 @@ from kestrel.billing.money import Rates
 from kestrel.billing.stored import DATED, encode
 from kestrel.billing.tariff import Revision
 from kestrel.billing.unbilled import Search, find_unbilled
+from kestrel.billing.usage import Usage
 from kestrel.errors import Conflict, Expired
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
 from kestrel.timeline.absences import outside
@@ -97,8 +98,8 @@ def test_a_day_is_kept_once_by_campaign_and_price_and_is_billed_whole(tmp_path: 
     age(shop, START + 10)
     kept = days.read_days(shop.world.store, View.of(shop.world.timeline, "a1"), 0, END_OF_TIME)
     assert [(day.start, day.parts) for day in kept] == [
-        (opened, {opened: {"c1": (0, 1)}}),
-        (START, {START: {"c1": (0, 2)}, START + 2: {"c1": (0, 1)}}),
+        (opened, {opened: {"c1": Usage(0, 1)}}),
+        (START, {START: {"c1": Usage(0, 2)}, START + 2: {"c1": Usage(0, 1)}}),
     ]
     for period in (START - 5, START), (START, START + 1), (START + 1, START + 20):
         with pytest.raises(Conflict, match="splits"):

@@ -15,6 +15,7 @@ import pytest
 from kestrel.archive.plain import Sample, recount_plainly
 from kestrel.audit import sampling, spotcheck
 from kestrel.audit.comparison import Evidence, compare
+from kestrel.billing.usage import Usage
 from kestrel.billing.verifying import recount_billable
 from kestrel.counting import _native
 from kestrel.counting.epoch import Rules
@@ -81,7 +82,8 @@ def test_it_agrees_with_sound_kernels(tmp_path: Path, tiny_sizes, monkeypatch, r
     epoch, through = world.timeline.schedule[-1][1], world.timeline.archived
     for sample in Sample(OLD + 5, OLD + 7), Sample(OLD + 5, OLD + 9, "a\0"), Sample(OLD + 4, OLD + 8, "whale", "c"):
         expected = {window: counts for window, counts in world.expected().items() if sample.holds(window)}
-        assert recount_plainly(world.store, world.files("archive"), 3, sample, epoch, through) == expected != {}
+        found = recount_plainly(world.store, world.files("archive"), 3, sample, epoch, through)[""]
+        assert {window: tuple(counts.values()) for window, counts in found.items()} == expected != {}
     monkeypatch.setattr(sampling, "SAMPLE_EVENTS", 3)
     part = audit(world)
     assert part.different == 0 < part.sampled < part.events
@@ -105,7 +107,7 @@ def test_an_off_by_one_in_a_kernel_is_caught(tmp_path: Path, monkeypatch, plante
     assert as_table(recount(*scope)) != world.expected(), "the kernels' own recount shares the bug"
 
     assert audit(world).different == audit(world, "a").different == 1
-    assert recount_billable(*scope, [OLD]) == {OLD: {"c": (1, 2)}}
+    assert recount_billable(*scope, [OLD]) == {OLD: {"c": Usage(1, 2)}}
 
     async def run(function, *arguments):
         return function(world.store, *arguments)

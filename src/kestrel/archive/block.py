@@ -18,7 +18,8 @@ from kestrel.archive import _kernels
 from kestrel.archive.compression import zstd
 from kestrel.archive.frames import Extent, FrameReader, FrameWriter
 from kestrel.archive.recent import Recent
-from kestrel.archive.series import SEPARATOR, Integers, Series, run_starts
+from kestrel.archive.series import SEPARATOR, Integers, Series, in_space, run_starts
+from kestrel.counting.spaces import CAMPAIGNS, MARK, Space, split_space
 from kestrel.settings import DAY_MINUTES, END_OF_TIME
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
@@ -26,6 +27,8 @@ from kestrel.timeline.files import FileRef
 MAGIC = b"KBLK"
 FORMAT = 2
 """Format 2 only adds totals, so format 1 reads as it is."""
+SPACES_FORMAT = 3
+"""Format 2, with rows of added types, sums or views."""
 PAGE_KEYS = 96
 PAGE_ROWS = 8192
 ROLL_UPS = (15, 60, DAY_MINUTES)
@@ -83,13 +86,14 @@ def write_block(
     """Each kind's pieces come in key order and share no key. Gives no file if they are all empty."""
     name, path = store.new(partition, ".block")
     header: _Header = {}
-    rows, start, end = 0, END_OF_TIME, 0
+    rows, start, end, format = 0, END_OF_TIME, 0, FORMAT
     with FrameWriter(path) as file:
         totals = {step: _Totals(file, step) for step in ((1, WHOLE) if totals_by_minute else (WHOLE,))}
         for kind, pieces in contents.items():
             sections: dict[int, _Section] = {}
             for piece in filter(len, pieces):
                 rows += len(piece)
+                format = SPACES_FORMAT if piece.keys[-1] > MARK else format
                 start, end = min(start, int(piece.minute.min())), max(end, int(piece.minute.max()) + 1)
                 _write_piece(file, sections, piece, COMBINE[kind])
                 for each in totals.values() if kind == "counts" else ():
@@ -98,7 +102,7 @@ def write_block(
                 header[kind] = _write_sections(file, sections)
         if "counts" in header:
             header["totals"] = _write_sections(file, {step: each.finish() for step, each in totals.items()})
-        file.finish(msgspec.msgpack.encode(header), MAGIC, FORMAT)
+        file.finish(msgspec.msgpack.encode(header), MAGIC, format)
     if not rows:
         path.unlink()
         return ()
@@ -171,7 +175,27 @@ def _unpack(data: bytes, count: int) -> NDArray[np.unsignedinteger]:
 @lru_cache(maxsize=8192)
 def _header(path: Path) -> _Header:
     with FrameReader(path) as file:
-        return msgspec.msgpack.decode(file.header(MAGIC, 1, FORMAT), type=_Header)
+        return msgspec.msgpack.decode(file.header(MAGIC, 1, FORMAT, SPACES_FORMAT), type=_Header)
+
+
+@lru_cache(maxsize=8192)
+def spaces_in(path: Path) -> tuple[Space, ...]:
+    """Those in which the block has counts, besides `CAMPAIGNS`."""
+    if not (steps := _header(path).get("totals")):
+        return ()
+    section, spaces, low = _section(path, steps[WHOLE]), list[Space](), MARK
+    while (number := bisect_left(section.last_keys, low)) < len(section.last_keys):
+        with FrameReader(path) as file:
+            keys = _read_page(file, section, number).keys
+        while low <= keys[-1]:
+            spaces.append(split_space(keys[bisect_left(keys, low)])[0])
+            low = in_space(spaces[-1])[1]
+    return tuple(spaces)
+
+
+def campaign_spaces(path: Path) -> list[Space]:
+    """Those in which the block may have rows of campaigns."""
+    return [CAMPAIGNS, *(space for space in spaces_in(path) if not space.view)]
 
 
 @lru_cache(maxsize=2048)
@@ -181,9 +205,9 @@ def _section(path: Path, extent: Extent) -> _Section:
 
 
 def read_range(path: Path, ref: FileRef, kind: Kind, edges: Integers) -> Iterator[Series]:
-    """The rows between the first and last edge, each with its bucket's number in place of its minute."""
+    """The basic rows between the first and last edge, each with its bucket's number in place of its minute."""
     begin, end, step = _cut(path, ref, kind, edges)
-    for page in read_pages(path, ref, kind, step):
+    for page in read_pages(path, ref, kind, step, high=MARK):
         rows = page.at(edges[begin:end].searchsorted(page.minute, "right") + (begin - 1))
         yield rows.during(0, len(edges) - 1) if begin == 0 or end == len(edges) else rows
 
@@ -204,6 +228,10 @@ class RangeAdder:
     def __bool__(self) -> bool:
         """Whether the block has rows of this kind."""
         return bool(self._last_keys)
+
+    @property
+    def spaces(self) -> tuple[Space, ...]:
+        return spaces_in(self._path) if self._last_keys[-1] > MARK else ()
 
     def add(self, keys: tuple[bytes, bytes], buckets: list[dict[str, Any]]) -> Iterator[int]:
         """By campaign, and marks under an empty name. Yields how many entries each page adds."""
@@ -242,6 +270,12 @@ def read_batches(
         rows = rows.at(window.astype(np.int32) + (begin - 1))
         if len(rows := rows.during(0, len(edges) - 1) if begin == 0 or end == len(edges) else rows):
             yield rows
+
+
+def read_space(path: Path, ref: FileRef, edges: Integers, keys: tuple[bytes, bytes], space: Space) -> Iterator[Series]:
+    """`read_batches` in any space. The keys that it takes and gives lack the space's prefix."""
+    for batch in read_batches(path, ref, edges, in_space(space, keys)):
+        yield from (rows for _, rows in batch.by_space())
 
 
 def read_totals(path: Path, ref: FileRef, edges: Integers, keys: tuple[bytes, bytes]) -> Iterator[Series]:

@@ -12,6 +12,7 @@ from kestrel.archive import _kernels
 from kestrel.archive.frames import CHECKSUM_BYTES, FrameReader, FrameWriter
 from kestrel.archive.parquet import Group
 from kestrel.archive.series import Integers
+from kestrel.archive.trimmed import trimmed
 from kestrel.counting.text import Keys, Mask
 from kestrel.storage.ranges import Range, Remote
 from kestrel.storage.store import Source
@@ -67,7 +68,7 @@ def copy_filter(source: FrameReader, each: Filter, file: FrameWriter) -> Filter:
 
 
 def finish_index(file: FrameWriter, filters: Sequence[Filter]) -> None:
-    file.finish(msgspec.msgpack.encode(filters), MAGIC, FORMAT)
+    file.finish(msgspec.msgpack.encode(trimmed(filters)), MAGIC, FORMAT)
 
 
 @lru_cache(maxsize=1024)

@@ -62,6 +62,7 @@ def write_archive(
                 lowest_advertiser=table["advertiser"][0].as_py(),
                 highest_advertiser=table["advertiser"][-1].as_py(),
                 definition=definition,
+                added_types=records.types(members) is not None,
             )
             filters.append(index.write_filter(index_file, group, records.keys[members], filter_bits))
         groups = [each.group for each in filters]

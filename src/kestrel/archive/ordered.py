@@ -1,21 +1,48 @@
 """Archived records in log order, which decides which of a user's clicks exceed the cap."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
 
-from kestrel.archive.scan import Part, Selection
+from kestrel.archive.scan import Part, Reading, Selection
 from kestrel.archive.schema import Fields
 from kestrel.archive.series import Integers, sort_order
-from kestrel.archive.tally import Verdicts, originals_in, read_originals
 from kestrel.counting.columns import Columns
 from kestrel.counting.text import Mask
+from kestrel.counting.types import Types
 
+Verdicts = Mapping[Part, Integers] | None
+"""The result of `find_duplicates`, or None to trust the archive's `duplicate` column."""
+
+_NO_ROWS = np.empty(0, np.int64)
 BATCH_RECORDS = 500_000
 BATCH_BYTES = 128 << 20
+
+
+def read_originals(selection: Selection, part: Part, verdicts: Verdicts) -> tuple[Columns, Mask]:
+    reading = selection.open(part)
+    return reading.events(), originals_in(reading, verdicts)
+
+
+def originals_in(reading: Reading, verdicts: Verdicts) -> Mask:
+    return ~(reading.duplicate() if verdicts is None else reading.among(verdicts.get(reading.part, _NO_ROWS)))
+
+
+def read_all(
+    selection: Selection, parts: Iterable[Part], verdicts: Verdicts, orders_clicks: bool
+) -> Iterator[tuple[Columns, Mask]]:
+    """`read_originals` of each part. With `orders_clicks`, the clicks come last and `in_window_order`."""
+    clicks = []
+    for part in parts:
+        if orders_clicks and part.group.clicks:
+            clicks.append(part)
+        else:
+            yield read_originals(selection, part, verdicts)
+    if clicks:
+        yield from in_window_order(selection, clicks, verdicts)
 
 
 def in_window_order(selection: Selection, parts: Sequence[Part], verdicts: Verdicts) -> Iterator[tuple[Columns, Mask]]:
@@ -68,4 +95,5 @@ def _merged(selection: Selection, parts: Sequence[Part], verdicts: Verdicts) -> 
         return np.asarray(fields.stored("time").to_numpy())
 
     fields = Fields(stored)
-    return fields.columns(time, minute.take(order), click.take(order)), original.take(order)
+    types = Types.from_arrow(fields.stored("type")) if any(part.group.added_types for part in parts) else None
+    return fields.columns(time, minute.take(order), click.take(order), types), original.take(order)

@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
 from types import ModuleType
-from typing import TYPE_CHECKING, BinaryIO
+from typing import TYPE_CHECKING, Annotated, BinaryIO
 
 import msgspec
 import numpy as np
@@ -16,9 +16,11 @@ from msgspec import Struct
 from numpy.typing import NDArray
 from xxhash import xxh3_64_hexdigest
 
+from kestrel import levels
 from kestrel.archive import pages, thrift
 from kestrel.archive.frames import check_format, damage_in, raise_unreadable
 from kestrel.archive.schema import DICTIONARIES, SCHEMA
+from kestrel.archive.trimmed import trimmed
 from kestrel.errors import Unavailable
 from kestrel.storage.ranges import Range, Remote
 from kestrel.storage.reader import ColdPath, Reader
@@ -29,6 +31,8 @@ if TYPE_CHECKING:
 
 FORMAT = 3
 """Formats differ only in encodings. In 1 and 2 text is PLAIN, and in 1 `ip_v4` is BYTE_STREAM_SPLIT."""
+TYPED_FORMAT = 4
+"""Format 3, with events of added types."""
 FILE_GROUPS, FILE_METADATA, GROUP_COLUMNS = 4, 5, 1
 """Field numbers in parquet.thrift."""
 _LISTING, _CHECKSUM = "kestrel.listing", "kestrel.checksum"
@@ -65,7 +69,7 @@ WRITING = {
 
 
 class Group(Struct, frozen=True, array_like=True, gc=False):
-    """One row group: only clicks or only impressions, sorted by advertiser and then by position."""
+    """One row group: only clicks or no clicks, sorted by advertiser and then by position."""
 
     rows: int
     size: int
@@ -79,6 +83,8 @@ class Group(Struct, frozen=True, array_like=True, gc=False):
     highest_advertiser: str
     definition: int
     """The version of the definition under which `duplicate` was decided; 0 if readers must decide again."""
+    added_types: Annotated[bool, levels.NEW] = False
+    """Whether it has events of added types. If not, counting has no need to read `type`."""
 
 
 class _Listing(Struct):
@@ -88,7 +94,8 @@ class _Listing(Struct):
 
 def describe(groups: Sequence[Group]) -> dict[str, str]:
     """The file's key-value metadata. Parquet's own footer has no checksum, so readers never skip data by it."""
-    listing = msgspec.json.encode({"format": FORMAT, "groups": groups})
+    format = TYPED_FORMAT if any(group.added_types for group in groups) else FORMAT
+    listing = msgspec.json.encode({"format": format, "groups": trimmed(groups)})
     return {_LISTING: listing.decode(), _CHECKSUM: xxh3_64_hexdigest(listing)}
 
 
@@ -133,7 +140,7 @@ def _contents(path: Source) -> tuple[list[Group], NDArray[np.int64]]:
         if xxh3_64_hexdigest(text).encode() != metadata[_CHECKSUM.encode()]:
             raise ValueError("the list of row groups fails its checksum")
         listing = msgspec.json.decode(text, type=_Listing)
-        check_format(path, listing.format, 1, 2, FORMAT)
+        check_format(path, listing.format, 1, 2, FORMAT, TYPED_FORMAT)
         groups = msgspec.json.decode(listing.groups, type=list[Group])
         columns = (each for group in thrift.items(footer, FILE_GROUPS) for each in thrift.items(group, GROUP_COLUMNS))
         chunks = np.array([*map(pages.chunk_of, columns)], np.int64).reshape(len(groups), len(SCHEMA), -1)

@@ -27,7 +27,7 @@ from kestrel.counting.columns import SCHEMA, Columns
 from kestrel.counting.epoch import Epoch, Exemption, Rules
 from kestrel.counting.identities import BY_ID, Identity, identity_ranges
 from kestrel.counting.lists import rules_of
-from kestrel.counting.reference import Event, Judge, Table, Window
+from kestrel.counting.reference import Event, Judge, Window
 from kestrel.counting.versions import definition_of
 from kestrel.settings import MINUTE_MS
 from kestrel.storage.store import FileStore
@@ -64,12 +64,17 @@ class Sample(NamedTuple):
 
 def recount_plainly(
     store: FileStore, files: Sequence[FileRef], dedup_minutes: int, sample: Sample, epoch: Epoch, through: int
-) -> Table:
-    """The sample's counts, from the records up to `through`."""
+) -> dict[str, dict[Window, dict[str, Any]]]:
+    """The sample's counts, from the records up to `through`: the campaigns', under an empty name, and each view's.
+
+    A sample of one campaign has no views.
+    """
     files = [file for file in files if file.kind == "archive" and file.first <= through]
-    # Unknown fields can be nearly all of a record, and only a plugin can see them.
+    # Unknown fields can be nearly all of a record, and only plugins, sums and views can see them.
     has_plugin = any(piece.rules.custom or piece.definition not in reference.VERSIONS for _, piece in epoch.pieces())
-    read = partial(_originals, store, files, dedup_minutes, through, None if has_plugin else _KNOWN_COLUMNS)
+    read = partial(
+        _originals, store, files, dedup_minutes, through, None if has_plugin or epoch.has_measures() else _KNOWN_COLUMNS
+    )
     events = [
         event
         for start, end, identity in identity_ranges([(0, epoch)], sample.start, sample.end)
@@ -80,7 +85,9 @@ def recount_plainly(
         for _, piece in epoch.pieces()
         if (own := [event for event in events if epoch.at(reference.minute_of(event)) is piece])
     }
-    return reference.count(events, lambda minute: judges[id(epoch.at(minute))])
+    verdicts = list(reference.judged(events, lambda minute: judges[id(epoch.at(minute))]))
+    views = {view for _, piece in epoch.pieces() for view in piece.views if sample.campaign is None}
+    return {view: reference.measure(verdicts, epoch.at, view) for view in ("", *views)}
 
 
 def _with_exempt(originals: Callable[[Identity], list[Event]], identity: Identity) -> list[Event]:

@@ -1,16 +1,20 @@
 """Reads one advertiser's exact counts from blocks."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import starmap
 from typing import Any
 
 import numpy as np
 from msgspec import Struct
 
 from kestrel import limits
-from kestrel.archive.block import Kind, RangeAdder, read_pages
+from kestrel.archive.block import Kind, RangeAdder, read_pages, spaces_in
 from kestrel.archive.series import Series, key_range
 from kestrel.counting.definition import Counts
 from kestrel.counting.epoch import Schedule
+from kestrel.counting.figures import Tally, tallies_of
+from kestrel.counting.spaces import CAMPAIGNS, Space
 from kestrel.errors import Invalid
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef, visible
@@ -46,11 +50,14 @@ def visible_rows(
     end: int,
     advertiser: str | None = None,
 ) -> Iterator[Series]:
-    """Pages of the rows that make up the exact minutes [start, end)."""
-    shown, keys = visible(blocks, schedule, start, end), () if advertiser is None else key_range(advertiser)
+    """Pages of the rows that make up the exact minutes [start, end), in every space."""
+    shown = visible(blocks, schedule, start, end)
     for (block, minutes), path in zip(shown, store.need(block for block, _ in shown), strict=True):
-        for page in read_pages(path, block, kind, 1, *keys):
-            yield page if minutes[0] <= block.start and block.end <= minutes[1] else page.during(*minutes)
+        spaces = (CAMPAIGNS, *spaces_in(path)) if advertiser is not None and kind == "counts" else (CAMPAIGNS,)
+        for space in spaces:
+            keys = () if advertiser is None else key_range(advertiser, None, space)
+            for page in read_pages(path, block, kind, 1, *keys):
+                yield page if minutes[0] <= block.start and block.end <= minutes[1] else page.during(*minutes)
 
 
 def read_counts(
@@ -79,6 +86,11 @@ class CountsReader:
         parts = [*zip(store.need(self._blocks), self._blocks, (bounds[minutes] for _, minutes in shown), strict=True)]
         self._counts = [*filter(None, (RangeAdder(path, block, "counts", cuts) for path, block, cuts in parts))]
         self._marks = [*filter(None, (RangeAdder(path, block, "marks", cuts) for path, block, cuts in parts))]
+        self._types: dict[Space, list[RangeAdder]] = defaultdict(list)
+        for adder in self._counts:
+            for space in adder.spaces:
+                if not space.view:
+                    self._types[space].append(adder)
 
     def read(self, advertiser: str, campaign: str | None, most_rows: int | None = None) -> list[Bucket]:
         buckets = [*map(Bucket, self.counts(advertiser, campaign, most_rows))]
@@ -94,6 +106,21 @@ class CountsReader:
             if (room := room - max(added, least)) < 0:
                 raise too_many(most_rows or limits.ROWS_IN_ANSWER)
         return counts
+
+    def tallies(self, advertiser: str, campaign: str | None, most_rows: int | None = None) -> list[dict[str, Tally]]:
+        """`counts`, with the added and summed types."""
+        basic = self.counts(advertiser, campaign, most_rows)
+        rows = {CAMPAIGNS: basic}
+        for space, adders in self._types.items():
+            own: list[dict[str, Counts]] = [{} for _ in self._buckets]
+            if sum(self._add(adders, key_range(advertiser, campaign, space), own)):
+                rows[space] = own
+        if len(rows) == 1:
+            return [dict(zip(each, starmap(Tally, each.values()), strict=True)) if each else {} for each in basic]
+        return [
+            tallies_of(dict(zip(rows, each, strict=True))) if each[0] else {}
+            for each in zip(*rows.values(), strict=True)
+        ]
 
     def marks(self, advertiser: str) -> dict[int, tuple[int, int]]:
         """For each bucket with an amendment, by number: the newest one's version and `through`."""

@@ -13,9 +13,9 @@ from kestrel.archive.series import Integers
 from kestrel.counting.columns import Columns
 from kestrel.counting.definition import id_keys
 from kestrel.counting.text import Keys, Mask, Text
+from kestrel.counting.types import BUILT_IN_TYPES, Types
 from kestrel.settings import MINUTE_MS
 
-_TYPES = pa.array(["impression", "click"])
 _CODED = [name for name in schema.DICTIONARIES if name != "type"]
 _SORTED = ("advertiser", "campaign")
 """A row group has only some of their values, however large it is."""
@@ -27,7 +27,8 @@ _NUMBERS: dict[str, DTypeLike] = {
     **dict.fromkeys(("time", "position"), np.int64),
     **dict.fromkeys(_CODED, np.int32),
     **{packing.binary: (np.uint8, packing.width) for packing in schema.PACKED.values()},
-    **dict.fromkeys(("click", "duplicate"), np.bool_),
+    "type": np.uint8,
+    "duplicate": np.bool_,
     **dict.fromkeys(schema.PACKED, np.bool_),  # Whether the field was packed.
 }
 """The columns of a fixed width."""
@@ -39,6 +40,7 @@ class Packer:
     def __init__(self, expected: int, salt: bytes) -> None:
         """More records may come than are expected."""
         self._count, self._salt = 0, salt
+        self._added: list[str] = []
         self._coders = {name: _kernels.Coder() for name in _CODED}
         self._numbers = _allocate(expected)
         self._texts: dict[str, dict[int, pa.Array]] = {name: {} for name in _TEXTS}
@@ -51,7 +53,8 @@ class Packer:
             for name, numbers in self._numbers.items():
                 numbers[:start] = old[name][:start]
         room = {name: numbers[start : self._count] for name, numbers in self._numbers.items()}
-        room["time"][:], room["click"][:], room["position"][:] = columns.time, columns.click, position
+        room["time"][:], room["position"][:] = columns.time, position
+        room["type"][:] = columns.types.renumbered(self._added) if columns.types else columns.click.view(np.uint8)
         room["keys"][:], room["duplicate"][:] = id_keys(columns, self._salt), False
         for name, coder in self._coders.items():
             coder.add(text := columns.text(name), room[name], text.values < text.records)
@@ -76,23 +79,30 @@ class Packer:
         numbers = {name: each[: self._count] for name, each in self._numbers.items()}
         texts = {name: _joined(batches, self._count) for name, batches in self._texts.items() if batches}
         dictionaries = {name: _text_array(*coder.values()) for name, coder in self._coders.items()}
-        return Records(numbers, texts, dictionaries)
+        return Records(numbers, texts, dictionaries, self._added)
 
 
 class Records:
     def __init__(
-        self, numbers: dict[str, NDArray[Any]], texts: dict[str, pa.Array], dictionaries: dict[str, pa.Array]
+        self,
+        numbers: dict[str, NDArray[Any]],
+        texts: dict[str, pa.Array],
+        dictionaries: dict[str, pa.Array],
+        added: list[str],
     ) -> None:
         """A text column that nobody has is left out. One with a dictionary has its codes among the numbers."""
-        self._numbers, self._texts, self._dictionaries = numbers, texts, dictionaries
+        self._numbers, self._texts, self._dictionaries, self._added = numbers, texts, dictionaries, added
 
     @property
     def keys(self) -> Keys:
         return self._numbers["keys"]
 
-    @property
+    @cached_property
     def click(self) -> Mask:
-        return self._numbers["click"]
+        return self._numbers["type"] == 1 if self._added else self._numbers["type"].view(np.bool_)
+
+    def types(self, rows: slice) -> Types | None:
+        return Types.of(self._added, self._numbers["type"][rows])
 
     @property
     def position(self) -> Integers:
@@ -132,7 +142,7 @@ class Records:
         own, own_texts = (self._numbers, self._texts) if last_use else (dict(self._numbers), dict(self._texts))
         texts = {name: _take_texts(own_texts.pop(name), rows.astype(np.int32)) for name in list(own_texts)}
         numbers = {name: _take_numbers(own.pop(name), rows) for name in list(own)}
-        return Records(numbers, texts, self._dictionaries)
+        return Records(numbers, texts, self._dictionaries, self._added)
 
     def stored(self, rows: slice) -> pa.Table:
         """Some of the records, as the archive stores them."""
@@ -142,12 +152,13 @@ class Records:
     def columns(self, rows: slice = slice(None)) -> Columns:
         """Some of the records, for the definition."""
         fields = schema.Fields(lambda name: self._column(name, rows))
-        return fields.columns(lambda: self.time[rows], self.minute[rows], self.click[rows])
+        return fields.columns(lambda: self.time[rows], self.minute[rows], self.click[rows], self.types(rows))
 
     def _column(self, name: str, rows: slice, only_used: bool = False) -> pa.Array:
         """Parquet stores a whole dictionary in every row group, so unless it is small, unused values are dropped."""
         if name == "type":
-            return pa.DictionaryArray.from_arrays(self.click[rows].astype(np.int32), _TYPES, safe=False)
+            names = pa.array([*BUILT_IN_TYPES, *self._added])
+            return pa.DictionaryArray.from_arrays(self._numbers["type"][rows].astype(np.int32), names, safe=False)
         if name in _TEXTS:
             return self._texts[name][rows] if name in self._texts else pa.nulls(len(self.click[rows]), pa.string())
         numbers = self._numbers[name][rows]

@@ -16,6 +16,7 @@ from kestrel.archive.readahead import ReadAhead
 from kestrel.archive.series import Integers
 from kestrel.counting.columns import Columns
 from kestrel.counting.text import Mask
+from kestrel.counting.types import Types
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.ranges import Remote
 from kestrel.storage.store import FileStore, Source
@@ -76,7 +77,8 @@ class Reading(schema.Fields):
 
         group = self.part.group
         minute = np.full(len(self), group.start) if group.end == group.start + 1 else None
-        return self.columns(time, minute, np.full(len(self), group.clicks), (group.start, group.end))
+        types = Types.from_arrow(self.stored("type")) if group.added_types else None
+        return self.columns(time, minute, np.full(len(self), group.clicks), types, (group.start, group.end))
 
     def duplicate(self) -> Mask:
         return as_mask(self.stored("duplicate"))

@@ -17,6 +17,7 @@ from kestrel.archive.block import read_batches
 from kestrel.archive.series import Integers, key_range, run_starts, sort_order
 from kestrel.counting.cells import Cells
 from kestrel.counting.epoch import Schedule
+from kestrel.counting.spaces import CAMPAIGNS, Space
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef, visible
 
@@ -25,6 +26,7 @@ _REMEMBERED_ADVERTISERS = 64
 _KEY_BYTES = 150
 _SLACK_ROWS = 500_000
 _KEPT_ROWS = 100_000
+_NO_MINUTES = np.empty(0, np.int64)
 
 
 @dataclass(slots=True)
@@ -123,18 +125,18 @@ class Known:
         self.size = held + _KEY_BYTES * len(self.numbers)
 
 
-_known: dict[tuple[str, str | None], Known] = {}
+_known: dict[tuple[str, str | None, Space], Known] = {}
 
 
 @contextmanager
-def remembering(advertiser: str, campaign: str | None) -> Iterator[Known]:
-    known = _known.pop((advertiser, campaign), None) or Known()
+def remembering(advertiser: str, campaign: str | None, space: Space = CAMPAIGNS) -> Iterator[Known]:
+    known = _known.pop((advertiser, campaign, space), None) or Known()
     try:
         yield known
     finally:
         known.trim()
         if known.totals or known.live:
-            _known[advertiser, campaign] = known
+            _known[advertiser, campaign, space] = known
         while len(_known) > _REMEMBERED_ADVERTISERS or sum(each.size for each in _known.values()) > REMEMBERED_BYTES:
             del _known[next(iter(_known))]
 
@@ -147,10 +149,12 @@ class _Part:
     path: Path
     edges: Integers
     first: int
+    overflowed: Integers
+    """The minutes whose rows all count under the empty name."""
 
     @property
     def key(self) -> tuple[str, bytes]:
-        return self.block.name, self.edges.tobytes()
+        return self.block.name, self.edges.tobytes() + self.overflowed.tobytes()
 
 
 class Scan:
@@ -166,8 +170,11 @@ class Scan:
         exact_until: int,
         live: dict[int, Cells],
         known: Known,
+        space: Space = CAMPAIGNS,
+        overflowed: Integers = _NO_MINUTES,
     ) -> None:
-        self._keys, self._known, self._windows = key_range(*subject), known, len(edges) - 1
+        self._keys, self._known, self._windows = key_range(*subject, space), known, len(edges) - 1
+        self._events = slice(space.event_measures)
         bounds, end = np.array(edges, np.int64), min(edges[-1], exact_until)
         shown = visible(blocks, schedule, edges[0], end) if edges[0] < end else []
         self._parts = []
@@ -175,19 +182,23 @@ class Scan:
             low, high = max(minutes[0], block.start), min(minutes[1], block.end)
             first, last = int(bounds.searchsorted(low, "right")) - 1, int(bounds.searchsorted(high))
             if low < high:
-                self._parts.append(_Part(block, path, bounds[first : last + 1].clip(low, high), first))
-        self.prefix, _ = key_range(subject[0])
+                own = overflowed[slice(*overflowed.searchsorted((low, high)))]
+                self._parts.append(_Part(block, path, bounds[first : last + 1].clip(low, high), first, own))
+        self.prefix, _ = key_range(subject[0], None, space)
         self._live = []
         known.live = {minute: each for minute, each in known.live.items() if minute >= exact_until}
         for minute, cells in live.items():
             campaign = known.number_live(minute, cells, self.prefix)
             window = np.full(len(campaign), bounds.searchsorted(minute, "right") - 1, np.int32)
-            self._live.append(Rows(window, campaign, np.frombuffer(cells.counts, "I").reshape(-1, 4).T))
+            self._live.append(Rows(window, campaign, np.frombuffer(cells.counts, cells.code).reshape(-1, 4).T))
 
     @property
     def keys(self) -> list[bytes]:
         """Those of the campaigns met so far, by number."""
         return list(self._known.numbers)
+
+    def number(self, keys: list[bytes]) -> Integers:
+        return self._known.number(keys)
 
     def rows(self) -> Iterator[Rows]:
         for part in self._parts:
@@ -209,7 +220,7 @@ class Scan:
                 self._known.totals[part.key] = totals
         for rows in self._live:
             counts = np.ascontiguousarray(rows.counts, np.int64)
-            np.add.at(events, rows.campaign, counts.sum(axis=0))
+            np.add.at(events, rows.campaign, counts[self._events].sum(axis=0))
             windows[:, rows.window[0]] += counts.sum(axis=1)
         return events, windows
 
@@ -230,8 +241,19 @@ class Scan:
             yield rows.of(campaigns)
 
     def _read(self, part: _Part, only: list[bytes] | None = None) -> Iterator[Rows]:
-        for batch in read_batches(part.path, part.block, part.edges, self._keys, only):
-            yield Rows(batch.minute, self._known.number(batch.keys).take(batch.key), batch.values)
+        overflowed, edges = part.overflowed, part.edges
+        if len(overflowed):
+            edges = np.unique(np.concatenate([edges, overflowed, overflowed + 1]))
+        for batch in read_batches(part.path, part.block, edges, self._keys, only):
+            if len(overflowed):
+                is_over = np.isin(first := edges.take(batch.minute), overflowed)
+                batch = batch.at(part.edges.searchsorted(first, "right") - 1)
+                if only is None and is_over.any():
+                    nameless = self._known.number([self.prefix]).repeat(np.count_nonzero(is_over))
+                    yield Rows(batch.minute[is_over], nameless, batch.values[:, is_over])
+                batch = batch.take(np.flatnonzero(~is_over))
+            if len(batch):
+                yield Rows(batch.minute, self._known.number(batch.keys).take(batch.key), batch.values)
 
     def _add_up(self, part: _Part) -> Totals:
         campaigns: list[Integers] = [np.zeros(0, np.int32)]
@@ -239,7 +261,7 @@ class Scan:
         for rows in self._read(part):
             starts = run_starts(rows.campaign)
             campaigns.append(rows.campaign.take(starts))
-            events.append(np.add.reduceat(rows.counts.sum(axis=0), starts))
+            events.append(np.add.reduceat(rows.counts[self._events].sum(axis=0), starts))
             for total, column in zip(windows, rows.counts, strict=True):
                 if column.any():
                     np.add.at(total, rows.window, column)

@@ -14,6 +14,7 @@ from kestrel.archive.series import Integers
 from kestrel.counting.columns import SCHEMA as EVENT_SCHEMA
 from kestrel.counting.columns import Columns, TimedColumns
 from kestrel.counting.text import Mask, Text
+from kestrel.counting.types import Types
 
 _CODED = pa.dictionary(pa.int32(), pa.string())
 SCHEMA = pa.schema(
@@ -103,9 +104,14 @@ class Fields:
         return self._texts[field]
 
     def columns(
-        self, time: Callable[[], Integers], minute: Integers | None, click: Mask, span: tuple[int, int] | None = None
+        self,
+        time: Callable[[], Integers],
+        minute: Integers | None,
+        click: Mask,
+        types: Types | None,
+        span: tuple[int, int] | None = None,
     ) -> Columns:
-        rest = click, self.text, span, self._ipv4, lambda: self.stored("position").to_numpy()
+        rest = click, self.text, span, self._ipv4, lambda: self.stored("position").to_numpy(), (), types
         return TimedColumns(time, None, *rest) if minute is None else Columns(time, minute, *rest)
 
     def _ipv4(self) -> NDArray[np.uint32] | None:

@@ -1,5 +1,6 @@
 """Counts in memory, in the order that blocks store them: by advertiser, campaign and minute."""
 
+from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -9,21 +10,31 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from kestrel.counting.figures import Tally, tallies_of
+from kestrel.counting.spaces import CAMPAIGNS, MARK, Space, split_space
 from kestrel.counting.text import utf8
 
 SEPARATOR = b"\xff"
 """Stands between advertiser and campaign in a key. UTF-8 never holds this byte."""
-ALL_KEYS = b"", b"\xff"
+ALL_KEYS = b"", MARK
+"""Those of all campaigns' basic counts."""
 
 Integers = NDArray[np.signedinteger[Any]]
 
 
-def key_range(advertiser: str, campaign: str | None = None) -> tuple[bytes, bytes]:
+def key_range(advertiser: str, campaign: str | None = None, space: Space = CAMPAIGNS) -> tuple[bytes, bytes]:
     """The half-open range of the keys of one advertiser, or of one campaign."""
     prefix = utf8(advertiser) + SEPARATOR
+    if space is not CAMPAIGNS:
+        prefix = space.prefix + prefix
     if campaign is None:
         return prefix, prefix + SEPARATOR
     return prefix + utf8(campaign), prefix + utf8(campaign) + b"\0"
+
+
+def in_space(space: Space, keys: tuple[bytes, bytes] = ALL_KEYS) -> tuple[bytes, bytes]:
+    """Moves a range of keys to another space."""
+    return space.prefix + keys[0], space.prefix + keys[1]
 
 
 def split_key(key: bytes) -> tuple[str, str]:
@@ -130,7 +141,9 @@ class Series:
     def to_table(self, schema: pa.Schema) -> pa.Table:
         """The schema names advertiser, campaign, minute and the values, in that order."""
         names = pc.split_pattern(pa.array(self.keys, pa.binary()), SEPARATOR)
-        texts = [pc.list_element(names, side).cast(pa.string()).take(self.key) for side in (0, 1)]
+        if self.keys:  # As in `Tallies.table`.
+            schema = schema.set(0, schema.field(0).with_type(pa.binary() if self.keys[-1] > MARK else pa.string()))
+        texts = [pc.list_element(names, side).cast(schema.field(side).type).take(self.key) for side in (0, 1)]
         return pa.table([*texts, self.minute, *self.values], schema=schema)
 
     def collapse(self, combine: np.ufunc) -> "Series":
@@ -182,6 +195,38 @@ class Series:
             return
         for place, rows in group_rows(edges.searchsorted(self.minute, "right") - 1):
             yield int(edges[place]), self.take(rows)
+
+    def within(self, keys: tuple[bytes, bytes]) -> "Series":
+        """The rows in a half-open range of keys."""
+        low, high = (bisect_left(self.keys, key) for key in keys)
+        return self if high - low == len(self.keys) else self.cut(low, high)
+
+    def spaces(self) -> Iterator[Space]:
+        at = 0
+        while at < len(self.keys):
+            yield (space := split_space(self.keys[at])[0])
+            at = bisect_left(self.keys, in_space(space)[1])
+
+    def by_space(self) -> Iterator[tuple[Space, "Series"]]:
+        """The rows of each space, under keys without its prefix."""
+        for space in self.spaces():
+            rows, skipped = self.within(in_space(space)), len(space.prefix)
+            keys = [key[skipped:] for key in rows.keys] if skipped else rows.keys
+            yield space, Series(keys, rows.key, rows.minute, rows.values)
+
+    def tallies(self, view: str = "") -> dict[tuple[str, str, int], Tally]:
+        """The campaigns' counts, or a view's, by advertiser, name and minute."""
+        rows = {}
+        for space, own in self.by_space():
+            if space.view == view:
+                names = [*map(split_key, own.keys)]
+                each = zip(own.key.tolist(), own.minute.tolist(), own.values.T.tolist(), strict=True)
+                rows[space] = {(*names[key], minute): measures for key, minute, measures in each}
+        return tallies_of(rows)
+
+    def events(self) -> int:
+        """How many events these counts hold."""
+        return sum(int(rows.values[: space.event_measures].sum()) for space, rows in self.by_space() if not space.view)
 
     def cut(self, low: int, high: int) -> "Series":
         """The rows of `keys[low:high]`."""

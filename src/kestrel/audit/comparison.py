@@ -3,22 +3,26 @@
 import os
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import replace
 from itertools import count
+from typing import Annotated
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import Struct, structs
 
+from kestrel import levels
 from kestrel.archive.block import Kind
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.query import visible_rows
 from kestrel.archive.scan import Selection
-from kestrel.archive.series import SEPARATOR, Integers, Series, Sum, run_starts, split_key
+from kestrel.archive.series import SEPARATOR, Integers, Series, key_range, run_starts, split_key
+from kestrel.archive.tally import side_by_side
 from kestrel.audit.sampling import Coverage, checked_recount
 from kestrel.counting.definition import COUNT_NAMES
+from kestrel.counting.figures import tallies_of
 from kestrel.counting.schedule import epoch_ranges
+from kestrel.counting.spaces import split_space
 from kestrel.serving.render import Tally
 from kestrel.serving.windows import outline, visible_blocks
 from kestrel.storage.store import FileStore
@@ -37,6 +41,8 @@ class Difference(Struct, frozen=True):
     epoch: int
     served: Tally
     recounted: Tally
+    view: Annotated[str, levels.NEW] = ""
+    """If set, `campaign` is a key of that view, as JSON."""
 
 
 class Findings(Struct):
@@ -107,23 +113,34 @@ def _compare(store: FileStore, evidence: Evidence, through: int, covered: Covera
     ]
     findings = Findings()
     for counts, sampled, kinds in recounts:
-        findings.add(Findings(len(counts), int(counts.values.sum()), sampled=sampled, covered=kinds))
+        findings.add(Findings(len(counts), counts.events(), sampled=sampled, covered=kinds))
     recounted = [each.counts for each in recounts]
     if _same_sums(recounted, _served(store, evidence, "counts")):
         return findings
-    # Side by side: the first four values of a row are the served counts, and the last four the recounted ones.
-    sides = Sum(np.add)
-    for parts, room in (_served(store, evidence, "counts"), (0, 4)), (recounted, (4, 0)):
-        for part in parts:
-            sides.add(replace(part, values=np.pad(part.values, (room, (0, 0)))))
-    both = sides.result() or recounted[0]
-    wrong = (both.values[:4] != both.values[4:]).any(axis=0).nonzero()[0]
-    differences = []
-    for row in wrong[:LISTED_DIFFERENCES].tolist():
-        minute, values = int(both.minute[row]), both.values[:, row].tolist()
-        where = (*split_key(both.keys[both.key[row]]), minute, timeline.epoch_of(minute).number)
-        differences.append(Difference(*where, Tally(*values[:4]), Tally(*values[4:])))
-    return structs.replace(findings, rows=len(both), different=len(wrong), differences=differences)
+    sides = side_by_side(_served(store, evidence, "counts"), recounted)
+    wrong = sides[0].take((sides[0].values != sides[1].values).any(axis=0).nonzero()[0])
+    names = [(space.view, *split_key(key)) for space, key in map(split_space, wrong.keys)]
+    places = dict.fromkeys(zip(map(names.__getitem__, wrong.key.tolist()), wrong.minute.tolist(), strict=True))
+    differences, alike = list[Difference](), 0
+    for (view, advertiser, name), minute in places:
+        if len(differences) == LISTED_DIFFERENCES:
+            break
+        served, counted = (_tally(side, view, advertiser, name, minute) for side in sides)
+        if served == counted:  # One sum can be cut into limbs in several ways.
+            alike += 1
+        else:
+            differences.append(
+                Difference(advertiser, name, minute, timeline.epoch_of(minute).number, served, counted, view)
+            )
+    return structs.replace(findings, rows=len(sides[0]), different=len(places) - alike, differences=differences)
+
+
+def _tally(rows: Series, view: str, advertiser: str, name: str, minute: int) -> Tally:
+    own = {space: rows.within(key_range(advertiser, name, space)) for space in rows.spaces() if space.view == view}
+    measures = {
+        space: {name: each.during(minute, minute + 1).values.sum(axis=1).tolist()} for space, each in own.items()
+    }
+    return tallies_of(measures)[name]
 
 
 def _same_sums(first: Iterable[Series], second: Iterable[Series]) -> bool:

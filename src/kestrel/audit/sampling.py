@@ -3,17 +3,20 @@
 import random
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
-import pyarrow as pa
 
 from kestrel.archive.block import read_pages
 from kestrel.archive.plain import Sample, recount_plainly
-from kestrel.archive.series import Integers, Series, key_range, split_key
-from kestrel.counting.definition import COUNT_NAMES, Counter
+from kestrel.archive.series import ALL_KEYS, Integers, Series, in_space, key_range, split_key
+from kestrel.counting.definition import COUNT_NAMES
 from kestrel.counting.epoch import Epoch
-from kestrel.counting.reference import Table, Window
+from kestrel.counting.figures import Tally, rows_of
+from kestrel.counting.reference import Window
+from kestrel.counting.spaces import CAMPAIGNS, Space
 from kestrel.settings import Settings
 from kestrel.slowpath.raw import recount
 from kestrel.storage.store import FileStore
@@ -53,7 +56,8 @@ def checked_recount(
     covered: Coverage = frozenset(),
 ) -> Recount:
     """The blocks among the files say which windows were amended."""
-    counts = recount(store, settings, files, advertiser, start, end, epoch, through)
+    rows = recount(store, settings, files, advertiser, start, end, epoch, through)
+    counts = _events_of_campaigns(rows)
     whole, widest, events = Sample(start, end, advertiser), _widest(files), int(counts.values.sum())
     samples = {"all": whole}
     if events > 8 * SAMPLE_EVENTS or end - start > widest:
@@ -71,36 +75,53 @@ def checked_recount(
         }
     sampled: dict[Window, int] = {}
     for sample in set(samples.values()):
-        plain = recount_plainly(store, files, settings.dedup_minutes, sample, epoch, through)
-        sampled |= {window: sum(each) for window, each in plain.items()}
-        inside = _rows(counts, sample)
-        if plain != _windows(counts.take(inside)):
-            # Arrow trusts page headers and statistics, which have no checksum.
-            for file in files:
-                if file.kind == "archive" and file.first <= through and file.overlaps(sample.start, sample.end):
-                    store.verify(file)
-            counts = Series.merge([counts.take(np.delete(np.arange(len(counts)), inside)), _series(plain)], np.add)
-    return Recount(counts, sum(sampled.values()), frozenset((epoch.number, kind) for kind in samples if kind != "all"))
+        for view, figures in recount_plainly(store, files, settings.dedup_minutes, sample, epoch, through).items():
+            plain = {window: msgspec.convert(each, Tally) for window, each in figures.items()}
+            if not view:
+                sampled |= {window: each.events for window, each in plain.items()}
+            spaces = sorted({Space(view), *(space for space in rows.spaces() if space.view == view)}, key=in_space)
+            inside = np.concatenate([_rows(rows, sample, space) for space in spaces])
+            if _spelt_alike(plain, view) != _spelt_alike(rows.take(inside).tallies(view), view):
+                # Arrow trusts page headers and statistics, which have no checksum.
+                for file in files:
+                    if file.kind == "archive" and file.first <= through and file.overlaps(sample.start, sample.end):
+                        store.verify(file)
+                rows = Series.merge([rows.take(np.delete(np.arange(len(rows)), inside)), _series(plain, view)], np.add)
+    return Recount(rows, sum(sampled.values()), frozenset((epoch.number, kind) for kind in samples if kind != "all"))
 
 
-def _rows(counts: Series, sample: Sample) -> Integers:
-    begin, end = 0, len(counts)
-    if sample.advertiser is not None:
-        keys = [bisect_left(counts.keys, key) for key in key_range(sample.advertiser, sample.campaign)]
-        begin, end = counts.key.searchsorted(keys).tolist()
+def _events_of_campaigns(rows: Series) -> Series:
+    """The basic counts, with the events of added types among the impressions. It says how large a sample would be."""
+    parts = [
+        replace(own, values=own.values * (np.arange(len(COUNT_NAMES)) < space.event_measures)[:, None])
+        for space, own in rows.by_space()
+        if space.type and not space.view
+    ]
+    return Series.merge([rows.within(ALL_KEYS), *parts], np.add) if parts else rows.within(ALL_KEYS)
+
+
+def _rows(counts: Series, sample: Sample, space: Space = CAMPAIGNS) -> Integers:
+    keys = ALL_KEYS if sample.advertiser is None else key_range(sample.advertiser, sample.campaign)
+    begin, end = counts.key.searchsorted([bisect_left(counts.keys, key) for key in in_space(space, keys)]).tolist()
     minute = counts.minute[begin:end]
-    return begin + ((minute >= sample.start) & (minute < sample.end)).nonzero()[0]
+    return int(begin) + ((minute >= sample.start) & (minute < sample.end)).nonzero()[0]
 
 
-def _windows(counts: Series) -> Table:
-    rows = zip(counts.key.tolist(), counts.minute.tolist(), *counts.values.tolist(), strict=True)
-    return {(*split_key(counts.keys[row[0]]), row[1]): row[2:] for row in rows}
+def _spelt_alike(tallies: dict[Window, Tally], view: str) -> dict[Window, Tally]:
+    """A view's keys are JSON, which has two ways to write some control characters."""
+    if not view:
+        return tallies
+    return {(who, key and repr(msgspec.json.decode(key)), when): each for (who, key, when), each in tallies.items()}
 
 
-def _series(plain: Table) -> Series:
-    schema = Counter().table().schema
-    rows = [dict(zip(schema.names, (*window, *counts), strict=True)) for window, counts in plain.items()]
-    return Series.from_table(pa.Table.from_pylist(rows, schema), COUNT_NAMES, np.add)
+def _series(plain: dict[Window, Tally], view: str) -> Series:
+    rows = [
+        (key_range(advertiser, name, space)[0], minute, measures)
+        for (advertiser, name, minute), tally in plain.items()
+        for space, measures in rows_of(tally, view)
+    ]
+    minutes, values = (np.array([row[at] for row in rows], np.int64) for at in (1, 2))
+    return Series([row[0] for row in rows], np.arange(len(rows)), minutes, values.reshape(-1, len(COUNT_NAMES)).T)
 
 
 def _any_window(series: Series, rows: Integers | range) -> Iterator[tuple[str, int]]:

@@ -2,12 +2,14 @@
 
 import hashlib
 from collections.abc import Mapping, Set
-from typing import Literal, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 from msgspec import Struct
 
-from kestrel.billing.money import Rates
+from kestrel import levels
+from kestrel.billing.money import Rates, TypePrice
 from kestrel.billing.stored import UNDATED, decode
+from kestrel.billing.usage import Parts, TypeUsage, Usage
 from kestrel.billing.volumes import LAST, read_volumes
 from kestrel.errors import Damaged, NotFound
 from kestrel.http.tokens import Author
@@ -22,8 +24,8 @@ SHARED = ""
 """No advertiser has this name. Its books hold each pinned epoch once, and the indexes of filed entries."""
 
 Period = tuple[int, int]
-Billable = Mapping[str, tuple[int, int]]
-"""Valid impressions and clicks, by campaign."""
+Billable = Mapping[str, Usage]
+"""By campaign."""
 
 Epochs = tuple[tuple[int, int, int], ...]
 """(start, end, epoch) for each part of a period."""
@@ -46,6 +48,12 @@ class Line(Struct, frozen=True, array_like=True, gc=False):
     cpm: str | None = None
     cpc: str | None = None
     causes: tuple[Cause, ...] = ()
+    types: Annotated[dict[str, TypeUsage] | None, levels.NEW] = None
+    prices: Annotated[dict[str, TypePrice] | None, levels.NEW] = None
+
+    @property
+    def usage(self) -> Usage:
+        return Usage(self.impressions, self.clicks, self.types)
 
 
 class Charge(Struct, frozen=True, array_like=True):
@@ -127,7 +135,7 @@ class Count(Struct, frozen=True, array_like=True):
     start: int
     end: int
     epochs: Epochs
-    parts: dict[int, dict[str, tuple[int, int]]]
+    parts: Parts
     """What is billable, by first minute. A part begins wherever a revision of the rates does."""
     invalid: dict[str, int] | None
 
@@ -207,7 +215,7 @@ def final_counts_in(entries: Mapping[str, bytes]) -> dict[Period, Count]:
 def _final_count(value: bytes) -> Count:
     if not value.startswith(UNDATED):
         return decode(value, Count)
-    start, end, epochs, campaigns = decode(value, tuple[int, int, Epochs, dict[str, tuple[int, int]]])
+    start, end, epochs, campaigns = decode(value, tuple[int, int, Epochs, dict[str, Usage]])
     return Count(start, end, epochs, {start: campaigns}, None)
 
 

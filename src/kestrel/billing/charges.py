@@ -1,17 +1,18 @@
 """Prices a period's counts, and works out what is still due for a period that has been billed. Pure."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from decimal import Decimal
 
 from msgspec import Struct
 
 from kestrel.billing.books import Billable, Cause, Charge, Count, Epochs, Invoice, Line, Period
-from kestrel.billing.money import Price, add_up
+from kestrel.billing.money import Price, TypePrice, add_up
 from kestrel.billing.tariff import Tariff
+from kestrel.billing.usage import NOTHING, Usage
 
-Traffic = Sequence[tuple[int, int, int]]
-"""One campaign's (first minute, impressions, clicks) for each part of a period."""
+Traffic = Sequence[tuple[int, Usage]]
+"""One campaign's usage in each part of a period, after the part's first minute."""
 Account = Sequence[tuple[Invoice, Charge]]
 """All that was billed for one period, in order: first its own invoice, then each that adjusted it."""
 LateEvents = Callable[[Period, int, Epochs], Mapping[str, int] | None]
@@ -25,8 +26,7 @@ class _Billed(Struct):
     invoice: Invoice
     charge: Charge
     """The last to bill it."""
-    impressions: int = 0
-    clicks: int = 0
+    usage: Usage = NOTHING
     amount: Decimal = Decimal(0)
 
 
@@ -54,27 +54,62 @@ def price(parts: Mapping[int, Billable], tariff: Tariff, digits: int) -> tuple[L
 def adjust(count: Count, tariff: Tariff, account: Account, corrects: str, late: LateEvents | None = None) -> Charge:
     """Each amount is the campaign's rounded lines less all that was billed for it, so rounding never adds up."""
     digits, traffic, billed = account[0][0].digits, _by_campaign(count.parts), _billed(account)
-    due, restated = [], []
+    due, restated, accepted = [], [], _accepted_missing(account)
     for campaign in sorted(traffic.keys() | billed.keys()):
         before, parts = billed.get(campaign) or _Billed(*account[0]), traffic.get(campaign, ())
         lines = _lines(campaign, parts, tariff, digits)
-        impressions = sum(line.impressions for line in lines) - before.impressions
-        clicks = sum(line.clicks for line in lines) - before.clicks
-        amount = amount_of(lines, digits)
-        if not impressions and not clicks and amount == before.amount:
+        more, amount = sum((line.usage for line in lines), NOTHING) - before.usage, amount_of(lines, digits)
+        # A new `of_sum` for minutes without a sum changes no amount, but it must not pass unnoticed.
+        more_missing = _missing(lines) - accepted.get(campaign, Counter())
+        if not more and amount == before.amount and not more_missing:
             continue
         at_old_prices = amount_of(_lines(campaign, parts, tariff.as_of(before.invoice.revision), digits))
         # Undated adjustments were rounded one by one. What that left over is no reason for a new one.
-        recounted = impressions or clicks or (before.invoice.revision and at_old_prices != before.amount)
-        causes = _why_recounted(campaign, impressions + clicks, count, before, late) if recounted else []
-        if at_old_prices != amount:
+        recounted = more or (before.invoice.revision and at_old_prices != before.amount)
+        causes = _why_recounted(campaign, more.events, count, before, late) if recounted else []
+        if at_old_prices != amount or (more_missing and not causes):
             causes.append("rates")
         if causes:
             difference = format(add_up([amount, before.amount.copy_negate()]), "f")
-            due.append(Line(campaign, impressions, clicks, difference, causes=tuple(causes)))
+            due.append(
+                Line(campaign, more.impressions, more.clicks, difference, causes=tuple(causes), types=more.types)
+            )
             restated += lines
     invalid = count.invalid and {line.campaign: count.invalid.get(line.campaign, 0) for line in due}
     return Charge(count.start, count.end, count.epochs, tuple(due), invalid, corrects, tuple(restated))
+
+
+Missing = Counter[tuple[str, str, Decimal]]
+"""Valid events that add nothing to a sum that has a price: by campaign, type and `of_sum`."""
+
+
+def newly_missing(charge: Charge, account: Account) -> Missing:
+    """Those that the charge bills, and that the period's earlier charges did not."""
+    missing = _missing(charge.restated if account else charge.lines)
+    for accepted in _accepted_missing(account).values():
+        missing.subtract(accepted)
+    return +missing
+
+
+def _missing(lines: Iterable[Line]) -> Missing:
+    missing = Missing()
+    for line in lines:
+        for name, price in (line.prices or {}).items():
+            if price.of_sum:
+                missing[line.campaign, name, Decimal(price.of_sum)] += line.usage.of_type(name).unsummed
+    return missing
+
+
+def _accepted_missing(account: Account) -> dict[str, Missing]:
+    """By campaign, as of the last charge that billed it."""
+    accepted: dict[str, Missing] = defaultdict(Missing)
+    for _, charge in account:
+        for line in charge.lines if accepted else ():
+            accepted.pop(line.campaign, None)
+        for line in charge.lines + charge.restated:
+            if line.prices:
+                accepted[line.campaign].update(_missing([line]))
+    return accepted
 
 
 def undated_lines(invoice: Invoice, parts: Mapping[int, Billable], account: Account) -> tuple[Line, ...]:
@@ -83,11 +118,9 @@ def undated_lines(invoice: Invoice, parts: Mapping[int, Billable], account: Acco
     traffic, billed, lines = _by_campaign(parts), _billed(account), []
     for campaign in sorted(traffic.keys() | billed.keys()):
         before, now = billed.get(campaign), traffic.get(campaign, ())
-        impressions = sum(part[1] for part in now) - (before.impressions if before else 0)
-        clicks = sum(part[2] for part in now) - (before.clicks if before else 0)
-        if impressions or clicks:
-            amount = rates.price(campaign).amount(impressions, clicks, invoice.digits)
-            lines.append(Line(campaign, impressions, clicks, format(amount, "f")))
+        if more := sum((usage for _, usage in now), NOTHING) - (before.usage if before else NOTHING):
+            amount = rates.price(campaign).amount(more, invoice.digits)
+            lines.append(Line(campaign, more.impressions, more.clicks, format(amount, "f")))
     return tuple(lines)
 
 
@@ -114,24 +147,29 @@ def _why_recounted(
 
 def _lines(campaign: str, traffic: Traffic, tariff: Tariff, digits: int) -> list[Line]:
     """One for each price, in the order in which they first applied. Traffic without a price costs nothing."""
-    counts: dict[Price | None, tuple[int, int]] = {}
-    for start, impressions, clicks in traffic:
-        before = counts.get(each := tariff.price(start, campaign), (0, 0))
-        counts[each] = before[0] + impressions, before[1] + clicks
-    return [
-        Line(campaign, *count, f"{each.amount(*count, digits):f}", f"{each.cpm:f}", f"{each.cpc:f}")
-        if each
-        else Line(campaign, *count, f"{add_up((), digits):f}")
-        for each, count in counts.items()
-    ]
+    usages: dict[Price | None, Usage] = {}
+    for start, usage in traffic:
+        each = tariff.price(start, campaign)
+        usages[each] = usages.get(each, NOTHING) + usage
+    return [_line(campaign, usage, each, digits) for each, usage in usages.items()]
+
+
+def _line(campaign: str, usage: Usage, price: Price | None, digits: int) -> Line:
+    if price is None:
+        return Line(campaign, usage.impressions, usage.clicks, f"{add_up((), digits):f}", types=usage.types)
+    prices = {name: TypePrice(*(f"{each:f}" if each else None for each in own)) for name, *own in price.types}
+    if prices:
+        usage = usage.summing(name for name, each in prices.items() if each.of_sum)
+    texts = f"{price.amount(usage, digits):f}", f"{price.cpm:f}", f"{price.cpc:f}"
+    return Line(campaign, usage.impressions, usage.clicks, *texts, types=usage.types, prices=prices or None)
 
 
 def _by_campaign(parts: Mapping[int, Billable]) -> dict[str, Traffic]:
-    traffic: dict[str, list[tuple[int, int, int]]] = defaultdict(list)
+    traffic: dict[str, list[tuple[int, Usage]]] = defaultdict(list)
     for start in sorted(parts):
-        for campaign, (impressions, clicks) in parts[start].items():
-            if impressions or clicks:
-                traffic[campaign].append((start, impressions, clicks))
+        for campaign, usage in parts[start].items():
+            if usage:
+                traffic[campaign].append((start, usage))
     return dict(traffic)
 
 
@@ -140,6 +178,6 @@ def _billed(account: Account) -> dict[str, _Billed]:
     for invoice, charge in account:
         for line in charge.lines:
             before = billed.get(line.campaign) or _Billed(invoice, charge)
-            counts = before.impressions + line.impressions, before.clicks + line.clicks
-            billed[line.campaign] = _Billed(invoice, charge, *counts, add_up([before.amount, Decimal(line.amount)]))
+            usage = before.usage + line.usage
+            billed[line.campaign] = _Billed(invoice, charge, usage, add_up([before.amount, Decimal(line.amount)]))
     return billed

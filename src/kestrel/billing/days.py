@@ -10,6 +10,7 @@ from kestrel.billing.indexes import index_day
 from kestrel.billing.periods import count_periods
 from kestrel.billing.stored import decode, encode
 from kestrel.billing.tariff import Tariff
+from kestrel.billing.usage import Parts
 from kestrel.billing.volumes import Entry
 from kestrel.errors import Conflict, Expired
 from kestrel.serving.calendar import edges, zone_named
@@ -57,7 +58,7 @@ def carry(
     counts = count_periods(store, timeline, blocks, books.advertiser, unfiled, tariff)
     last = next(reversed(read_days(store, books, filed - REACH, filed)), None)
     for (start, end), count in zip(days, counts.values(), strict=True):
-        if not any(any(tally) for part in count.parts.values() for tally in part.values()):
+        if not any(any(part.values()) for part in count.parts.values()):
             continue
         if last and start <= last.start:
             day = combined((last.start, end), [last, count], tariff)
@@ -131,7 +132,7 @@ def _billable_days(store: FileStore, books: View, tariff: Tariff, start: int, en
 def combined(period: Period, pieces: Iterable[Count], tariff: Tariff) -> Count:
     """The sum of counts that follow each other within the period."""
     epochs: list[tuple[int, int, int]] = []
-    parts: dict[int, dict[str, tuple[int, int]]] = {}
+    parts: Parts = {}
     invalid: Counter[str] = Counter()
     for piece in pieces:
         for start, end, number in piece.epochs:

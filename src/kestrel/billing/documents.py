@@ -34,7 +34,7 @@ def as_json(value: object) -> Pieces:
 
 def new_rates(new: NewPrices, until: int | None) -> Pieces:
     dates = {name: format_minute(minute) for name, minute in (("from", new.start), ("until", until)) if minute}
-    return as_json(asdict(new.rates) | dates)
+    return as_json(msgspec.to_builtins(new.rates) | dates)
 
 
 def current_rates(store: FileStore, books: View, now: int) -> Pieces:

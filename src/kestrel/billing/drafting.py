@@ -3,19 +3,20 @@
 from collections.abc import Iterable, Mapping
 from pickle import PickleBuffer
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.billing import charges, days, documents, ledger
 from kestrel.billing.books import FINAL, SHARED, Heading, Invoice, Period, View, epoch_key, final_counts_in, invoice_id
 from kestrel.billing.edits import Editor, RatesEdit, RatesEdits
 from kestrel.billing.indexes import indexed
 from kestrel.billing.late import duplicates_versions, late_events
-from kestrel.billing.money import RATES_KEY, NewRates, Rates
+from kestrel.billing.money import RATES_KEY, NewRates, Rates, check_types
 from kestrel.billing.stored import encode
 from kestrel.billing.tariff import Change, NewPrices, Tariff, next_minute, read_tariff, revise
 from kestrel.billing.volumes import write_volume
+from kestrel.counting.types import BUILT_IN_TYPES
 from kestrel.errors import Conflict, Expired, Invalid, Unavailable
 from kestrel.http.messages import decode_json
 from kestrel.http.preconditions import not_done
@@ -52,6 +53,8 @@ class Pricing(Struct, frozen=True):
     is_sure_of_time: bool
     floor: int
     if_done: bool = False
+    level: int = levels.NEWEST
+    types: tuple[str, ...] = BUILT_IN_TYPES
 
 
 class Drafting(Struct, frozen=True):
@@ -68,6 +71,7 @@ class Drafting(Struct, frozen=True):
     versions: dict[int, set[int]]
     """By epoch, whose ideas of a duplicate it has."""
     archives: list[FileRef] | None = None
+    accepts_missing: bool = False
 
     @classmethod
     def of(
@@ -85,7 +89,11 @@ class Drafting(Struct, frozen=True):
 def book_rates(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Booking:
     new = decode_json(bytes(body), NewRates)
     new.check()
-    rates, tariff = Rates(new.currency, new.tz, new.cpm, new.cpc, new.campaigns), _tariff(store, job)
+    rates, tariff = (
+        Rates(new.currency, new.tz, new.cpm, new.cpc, new.campaigns, new.prices or UNSET),
+        _tariff(store, job),
+    )
+    check_types(rates, job.level, job.types)
     minute = _first_minute(job, tariff, new.start)
     until = tariff.next_change(minute) if tariff else None
     answer = documents.new_rates(NewPrices(rates, None if new.start is None else minute), until)
@@ -112,6 +120,8 @@ def book_edits(store: FileStore, job: Pricing, body: bytes | PickleBuffer) -> Bo
     if not (edits or tariff):
         raise Invalid("the rates need a currency, such as --currency USD")
     changes = list(editor.revisions(edits)) if edits else []
+    for change in changes:
+        check_types(change.rates, job.level, job.types)
     answer = documents.as_json({"notes": editor.notes})
     if job.if_done and not order.dry_run:
         return _done(job, tariff, changes, zone, answer)
@@ -212,6 +222,8 @@ def draft_invoices(store: FileStore, job: Drafting) -> tuple[dict[str, Invoice],
     late = late_events(store, timeline, job.archives, books.advertiser, job.shared, job.versions)
     drafts = ledger.draft(timeline, subject, tariff, issued, counts, late)
     _check_judged(job.unjudged, drafts.values())
+    if not job.accepts_missing:
+        ledger.check_nothing_missing(drafts.values(), issued.values())
     return drafts, False
 
 

@@ -12,11 +12,11 @@ from decimal import Decimal
 from functools import lru_cache
 from typing import Annotated
 
-from msgspec import Meta, Struct, field, json
+from msgspec import UNSET, Meta, Struct, field, json
 from msgspec.structs import replace
 
 from kestrel import limits
-from kestrel.billing.money import PRICES, CampaignRates, Rates, check_terms
+from kestrel.billing.money import PRICES, CampaignRates, Rates, TypePrice, check_terms
 from kestrel.billing.tariff import Change, Field, Revision, Tariff
 from kestrel.errors import Invalid
 from kestrel.times import format_minute
@@ -35,9 +35,10 @@ class RatesEdit(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=T
     cpc: str | None = None
     campaigns: dict[str, CampaignRates] = {}
     replaces: bool = False
+    prices: dict[str, TypePrice] = {}
 
     def check(self) -> None:
-        check_terms(self.currency, CampaignRates(self.cpm, self.cpc), self.campaigns)
+        check_terms(self.currency, CampaignRates(self.cpm, self.cpc, self.prices), self.campaigns)
 
 
 class RatesEdits(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -193,8 +194,8 @@ def _require_every_price(edit: RatesEdit, before: Rates, currency: str) -> None:
 
 
 def _prices(rates: Rates | RatesEdit) -> dict[Field, str]:
-    owners = [(None, rates), *rates.campaigns.items()]
-    return {(owner, name): text for owner, own in owners for name in PRICES if (text := getattr(own, name)) is not None}
+    owners = [(None, CampaignRates(rates.cpm, rates.cpc, rates.prices or {})), *rates.campaigns.items()]
+    return {(owner, name): text for owner, own in owners for name, text in own.named()}
 
 
 def _names_of(edit: RatesEdit) -> bytes:
@@ -202,13 +203,14 @@ def _names_of(edit: RatesEdit) -> bytes:
 
 
 def _with(rates: Rates, prices: Mapping[Field, str]) -> Rates:
-    campaigns, defaults = dict(rates.campaigns), {}
+    campaigns, default = dict(rates.campaigns), CampaignRates(prices=rates.prices or {})
     for (campaign, name), text in prices.items():
         if campaign is None:
-            defaults[name] = text
+            default = default.with_price(name, text)
         else:
-            campaigns[campaign] = replace(campaigns.get(campaign, CampaignRates()), **{name: text})
-    return replace(rates, campaigns=campaigns, **defaults)
+            campaigns[campaign] = campaigns.get(campaign, CampaignRates()).with_price(name, text)
+    cpm, cpc = default.cpm or rates.cpm, default.cpc or rates.cpc
+    return replace(rates, cpm=cpm, cpc=cpc, campaigns=campaigns, prices=default.prices or UNSET)
 
 
 def _differences(one: Rates, other: Rates) -> set[Field]:

@@ -3,32 +3,38 @@
 import dataclasses
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from typing import Annotated
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
+from kestrel import levels
+from kestrel.archive.block import campaign_spaces, read_batches
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
 from kestrel.archive.scan import END_OF_LOG, Selection
-from kestrel.archive.series import Series, split_key
+from kestrel.archive.series import Series, Sum, in_space
 from kestrel.archive.tally import count_parts
 from kestrel.billing import charges, ledger
 from kestrel.billing.books import Billable, View
 from kestrel.billing.money import RATES_KEY
 from kestrel.billing.periods import read_parts
 from kestrel.billing.tariff import read_tariff
+from kestrel.billing.usage import NOTHING, Parts, TypeUsage, Usage
 from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.counting.figures import Tally
 from kestrel.counting.schedule import between, replay_end
+from kestrel.counting.spaces import MARK
 from kestrel.settings import END_OF_TIME, Settings
-from kestrel.slowpath.replay import preview, screen_range
+from kestrel.slowpath.replay import screen_range, served_and_staged
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import Range, keeping
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 
-_Parts = dict[int, dict[str, tuple[int, int]]]
+_NO_ROWS = Series([], np.empty(0, np.int64), np.empty(0, np.int64), np.empty((4, 0), np.int64))
 
 
 class Change(Struct):
@@ -37,6 +43,16 @@ class Change(Struct):
     clicks: int
     currency: str | None
     amount: str | None
+    types: Annotated[dict[str, TypeUsage] | UnsetType, levels.NEW] = UNSET
+
+    @classmethod
+    def of(cls, advertiser: str, parts: Mapping[int, Billable], currency: str | None, amount: str | None) -> "Change":
+        total = sum((usage for part in parts.values() for usage in part.values()), NOTHING)
+        return cls(advertiser, total.impressions, total.clicks, currency, amount, total.types or UNSET)
+
+    @property
+    def usage(self) -> Usage:
+        return Usage(self.impressions, self.clicks, self.types or None)
 
 
 class Unfinished(Struct, frozen=True):
@@ -75,22 +91,20 @@ def price_preview(
     """Each minute is priced at its own rates. An advertiser has one change for each of its currencies."""
     until = min(end, replay_end(schedule, epoch))
     switched = keeping(frozen, schedule, [(0, Epoch(epoch))])
-    exact = preview(store, blocks, schedule, epoch, start, end, frozen) if start < end else {}
+    exact = _compare(store, blocks, schedule, epoch, start, end, frozen) if start < end else {}
     live, changes = _recount(store, unfinished) if unfinished else {}, []
     for advertiser in dict.fromkeys([*exact, *live]):
-        parts: _Parts = {}
-        if advertiser in exact:
-            parts[start] = {campaign: change[:2] for campaign, change in exact[advertiser].items()}
+        parts = {start: exact[advertiser][0]} if advertiser in exact else {}
         if advertiser not in books or RATES_KEY not in books[advertiser].unfiled:
             ledger.add_to(parts, live.get(advertiser, {}))
-            changes.append(Change(advertiser, *_total(parts), None, None))
+            changes.append(Change.of(advertiser, parts, None, None))
             continue
         tariff = read_tariff(store, books[advertiser])
         if parts and len(starts := tariff.starts(start, until)) > 1:
             parts = {}
             for sign, shown in (1, switched), (-1, schedule):
                 for first, bucket in read_parts(store, blocks, shown, advertiser, [*starts, until]):
-                    signed = {name: (sign * tally[0], sign * tally[1]) for name, tally in bucket.campaigns.items()}
+                    signed = {name: NOTHING.plus(Usage.of(tally), sign) for name, tally in bucket.items()}
                     ledger.add_to(parts, {first: signed})
         ledger.add_to(parts, live.get(advertiser, {}))
         by_currency: dict[str, dict[int, Billable]] = defaultdict(dict)
@@ -99,11 +113,11 @@ def price_preview(
         for currency, own in by_currency.items():
             digits = tariff.at(min(own)).digits
             if (lines := charges.price(own, tariff, digits)) or len(by_currency) == 1:
-                changes.append(Change(advertiser, *_total(own), currency, f"{charges.amount_of(lines, digits):f}"))
+                changes.append(Change.of(advertiser, own, currency, f"{charges.amount_of(lines, digits):f}"))
     return changes
 
 
-def _recount(store: FileStore, job: Unfinished) -> dict[str, _Parts]:
+def _recount(store: FileStore, job: Unfinished) -> dict[str, Parts]:
     """By advertiser and minute, what the epoch would add to the valid counts of those whose counts it changes."""
     if job.start >= job.end:
         return {}
@@ -112,21 +126,41 @@ def _recount(store: FileStore, job: Unfinished) -> dict[str, _Parts]:
         exempt = screen_range(store, job.settings, job.files, epoch, 0, END_OF_LOG, job.start, job.end)
         epoch = replace(epoch, exempt=epoch.exempt + exempt)
     parts, sides = selection.parts(store, job.files), []
-    for sign, schedule in (1, [(0, epoch)]), (-1, job.schedule):
+    for schedule in job.schedule, [(0, epoch)]:
         afresh = is_unjudged(parts, schedule)
         verdicts = find_duplicates(store, job.settings, job.files, selection, schedule) if afresh else None
-        counts, _ = count_parts(Counter(), selection, parts, schedule, verdicts)
-        sides.append(dataclasses.replace(counts, values=sign * counts.values.astype(np.int64)))
-    rows, found = Series.merge(sides, np.add), defaultdict[str, _Parts](dict)
-    rows = rows.take(np.flatnonzero(rows.values.any(axis=0)))
-    for key, minute, impressions, clicks in zip(
-        *(each.tolist() for each in (rows.key, rows.minute, *rows.values[:2])), strict=True
-    ):
-        advertiser, campaign = split_key(rows.keys[key])
-        found[advertiser].setdefault(minute, {})[campaign] = impressions, clicks
-    return found
+        sides.append(count_parts(Counter(), selection, parts, schedule, verdicts)[0])
+    return _differences(*sides)
 
 
-def _total(parts: Mapping[int, Billable]) -> tuple[int, int]:
-    counts = [count for part in parts.values() for count in part.values()]
-    return sum(impressions for impressions, _ in counts), sum(clicks for _, clicks in counts)
+def _compare(
+    store: FileStore,
+    blocks: Sequence[FileRef],
+    schedule: Schedule,
+    epoch: int,
+    start: int,
+    end: int,
+    frozen: Sequence[Range],
+) -> dict[str, Parts]:
+    """The same for the exact minutes, from blocks. They are one part, under the number 0."""
+    sides, shown = (Sum(np.add), Sum(np.add)), list(served_and_staged(blocks, schedule, epoch, start, end, frozen))
+    for (side, block, minutes), path in zip(shown, store.need(block for _, block, _ in shown), strict=True):
+        for space in campaign_spaces(path):
+            for rows in read_batches(path, block, np.array(minutes), in_space(space)):
+                sides[side].add(rows)
+    return _differences(*(each.result() or _NO_ROWS for each in sides))
+
+
+def _differences(before: Series, after: Series) -> dict[str, Parts]:
+    if all(not each or each.keys[-1] < MARK for each in (before, after)):  # Then unchanged rows need no objects.
+        rows = Series.merge([after, dataclasses.replace(before, values=-before.values.astype(np.int64))], np.add)
+        changes = rows.take(np.flatnonzero(rows.values.any(axis=0))).tallies()
+    else:
+        old, new = before.tallies(), after.tallies()
+        changes = {
+            row: new.get(row, Tally()) - old.get(row, Tally()) for row in old | new if old.get(row) != new.get(row)
+        }
+    found = defaultdict[str, Parts](dict)
+    for (advertiser, campaign, minute), change in changes.items():
+        found[advertiser].setdefault(minute, {})[campaign] = Usage.of(change)
+    return dict(found)

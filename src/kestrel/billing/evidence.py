@@ -27,10 +27,15 @@ from kestrel.billing.books import (
     no_such_invoice,
 )
 from kestrel.billing.documents import Pieces, in_pieces
+from kestrel.billing.money import Price
 from kestrel.billing.stored import decode
 from kestrel.billing.tariff import Tariff, read_tariff
 from kestrel.counting.columns import SCHEMA as EVENT
 from kestrel.counting.epoch import Epoch, Exemption, Schedule
+from kestrel.counting.figures import sum_text
+from kestrel.counting.schedule import piece_ranges
+from kestrel.counting.tallies import read_amounts
+from kestrel.counting.text import Text
 from kestrel.errors import Damaged, NotFound
 from kestrel.limits import EVIDENCE_RECORDS
 from kestrel.settings import DAY_MINUTES, MINUTE_MS, Settings
@@ -40,6 +45,7 @@ from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
 
+_PRICES = ("cpm", "cpc", "each", "of_sum")
 SCHEMA = pa.schema(
     [
         ("invoice", pa.string()),
@@ -54,6 +60,8 @@ SCHEMA = pa.schema(
         ("cpc", pa.string()),
     ]
 )
+TYPED_SCHEMA = pa.schema([*SCHEMA, ("each", pa.string()), ("of_sum", pa.string()), ("value", pa.string())])
+"""For an invoice that has `types` or `prices` in any line. `value` is what a valid record adds to its type's sum."""
 
 
 class Cursor(Struct, frozen=True, array_like=True):
@@ -127,8 +135,11 @@ def read_evidence(store: FileStore, job: Job) -> tuple[pa.Table, Cursor | None]:
         "billed": _is_valid(verdict) - _is_valid(earlier),
     }
     tariff = read_tariff(store, job.books).as_of(invoice.revision) if invoice.revision else None
-    columns["cpm"], columns["cpc"] = _prices(tariff, job.minutes, minute, records["campaign"].combine_chunks())
-    table = pa.table(columns).select(SCHEMA.names).cast(SCHEMA)
+    columns |= _prices(tariff, job.minutes, minute, records)
+    schema = SCHEMA
+    if any(line.types or line.prices for each in charges.charges_of(invoice) for line in each.lines + each.restated):
+        schema, columns["value"] = TYPED_SCHEMA, _values(_pinned(store, job, charge), job.minutes, minute, records)
+    table = pa.table(columns).select(schema.names).cast(schema)
     if charge is not invoice.charge:
         table = table.filter(pc.is_in(table["campaign"], pa.array([line.campaign for line in charge.lines])))
     if more is not None:
@@ -167,17 +178,39 @@ def _is_valid(verdicts: pa.Array) -> NDArray[np.int8]:
 
 
 def _prices(
-    tariff: Tariff | None, minutes: tuple[int, int], minute: NDArray[np.int64], campaigns: pa.Array
-) -> tuple[pa.Array, pa.Array]:
-    """Each record's `cpm` and `cpc`. They are null for an undated invoice, and before the first rates."""
+    tariff: Tariff | None, minutes: Period, minute: NDArray[np.int64], records: pa.Table
+) -> dict[str, pa.Array]:
+    """Each record's prices. They are null for an undated invoice, and before the first rates."""
     if tariff is None or not len(minute):
-        return pa.nulls(len(minute), pa.string()), pa.nulls(len(minute), pa.string())
-    starts, coded = tariff.starts(*minutes), campaigns.dictionary_encode()
-    names, part = coded.dictionary.to_pylist(), np.searchsorted(starts, minute, "right") - 1
-    pairs, places = np.unique(part * len(names) + coded.indices.to_numpy(), return_inverse=True)
-    prices = [tariff.price(starts[pair // len(names)], names[pair % len(names)]) for pair in pairs.tolist()]
-    cpm, cpc = (pa.array([each and f"{each[side]:f}" for each in prices], pa.string()).take(places) for side in (0, 1))
-    return cpm, cpc
+        return dict.fromkeys(_PRICES, pa.nulls(len(minute), pa.string()))
+    starts = tariff.starts(*minutes)
+    coded = [records[name].combine_chunks().dictionary_encode() for name in ("campaign", "type")]
+    campaigns, types = (each.dictionary.to_pylist() for each in coded)
+    shape = len(starts), len(campaigns), len(types)
+    codes = np.searchsorted(starts, minute, "right") - 1, *(each.indices.to_numpy() for each in coded)
+    distinct, places = np.unique(np.ravel_multi_index(codes, shape), return_inverse=True)
+    texts = [
+        _price_texts(tariff.price(starts[part], campaigns[campaign]), types[kind])
+        for part, campaign, kind in zip(*np.unravel_index(distinct, shape), strict=True)
+    ]
+    return {name: pa.array([each.get(name) for each in texts], pa.string()).take(places) for name in _PRICES}
+
+
+def _price_texts(price: Price | None, kind: str) -> dict[str, str]:
+    if price is None:
+        return {}
+    own = next((each[1:] for each in price.types if each[0] == kind), ())
+    return {name: f"{each:f}" for name, each in zip(_PRICES, (price.cpm, price.cpc, *own), strict=False)}
+
+
+def _values(schedule: Schedule, minutes: Period, minute: NDArray[np.int64], records: pa.Table) -> pa.Array:
+    """Null where it is missing, or where the record's minute doesn't sum its type."""
+    amounts, extra = np.full(len(records), -1), Text.from_arrow(records["extra"].combine_chunks())
+    for start, end, piece in piece_ranges(schedule, *minutes):
+        for kind, field in piece.sums.items():
+            some = np.flatnonzero((minute >= start) & (minute < end) & pc.equal(records["type"], kind).to_numpy())
+            amounts[some] = read_amounts(extra, some, field)
+    return pa.array([None if amount < 0 else sum_text(amount) for amount in amounts.tolist()], pa.string())
 
 
 def write_page(store: FileStore, job: Job) -> Pieces:

@@ -10,13 +10,13 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import accumulate
 from pickle import PickleBuffer
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Annotated, TypeVar
 from weakref import WeakValueDictionary
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.billing import documents, drafting, evidence, verifying
 from kestrel.billing.advertisers import with_rates
 from kestrel.billing.books import SHARED, Period, View, books_of, epoch_key, no_such_invoice
@@ -28,6 +28,7 @@ from kestrel.billing.relay import Document, Outbox
 from kestrel.billing.spend import leader as spend
 from kestrel.billing.stored import encode
 from kestrel.counting.epoch import Epoch
+from kestrel.counting.types import all_types
 from kestrel.errors import Conflict, Expired, Invalid, Unavailable
 from kestrel.http.tokens import Author
 from kestrel.serving import source
@@ -100,6 +101,7 @@ class Issue(Struct, frozen=True):
     dry_run: bool = False
     by: Author | None = None
     shows_author: bool = False
+    accepts_missing: Annotated[bool, levels.NEW] = False
 
 
 @topic(0x32636407)
@@ -172,7 +174,7 @@ class Clerk:
             if request.seen not in (None, books.version):
                 raise BooksChanged(f"the books of advertiser {request.advertiser} have changed")
             pricing = drafting.Pricing(request.partition, books, request.by, _now(partition), is_sure, timeline.floor)
-            pricing = replace(pricing, if_done=request.if_done)
+            pricing = replace(pricing, if_done=request.if_done, level=timeline.level, types=all_types(timeline.change))
             job = drafting.book_edits if request.edits else drafting.book_rates, pricing, PickleBuffer(request.body)
             lane = lane_of(partition, request.advertiser, len(request.body))
             booking = await read_files(self._node, partition, lane, books.volumes, *job)
@@ -195,6 +197,7 @@ class Clerk:
             basis = drafting.Drafting.of(
                 partition.timeline, request.partition, request.advertiser, request.period, request.by
             )
+            basis = replace(basis, accepts_missing=request.accepts_missing)
             if with_archives:
                 basis = replace(basis, archives=partition.timeline.select("archive"))
             epochs = {epoch.number: epoch for _, epoch in partition.timeline.schedule}

@@ -24,6 +24,7 @@ from kestrel.billing.books import (
 )
 from kestrel.billing.stored import encode
 from kestrel.billing.tariff import Revision, Tariff
+from kestrel.billing.usage import NOTHING, Parts
 from kestrel.errors import Conflict, Invalid
 from kestrel.http.tokens import Author
 from kestrel.serving.calendar import edges, month_range, zone_named
@@ -194,6 +195,20 @@ def _awaiting_a_period(issued: Mapping[str, Invoice]) -> dict[str, Invoice]:
     return dict(reversed(list(takewhile(lambda item: item[1].only_adjusts, newest_first))))
 
 
+def check_nothing_missing(drafts: Iterable[Invoice], issued: Iterable[Invoice]) -> None:
+    """An event without a value costs nothing under `of_sum`, which is more often a mistake than meant."""
+    accounts = charges.accounts(issued)
+    for charge in (charge for invoice in drafts for charge in charges.charges_of(invoice)):
+        if missing := charges.newly_missing(charge, accounts.get(charge.period, ())):
+            ((campaign, name, _), events), *_ = missing.most_common(1)
+            raise Conflict(
+                f"of_sum prices events that have no value: {missing.total():,} from {format_minute(charge.start)} to "
+                f"{format_minute(charge.end)}, {events:,} of them of the type {name} in campaign {campaign!r}. Their "
+                f"field is missing, or their minutes have no sum. Add one with `kestrel replay --sum {name}=FIELD "
+                '--from TIME`, or bill them at nothing with "accept_missing": true (--accept-missing)'
+            )
+
+
 def total_is_right(invoice: Invoice) -> bool:
     lines = (line for charge in charges.charges_of(invoice) for line in charge.lines)
     return Decimal(invoice.total) == charges.amount_of(lines)
@@ -221,18 +236,18 @@ def differences(
     ]
 
 
-def add_to(total: dict[int, dict[str, tuple[int, int]]], parts: Mapping[int, Billable]) -> None:
+def add_to(total: Parts, parts: Mapping[int, Billable]) -> None:
     for start, part in parts.items():
         sums = total.setdefault(start, {})
-        for campaign, (impressions, clicks) in part.items():
-            before = sums.get(campaign, (0, 0))
-            sums[campaign] = before[0] + impressions, before[1] + clicks
+        for campaign, usage in part.items():
+            sums[campaign] = sums.get(campaign, NOTHING) + usage
 
 
-def _by_price(lines: Iterable[Line]) -> dict[tuple[str, str, str, bool], Line]:
+def _by_price(lines: Iterable[Line]) -> dict[tuple[str, str, str, str, bool], Line]:
     """An adjustment is told from a line without a price by its causes."""
     return {
-        (line.campaign, line.cpm or "", line.cpc or "", bool(line.causes)): replace(line, causes=()) for line in lines
+        (line.campaign, line.cpm or "", line.cpc or "", str(line.prices), bool(line.causes)): replace(line, causes=())
+        for line in lines
     }
 
 

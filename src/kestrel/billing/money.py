@@ -1,13 +1,17 @@
 """Rates and prices. All arithmetic is exact, and each amount is rounded once."""
 
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from decimal import ROUND_HALF_EVEN, Context, Decimal
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 from babel import numbers
-from msgspec import Struct, field
+from msgspec import UNSET, Struct, UnsetType, field
+from msgspec.structs import replace
 
+from kestrel import levels
+from kestrel.billing.usage import Usage
+from kestrel.counting.types import TYPE_NAME
 from kestrel.errors import Invalid
 from kestrel.http.tokens import check_name
 from kestrel.serving.calendar import zone_named
@@ -21,19 +25,52 @@ _EXACT = Context(prec=80, rounding=ROUND_HALF_EVEN)
 """Far more digits than a price times a 64-bit count can have, so nothing is rounded before the amount is."""
 
 
+class TypePrice(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A type costs its valid events times `each`, plus its sum times `of_sum`."""
+
+    each: str | None = None
+    of_sum: str | None = None
+
+
+TYPE_PRICES = TypePrice.__struct_fields__
+
+
 class Price(NamedTuple):
     cpm: Decimal
     cpc: Decimal
+    types: tuple[tuple[str, Decimal, Decimal], ...] = ()
+    """Each type that costs anything, in order, with `each` and `of_sum`."""
 
-    def amount(self, impressions: int, clicks: int, digits: int) -> Decimal:
+    def amount(self, usage: Usage, digits: int) -> Decimal:
         """Rounded half to even to `digits` after the point. Negative counts give a credit."""
-        exact = _EXACT.fma(self.cpm.scaleb(-3, _EXACT), impressions, _EXACT.multiply(self.cpc, clicks))
+        exact = _EXACT.fma(self.cpm.scaleb(-3, _EXACT), usage.impressions, _EXACT.multiply(self.cpc, usage.clicks))
+        for name, each, of_sum in self.types:
+            used = usage.of_type(name)
+            exact = _EXACT.fma(each, used.count, _EXACT.fma(of_sum, Decimal(used.sum or 0), exact))
         return _EXACT.plus(exact.quantize(Decimal(1).scaleb(-digits), context=_EXACT))  # `plus` turns -0 into 0
 
 
 class CampaignRates(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     cpm: str | None = None
     cpc: str | None = None
+    prices: Annotated[dict[str, TypePrice], levels.NEW] = {}
+    """An entry replaces the default one for its type."""
+
+    def named(self) -> Iterator[tuple[str, str]]:
+        """The prices that it gives, under names such as `cpm` and `conversion.each`. An empty entry is free."""
+        yield from ((name, text) for name in PRICES if (text := getattr(self, name)) is not None)
+        for kind, price in self.prices.items():
+            for name in TYPE_PRICES:
+                if (text := "0" if price == TypePrice() else getattr(price, name)) is not None:
+                    yield f"{kind}.{name}", text
+
+    def with_price(self, name: str, text: str) -> "CampaignRates":
+        """`name` is as in `named`."""
+        kind, _, member = name.rpartition(".")
+        if not kind:
+            return replace(self, **{member: text})
+        price = replace(self.prices.get(kind, TypePrice()), **{member: text})
+        return replace(self, prices=dict(sorted((self.prices | {kind: price}).items())))
 
 
 class Rates(Struct, frozen=True, forbid_unknown_fields=True):
@@ -44,14 +81,20 @@ class Rates(Struct, frozen=True, forbid_unknown_fields=True):
     cpm: str = "0"
     cpc: str = "0"
     campaigns: dict[str, CampaignRates] = {}
+    prices: Annotated[dict[str, TypePrice] | UnsetType, levels.NEW] = UNSET
 
     def check(self) -> None:
-        check_terms(self.currency, CampaignRates(self.cpm, self.cpc), self.campaigns)
+        check_terms(self.currency, CampaignRates(self.cpm, self.cpc, self.prices or {}), self.campaigns)
         zone_named(self.tz)
 
     def price(self, campaign: str) -> Price:
         own = self.campaigns.get(campaign, CampaignRates())
-        return Price(Decimal(own.cpm or self.cpm), Decimal(own.cpc or self.cpc))
+        prices = sorted(((self.prices or {}) | own.prices).items())
+        types = [(name, Decimal(price.each or 0), Decimal(price.of_sum or 0)) for name, price in prices]
+        return Price(Decimal(own.cpm or self.cpm), Decimal(own.cpc or self.cpc), tuple(t for t in types if any(t[1:])))
+
+    def priced_types(self) -> set[str]:
+        return set(self.prices or ()).union(*(own.prices for own in self.campaigns.values()))
 
 
 class NewRates(Rates, frozen=True, forbid_unknown_fields=True):
@@ -69,9 +112,19 @@ def check_terms(currency: str | None, default: CampaignRates, campaigns: Mapping
 
 
 def _check_prices(prices: CampaignRates, whose: str) -> None:
-    for name, text in ("cpm", prices.cpm), ("cpc", prices.cpc):
-        if text is not None:
-            check_price(text, f"the {name}{whose}")
+    for kind in prices.prices:
+        if not TYPE_NAME.fullmatch(kind):
+            raise Invalid(f"the prices{whose} name {kind[:64]!r}, which is no type of event")
+    for name, text in prices.named():
+        check_price(text, f"the {name}{whose}")
+
+
+def check_types(rates: Rates, level: int, known: Collection[str]) -> None:
+    """A misspelt type would be free, and nobody would notice before the invoice."""
+    if priced := rates.priced_types():
+        levels.require(level, "a price for a type")
+    if unknown := priced.difference(known):
+        raise Invalid(f"the prices name the type {min(unknown)!r}, and this cluster has only {', '.join(known)}")
 
 
 def check_price(text: str, what: str) -> None:

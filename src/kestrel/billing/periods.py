@@ -3,10 +3,12 @@
 import sys
 from collections.abc import Iterator, Sequence
 
-from kestrel.archive.query import Bucket, CountsReader, read_counts
+from kestrel.archive.query import CountsReader
 from kestrel.billing.books import Count, Period
 from kestrel.billing.tariff import Tariff
+from kestrel.billing.usage import Parts, Usage
 from kestrel.counting.epoch import Schedule
+from kestrel.counting.figures import Tally
 from kestrel.counting.schedule import number_ranges
 from kestrel.errors import KestrelError
 from kestrel.storage.store import FileStore
@@ -34,24 +36,26 @@ def count_periods(
     counts = {}
     for start, end in periods:
         epochs = tuple(number_ranges(timeline.schedule, start, end))
-        parts: dict[int, dict[str, tuple[int, int]]] = {}
+        parts: Parts = {}
         invalid: dict[str, int] = {}
         for first in tariff.starts(start, end):
-            for name, tally in sorted(buckets[first].campaigns.items()):
-                parts.setdefault(first, {})[name] = tally[:2]
-                if any(tally[2:]):
-                    invalid[name] = invalid.get(name, 0) + sum(tally[2:])
+            for name, tally in sorted(buckets[first].items()):
+                parts.setdefault(first, {})[name] = Usage.of(tally)
+                if rejected := tally.invalid:
+                    invalid[name] = invalid.get(name, 0) + rejected
         counts[start, end] = Count(start, end, epochs, parts, invalid)
     return counts
 
 
 def read_parts(
     store: FileStore, blocks: Sequence[FileRef], schedule: Schedule, advertiser: str, edges: Sequence[int]
-) -> Iterator[tuple[int, Bucket]]:
+) -> Iterator[tuple[int, dict[str, Tally]]]:
     """The limit on the size of an answer doesn't apply: counts that can't be read here could never be billed."""
     for at in range(0, len(edges) - 1, _PARTS_IN_READ):
         some = edges[at : at + _PARTS_IN_READ + 1]
-        yield from zip(some, read_counts(store, blocks, schedule, advertiser, None, some, sys.maxsize), strict=False)
+        yield from zip(
+            some, CountsReader(store, blocks, schedule, some).tallies(advertiser, None, sys.maxsize), strict=False
+        )
 
 
 class Traffic:
@@ -64,5 +68,5 @@ class Traffic:
     def exists(self, advertiser: str, period: Period) -> bool:
         if period not in self._readers:
             self._readers[period] = CountsReader(*self._source, period)
-        (bucket,) = self._readers[period].read(advertiser, None, sys.maxsize)
-        return any(any(tally[:2]) for tally in bucket.campaigns.values())
+        (tallies,) = self._readers[period].tallies(advertiser, None, sys.maxsize)
+        return any(map(Usage.of, tallies.values()))

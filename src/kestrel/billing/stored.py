@@ -4,6 +4,7 @@ from typing import TypeVar
 
 import msgspec
 
+from kestrel.archive.trimmed import trimmed
 from kestrel.errors import Damaged
 
 T = TypeVar("T")
@@ -17,7 +18,7 @@ FORMAT = b"\x03"
 
 
 def encode(value: object) -> bytes:
-    return FORMAT + msgspec.msgpack.encode(value)
+    return FORMAT + msgspec.msgpack.encode(trimmed(value))
 
 
 def decode(value: bytes, shape: type[T]) -> T:

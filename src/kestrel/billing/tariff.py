@@ -22,7 +22,7 @@ from kestrel.times import format_minute
 TABLE_BYTES = 4 * limits.KIB
 """Campaigns' prices of this size get an entry of their own, which is read only when they are needed."""
 Field = tuple[str | None, str]
-"""A campaign or None for the default, and `cpm`, `cpc` or `currency`."""
+"""A campaign or None for the default, and `currency` or a name from `CampaignRates.named`."""
 
 
 class Revision(Struct, frozen=True, array_like=True):

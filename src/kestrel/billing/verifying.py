@@ -11,13 +11,12 @@ from kestrel.billing.books import Billable, Epochs, Invoice, Period, View, invoi
 from kestrel.billing.evidence import read_pinned
 from kestrel.billing.stored import decode, encode
 from kestrel.billing.tariff import read_tariff
-from kestrel.counting.definition import Counter
+from kestrel.billing.usage import Parts, Usage
 from kestrel.counting.epoch import Epoch, Exemption
 from kestrel.settings import Settings
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 
-_Parts = dict[int, dict[str, tuple[int, int]]]
 NOTHING_COUNTED = encode({})
 
 
@@ -54,7 +53,7 @@ def read_bases(store: FileStore, books: View, name: str) -> list[Basis]:
 
 
 def add_recount(store: FileStore, job: Recount, so_far: bytes) -> bytes:
-    total, epoch = decode(so_far, _Parts), read_pinned(store, job.shared, job.epoch, job.exempt)
+    total, epoch = decode(so_far, Parts), read_pinned(store, job.shared, job.epoch, job.exempt)
     scope = job.advertiser, *job.minutes, epoch, job.basis.position, job.basis.starts
     ledger.add_to(total, recount_billable(store, job.settings, job.files, *scope))
     return encode(total)
@@ -73,13 +72,10 @@ def recount_billable(
 ) -> dict[int, Billable]:
     """`starts` holds the first minutes of the period's parts, by which the result is keyed."""
     counts = checked_recount(store, settings, files, advertiser, start, end, epoch, through).counts
-    table = counts.to_table(Counter().table().schema)
-    part = np.array(starts).take(np.searchsorted(starts, table["minute"].to_numpy(), "right") - 1)
-    # With threads, Arrow waits for ever if the system refuses it one.
-    groups = table.append_column("part", [part]).group_by(["part", "campaign"], use_threads=False)
-    parts: _Parts = {}
-    for row in groups.aggregate([("impressions", "sum"), ("clicks", "sum")]).to_pylist():
-        parts.setdefault(row["part"], {})[row["campaign"]] = row["impressions_sum"], row["clicks_sum"]
+    in_parts = counts.at(np.array(starts).take(np.searchsorted(starts, counts.minute, "right") - 1))
+    parts: Parts = {}
+    for (_, campaign, first), tally in in_parts.collapse(np.add).tallies().items():
+        parts.setdefault(first, {})[campaign] = Usage.of(tally)
     return dict(parts)
 
 
@@ -95,7 +91,7 @@ def write_verdict(
             expired.append(own)
             continue
         for each in ledger.differences(
-            invoice, charge, tariff, issued.values(), decode(recounts[charge.period], _Parts)
+            invoice, charge, tariff, issued.values(), decode(recounts[charge.period], Parts)
         ):
             lines = {"billed": documents.line(each.billed), "recounted": documents.line(each.recounted)}
             differences.append({"invoice": own, "campaign": each.billed.campaign, **lines})

@@ -9,11 +9,12 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from msgspec import Struct
 
-from kestrel.archive.block import read_batches, read_totals
-from kestrel.archive.series import ALL_KEYS, SEPARATOR, Series, key_range
+from kestrel.archive.block import campaign_spaces, read_batches, read_totals
+from kestrel.archive.series import ALL_KEYS, SEPARATOR, Series, in_space, key_range
 from kestrel.breakdown.groups import Rows, Table
 from kestrel.breakdown.messages import Found, Question
-from kestrel.counting.definition import COUNT_NAMES
+from kestrel.breakdown.types import by_advertiser, for_ranking, typed
+from kestrel.counting.spaces import split_space
 from kestrel.counting.text import utf8
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
@@ -69,13 +70,21 @@ def add_up(
 
 def largest(store: FileStore, question: Question, done: Subtotal) -> Found:
     """An advertiser lives in one partition, so only this one's top can be in the network's."""
-    rows = Rows.unpack(done.rows)
-    return Found(rows.counts.sum(axis=0).tolist(), rows.take(rows.events.nonzero()[0]).ranked(1, question.top).pack())
+    everything = Rows.unpack(done.rows)
+    rows, types = for_ranking(everything), typed(everything)
+    top = rows.take(rows.events.nonzero()[0]).ranked(1, question.top)
+    return Found(rows.counts.sum(axis=0).tolist(), top.pack(), types=types.pack() if len(types.keys) else None)
 
 
 def _pieces(path: Path, block: FileRef, minutes: tuple[int, int], question: Question, low: bytes) -> Iterator[Series]:
     keys = ALL_KEYS if question.advertiser is None else key_range(question.advertiser, question.campaign)
-    keys, edges = (max(low, keys[0]), keys[1]), np.array(minutes)
+    for first, end in sorted(in_space(space, keys) for space in campaign_spaces(path)):
+        yield from _totals(path, block, np.array(minutes), question, (max(low, first), end))
+
+
+def _totals(
+    path: Path, block: FileRef, edges: np.ndarray, question: Question, keys: tuple[bytes, bytes]
+) -> Iterator[Series]:
     if question.campaign is None:
         yield from read_totals(path, block, edges, keys)
         return
@@ -90,10 +99,11 @@ def _rows_of(totals: Series) -> Rows:
 
 
 def _live_sums(table: pa.Table, question: Question) -> Rows:
-    for field, name in ("advertiser", question.advertiser), ("campaign", question.campaign):
-        table = table if name is None else table.filter(pc.equal(table[field], name))
-    names = table["advertiser"].combine_chunks()
-    counts = np.zeros((len(COUNT_NAMES), len(names.dictionary)), np.int64)
-    for total, name in zip(counts, COUNT_NAMES, strict=True):
-        np.add.at(total, names.indices.to_numpy(), table[name].to_numpy())
-    return Rows(names.dictionary.view(pa.binary()), counts.T)
+    rows = by_advertiser(
+        table if question.campaign is None else table.filter(pc.equal(table["campaign"], question.campaign))
+    )
+    if question.advertiser is None:
+        return rows
+    return rows.take(
+        np.flatnonzero([split_space(key)[1] == utf8(question.advertiser) for key in rows.keys.to_pylist()])
+    )

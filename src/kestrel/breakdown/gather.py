@@ -47,7 +47,7 @@ class Breakdown:
     def __init__(self, node: Host, question: Question) -> None:
         self._node, self._question = node, question
         self._runner, self._client = Runner(node), secrets.token_hex(8)
-        self.progress = Progress()
+        self.progress, self._has_types = Progress(), False
 
     async def answer(self, csv: bool) -> list[bytes]:
         node, question = self._node, self._question
@@ -55,12 +55,17 @@ class Breakdown:
         if needs_scan(question):
             plans = await self._ask_leaders(AskPlan, Plan)
             snapshots, top = [plan.snapshot for plan in plans.values()], await self._search(plans)
+            parts: Sequence[Found] = ()
+            if self._has_types:
+                self.progress = Progress(self.progress.number + 1)
+                parts = await self._pass(plans, Pass(types_of=top.rows))
         else:
             node.workers.prepare(lane)
             replies = (await self._ask_leaders(AskAdvertisers, Counted)).values()
             snapshots, parts = [reply.snapshot for reply in replies], [reply.found for reply in replies]
             top = await node.workers.read(lane, top_of, question, parts)
-        return cast(list[bytes], await node.workers.read(lane, render_in_pieces, question, top, snapshots, csv))
+        job = render_in_pieces, question, top, snapshots, csv, [part.types for part in parts if part.types]
+        return cast(list[bytes], await node.workers.read(lane, *job))
 
     async def _ask_leaders(self, ask: Callable[[int, Question], Struct], reply_type: type[T]) -> dict[int, T]:
         question, count = self._question, self._node.view.settings.partitions
@@ -99,6 +104,7 @@ class Breakdown:
                     if len(held) > HELD_RESULTS or sum(each.size for each in held[1:]) > max(HELD_BYTES, held[0].size):
                         held[:] = [await self._node.workers.read("breakdown", combine, question, wanted, held)]
                 self.progress.done += 1
+                self._has_types |= bool(found.types)
                 if found.rows is None and found.sketch is None:
                     waiting.close()  # The pass wanted too many keys, and will be repeated for fewer.
 

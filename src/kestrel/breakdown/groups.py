@@ -163,6 +163,7 @@ class Groups:
         self._table: Table | None = Table()
         self._sketch: Integers | None = None
         self._row_bytes = 0
+        self.types: list[bytes] = []
 
     @property
     def overflowed(self) -> bool:
@@ -190,11 +191,12 @@ class Groups:
         if self._sketch is not None:
             np.add.at(self._sketch, buckets_of(fields), amounts)
         elif self._table:
-            self._table.add_records(_joined(fields), kinds, amounts)
+            self._table.add_records(joined_fields(fields), kinds, amounts)
             self._check_size()
 
     def add(self, found: Found) -> None:
         self._total += found.total
+        self.types += [found.types] if found.types else []
         self._row_bytes = max(self._row_bytes, found.row_bytes)
         if found.rows is None:
             self._give_up_keys()
@@ -212,7 +214,8 @@ class Groups:
         if self._sketch is not None:
             filled = self._sketch.astype(np.bool_).nonzero()[0]
             sketch = Buckets(filled, self._sketch.take(filled)).pack()
-        return Found(self._total.tolist(), rows, sketch, self._row_bytes)
+        types = added(map(Rows.unpack, self.types)).pack() if self.types else None
+        return Found(self._total.tolist(), rows, sketch, self._row_bytes, types)
 
     def _check_size(self) -> None:
         if self._table and self._table.exceeds(self._most_bytes):
@@ -245,7 +248,7 @@ def _count(codes: NDArray[np.int32], values: int, kinds: NDArray[np.uint8], wher
     return counts[KINDS:]
 
 
-def _joined(fields: Sequence[Text]) -> Text:
+def joined_fields(fields: Sequence[Text]) -> Text:
     if len(fields) == 1:
         return fields[0]
     arrays = [each.to_arrow().view(pa.binary()) for each in fields]

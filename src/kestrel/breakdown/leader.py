@@ -111,7 +111,7 @@ async def advertisers(node: Host, request: AskAdvertisers) -> Counted:
         for minute in range(max(start, exact_until), min(end, timeline.settings.first_unreached(timeline.time))):
             if partition.timeline.exact_until > minute or partition.timeline.in_force.number != in_force:
                 raise Superseded("windows became exact, or got new rules, while they were being read; try again")
-            if len(table := source.fold_of(partition).table(minute, minute + 1, dictionaries=True)):
+            if len(table := source.fold_of(partition).counter.tallies.table(minute, minute + 1, True, views=False)):
                 live.append(table)
                 await asyncio.sleep(0)  # All the open minutes at once would hold up the loop that saves events.
         done = Subtotal()

@@ -1,8 +1,10 @@
 """What a breakdown's gateway, the leaders and the workers tell each other."""
 
+from typing import Annotated
+
 from msgspec import Struct
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.counting.epoch import Epoch
 from kestrel.settings import Settings
 from kestrel.timeline.files import FileRef
@@ -26,6 +28,8 @@ class Pass(Struct, frozen=True):
     buckets: bytes | None = None
     """Those of the sketch whose keys are wanted. None wants all keys."""
     most_bytes: int = limits.BREAKDOWN_FIRST_BYTES
+    types_of: Annotated[bytes | None, levels.NEW] = None
+    """The rows that the answer lists. If it has these, the pass only finds `Found.types`."""
 
 
 class Found(Struct, frozen=True):
@@ -37,6 +41,8 @@ class Found(Struct, frozen=True):
     sketch: bytes | None = None
     row_bytes: int = 0
     """The size of a row, on average, where there were too many."""
+    types: Annotated[bytes | None, levels.NEW] = None
+    """Set if there are added or summed types. See `types.py`."""
 
     @property
     def size(self) -> int:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from kestrel.archive.block import write_block
 from kestrel.archive.query import visible_rows
-from kestrel.archive.series import Series, Sum
+from kestrel.archive.series import ALL_KEYS, Series, Sum
 from kestrel.counting.definition import COUNT_NAMES
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.identities import own_ranges
@@ -73,7 +73,8 @@ def write_emptied(
     """
     is_staged, campaigns = Sum(np.maximum), (set[bytes](), set[bytes]())
     for side, epochs in enumerate((schedule, [(0, Epoch(number))])):
-        for rows in filter(len, visible_rows(store, blocks, epochs, "counts", start, end)):
+        pages = visible_rows(store, blocks, epochs, "counts", start, end)
+        for rows in filter(len, (page.within(ALL_KEYS) for page in pages)):
             windows = rows.by_advertiser(minutes=True)
             is_staged.add(dataclasses.replace(windows, values=np.full((2, len(windows)), side)))
             campaigns[side].update(rows.keys)

@@ -3,19 +3,22 @@
 import heapq
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
-from operator import itemgetter
+from operator import add, itemgetter
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from kestrel.archive.block import read_batches, read_pages
+from kestrel.archive.block import campaign_spaces, read_pages, read_space
 from kestrel.archive.query import Bucket
 from kestrel.archive.series import ALL_KEYS, SEPARATOR, Series, key_range
 from kestrel.changes.cursor import Slice
+from kestrel.counting.figures import tallies_of
+from kestrel.counting.schedule import partly_summed
+from kestrel.counting.spaces import Space
 from kestrel.serving.render import Tally
 from kestrel.serving.windows import label_minute, label_rollup
 from kestrel.storage.store import FileStore
@@ -28,8 +31,8 @@ PAGE_ROWS = 60_000
 _LABEL_ROWS = 2
 _NO_MARK = 0, 0
 
-Piece = tuple[bytes, str, Series]
-"""An advertiser's key prefix, which kind of rows these are, and the rows, each with its window's number."""
+Piece = tuple[bytes, str | Space, Series]
+"""An advertiser's key prefix, the rows' space or else their kind, and the rows, each with its window's number."""
 
 
 class Reading(NamedTuple):
@@ -49,6 +52,7 @@ def write_page(store: FileStore, reading: Reading) -> tuple[bytes, Slice | None]
     """The lines, and what is left of the slice."""
     part, step = reading.slice, reading.step
     source, labels = _Source(store, reading), _Labels(reading)
+    summed = partly_summed(reading.timeline.schedule, range(part.start, part.end + 1, step)) if step > 1 else {}
     lines: list[bytes] = []
     room = PAGE_ROWS
     for prefix, pieces in source.everything() if part.whole else source.amended():
@@ -61,13 +65,19 @@ def write_page(store: FileStore, reading: Reading) -> tuple[bytes, Slice | None]
             windows.add(kind, rows)
         opening, encode = b'{"advertiser":%b,' % msgspec.json.encode(advertiser), msgspec.json.encode
         lines += [
-            b"%b%b%b}\n" % (opening, labels[window, windows.marks.get(window, _NO_MARK)], encode(campaigns))
-            for window, campaigns in sorted(windows.campaigns.items())
+            b"%b%b%b}\n"
+            % (opening, labels[window, windows.marks.get(window, _NO_MARK)], encode(_tallies(rows, summed.get(window))))
+            for window, rows in sorted(windows.campaigns.items())
         ]
         if windows.end < source.windows:
             return b"".join(lines), replace(part, advertiser=advertiser, minute=part.start + windows.end * step)
         room -= windows.rows
     return b"".join(lines), None
+
+
+def _tallies(rows: dict[Space, dict[str, Sequence[int]]], summed: set[str] | None) -> dict[str, Tally]:
+    tallies = tallies_of(rows)
+    return {name: tally.summing(summed) for name, tally in tallies.items()} if summed else tallies
 
 
 class _Source:
@@ -87,7 +97,9 @@ class _Source:
         sources = [_pieces("emptied", self._marks(file, *minutes)) for file in self._paths if file.kind == "emptied"]
         for block, minutes in self._shown:
             sources.append(_pieces("marks", self._marks(block, *minutes)))
-            sources.append(_pieces("counts", self._counts(block, *minutes, self._keys)))
+            sources += (
+                _pieces(space, self._counts(block, space, *minutes, self._keys)) for space in self._spaces(block)
+            )
         return _by_advertiser([*sources, self._erased()])
 
     def _erased(self) -> Iterator[Piece]:
@@ -115,11 +127,18 @@ class _Source:
         start, end = self._edges[[marked.min(), marked.max() + 1]].tolist()
         for block, (low, high) in self._shown:
             if max(low, start, block.start) < min(high, end, block.end):
-                for rows in self._counts(block, max(low, start), min(high, end), (prefix, prefix + SEPARATOR)):
-                    yield prefix, "counts", rows.take(np.flatnonzero(is_marked[rows.minute]))
+                scope = max(low, start), min(high, end), (prefix, prefix + SEPARATOR)
+                for space in self._spaces(block):
+                    for rows in self._counts(block, space, *scope):
+                        yield prefix, space, rows.take(np.flatnonzero(is_marked[rows.minute]))
 
-    def _counts(self, block: FileRef, start: int, end: int, keys: tuple[bytes, bytes]) -> Iterator[Series]:
-        return read_batches(self._paths[block], block, self._edges.clip(start, end), keys)
+    def _spaces(self, block: FileRef) -> list[Space]:
+        return campaign_spaces(self._paths[block])
+
+    def _counts(
+        self, block: FileRef, space: Space, start: int, end: int, keys: tuple[bytes, bytes]
+    ) -> Iterator[Series]:
+        return read_space(self._paths[block], block, self._edges.clip(start, end), keys, space)
 
     def _marks(self, file: FileRef, start: int, end: int) -> Iterator[Series]:
         for page in read_pages(self._paths[file], file, "marks", 1, *self._keys):
@@ -127,7 +146,7 @@ class _Source:
             yield rows.at((rows.minute - self._edges[0]) // self._reading.step).collapse(np.maximum)
 
 
-def _pieces(kind: str, batches: Iterable[Series]) -> Iterator[Piece]:
+def _pieces(kind: str | Space, batches: Iterable[Series]) -> Iterator[Piece]:
     for rows in batches:
         high = 0
         while (low := high) < len(rows.keys):
@@ -145,7 +164,7 @@ class _Windows:
 
     def __init__(self, prefix: bytes, first: int, end: int) -> None:
         self._prefix, self._first, self.end = prefix, first, end
-        self.campaigns: dict[int, dict[str, Tally]] = defaultdict(dict)
+        self.campaigns: dict[int, dict[Space, dict[str, Sequence[int]]]] = defaultdict(lambda: defaultdict(dict))
         self.marks: dict[int, tuple[int, int]] = {}
         self._counts = 0
 
@@ -153,7 +172,7 @@ class _Windows:
     def rows(self) -> int:
         return self._counts + _LABEL_ROWS * len(self.campaigns)
 
-    def add(self, kind: str, rows: Series) -> None:
+    def add(self, kind: str | Space, rows: Series) -> None:
         rows = rows.during(self._first, self.end)
         windows, values = rows.minute.tolist(), rows.values.tolist()
         if kind == "marks":
@@ -161,16 +180,16 @@ class _Windows:
                 self.marks[window] = max(mark, self.marks.get(window, _NO_MARK))
         elif kind == "emptied":
             for window in windows:
-                self.campaigns.setdefault(window, {})
-        else:
+                self.campaigns.setdefault(window, defaultdict(dict))
+        elif isinstance(kind, Space):
             names = [key[len(self._prefix) :].decode() for key in rows.keys]
-            for window, key, tally in zip(windows, rows.key.tolist(), map(Tally, *values), strict=True):
-                campaigns, name = self.campaigns[window], names[key]
+            for window, key, counts in zip(windows, rows.key.tolist(), zip(*values, strict=True), strict=True):
+                campaigns, name = self.campaigns[window][kind], names[key]
                 self._counts += name not in campaigns
-                campaigns[name] = campaigns[name] + tally if name in campaigns else tally
+                campaigns[name] = [*map(add, campaigns[name], counts)] if name in campaigns else counts
         if self.rows > PAGE_ROWS:
             for window in sorted(self.campaigns, reverse=True)[:-1]:
-                self._counts -= len(self.campaigns.pop(window))
+                self._counts -= sum(map(len, self.campaigns.pop(window).values()))
                 self.end = window
                 if self.rows <= PAGE_ROWS:
                     break

@@ -15,7 +15,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
 
-from kestrel.billing.evidence import SCHEMA
+from kestrel.billing.evidence import SCHEMA, TYPED_SCHEMA
 from kestrel.cli.output import note, plural, whole_file
 from kestrel.cli.progress import Progress
 from kestrel.client import AsyncClient
@@ -26,6 +26,8 @@ from kestrel.settings import MINUTE_MS
 from kestrel.times import parse_minute
 
 PAGE_S = 600.0
+_SUMMED_BY = ["campaign", "type", "cpm", "cpc", "value"]
+_SUM_OF = "millionths in the sum of "
 
 Json = dict[str, Any]
 Write = Callable[[pa.Table], None]
@@ -38,8 +40,14 @@ async def run(client: AsyncClient, args: argparse.Namespace) -> int:
     if kind == "parquet" and not args.output and sys.stdout.isatty():
         raise Invalid("Parquet is not text; name a file with -o")
     invoice, verdicts = await client.call("GET", f"/v1/invoices/{segment(args.id)}"), Counter[str]()
-    left_out = []
-    with _private(), whole_file(args.output) as file, WRITERS[kind](file) as write, Progress("writing") as progress:
+    lines = (line for each in invoice["lines"] + invoice["adjustments"] for line in (each, *each.get("lines", ())))
+    schema, left_out = TYPED_SCHEMA if any("types" in line or "prices" in line for line in lines) else SCHEMA, []
+    with (
+        _private(),
+        whole_file(args.output) as file,
+        WRITERS[kind](file, schema) as write,
+        Progress("writing") as progress,
+    ):
         for period in periods_of(invoice):
             sums, start, end = Sums(), parse_minute(period["from"], "from"), parse_minute(period["to"], "to")
             begun = False
@@ -108,6 +116,11 @@ class Sums:
             self._billed[key] += row["billed_sum"]
             if row["verdict"] == "valid" and row["cpm"] is not None:
                 self._priced[*key, Decimal(row["cpm"]), Decimal(row["cpc"])] += row["count_all"]
+        if "value" in page.column_names:
+            valid = page.filter(pc.equal(page["verdict"], "valid")).select(_SUMMED_BY).drop_null()
+            for row in valid.group_by(_SUMMED_BY, use_threads=False).aggregate([([], "count_all")]).to_pylist():
+                summed = row["campaign"], _SUM_OF + row["type"], Decimal(row["cpm"]), Decimal(row["cpc"])
+                self._priced[summed] += row["count_all"] * _millionths(row["value"])
 
     def check(self, invoice: Json, period: str) -> None:
         if period == invoice["id"]:
@@ -116,11 +129,12 @@ class Sums:
             billed = [each for each in invoice["adjustments"] if each["invoice"] == period]
             priced = [line for each in billed for line in each.get("lines", ())]
         due, due_at_price = Counter[Any](), Counter[Any]()
-        for figure in "impressions", "clicks":
-            for line in billed:
-                due[line["campaign"], figure] += line[figure]
-            for line in (line for line in priced if "cpm" in line):
-                due_at_price[line["campaign"], figure, Decimal(line["cpm"]), Decimal(line["cpc"])] += line[figure]
+        for line in billed:
+            due.update({(line["campaign"], figure): count for figure, count in _counts_in(line).items()})
+        for line in (line for line in priced if "cpm" in line):
+            sums = {_SUM_OF + name: _millionths(each.get("sum", "0")) for name, each in line.get("types", {}).items()}
+            for figure, count in (_counts_in(line) | sums).items():
+                due_at_price[line["campaign"], figure, Decimal(line["cpm"]), Decimal(line["cpc"])] += count
         for stated, found in (due, self._billed), (due_at_price, self._priced):
             for key in sorted(key for key in {*stated, *found} if stated[key] != found[key]):
                 raise KestrelError(
@@ -128,6 +142,15 @@ class Sums:
                     f"{key[0]} in the period of {period}, and they give {found[key]:,}. This is a bug or damage; "
                     f"see `kestrel invoice verify {invoice['id']}`"
                 )
+
+
+def _counts_in(line: Json) -> dict[str, int]:
+    types = {f"{name}s": each["count"] for name, each in line.get("types", {}).items()}
+    return types | {"impressions": line["impressions"], "clicks": line["clicks"]}
+
+
+def _millionths(text: str) -> int:
+    return int(text.replace(".", ""))
 
 
 def _for_spreadsheets(column: pa.ChunkedArray) -> pa.ChunkedArray | pa.Array:
@@ -141,15 +164,15 @@ def _for_spreadsheets(column: pa.ChunkedArray) -> pa.ChunkedArray | pa.Array:
 
 
 @contextmanager
-def _csv(file: BinaryIO) -> Iterator[Write]:
-    schema = pa.schema(each.with_type(pa.string()) if each.name == "time" else each for each in SCHEMA)
+def _csv(file: BinaryIO, schema: pa.Schema) -> Iterator[Write]:
+    schema = pa.schema(each.with_type(pa.string()) if each.name == "time" else each for each in schema)
     with pyarrow.csv.CSVWriter(file, schema) as writer:
         yield lambda page: writer.write_table(pa.table([*map(_for_spreadsheets, page.columns)], schema=schema))
 
 
 @contextmanager
-def _parquet(file: BinaryIO) -> Iterator[Write]:
-    with pq.ParquetWriter(file, SCHEMA, compression="zstd") as writer:
+def _parquet(file: BinaryIO, schema: pa.Schema) -> Iterator[Write]:
+    with pq.ParquetWriter(file, schema, compression="zstd") as writer:
         yield writer.write_table
 
 

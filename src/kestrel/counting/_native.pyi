@@ -16,19 +16,21 @@ class Router:
     def __init__(self, partitions: int, event_bytes: int, nesting: int, name_bytes: int, events: int, /) -> None: ...
     def add(self, body: _Bytes, document: bool, /) -> tuple[int, list[tuple[int, str]], bytes]:
         """Adds nothing if the last item lists events to mend, as `flawed` in `native/event.h` does."""
+    def admit(self, types: bytes, /) -> None:
+        """Sets the added types, as `Decoder.added` in `native/event.h` holds them."""
     def drain(self) -> tuple[bytes, bytes]:
         """The rows in order of arrival, and for each a `Placement` of `native/body.h`."""
     def pack(
         self, max_bytes: int, first_bytes: dict[int, int], /
-    ) -> list[tuple[int, bytes, int, int, int, int, int, bytes]]:
+    ) -> list[tuple[int, bytes, int, int, int, int, int, bytes, bytes]]:
         """`drain` as batches: the partition, the body, where its long texts begin, the rows' size, number, earliest and
-        latest times, and their ordinals."""
+        latest times, their ordinals, and their types' numbers."""
 
 def scan_rows(rows: _Bytes, /) -> tuple[bytes, bytes, bytes, int]:
-    """The times, clicks and texts' bounds of the whole rows that `rows` begins with, and where those end."""
+    """The times, types and texts' bounds of the whole rows that `rows` begins with, and where those end."""
 
 def pack_batch(
-    texts: tuple[Text, ...], time: _Bytes | _Minutes, click: _Bytes | Mask, records: NDArray[np.int32], /
+    texts: tuple[Text, ...], time: _Bytes | _Minutes, types: _Bytes, records: NDArray[np.int32], /
 ) -> tuple[bytes, int, int, int, int]:
     """The body, where its long texts begin, the records' size as rows, and their earliest and latest times."""
 
@@ -44,6 +46,12 @@ def gather(text: Text, /) -> tuple[bytes, bytes, bytes, int]: ...
 def member(text: Text, name: bytes, /) -> tuple[bytes, bytes]: ...
 def split(text: Text, arrays: bool, /) -> tuple[bytes, bytes]:
     """Each record's number of members, and for each member where its quoted name and its value begin and end."""
+
+def read_amounts(extra: Text, name: bytes, out: NDArray[np.int64], /) -> None:
+    """The member `name` of each JSON object, in millionths. -1 where it is missing."""
+
+def view_keys(extra: Text, /, *fields: Text | bytes) -> tuple[bytes, bytes]:
+    """The bounds and text of each record's key, a JSON array. A field is a column, or the name of a member."""
 
 def hash_keys(texts: tuple[Text, ...], flag: Mask | None, out: Keys, /) -> None: ...
 
@@ -118,16 +126,20 @@ def sum_words(
 ) -> None: ...
 
 class Tally:
+    def __init__(self, most_cells: int = 0, wide: bool = False, /) -> None: ...
+    def collapse(self, judge: Tally, start: int, end: int, /) -> None:
+        """Each window that has overflowed in `judge` keeps all its counts under the empty name, from now on."""
     def add(
         self,
         advertiser: Text,
         campaign: Text,
         minute: _Minutes,
-        kinds: NDArray[np.uint8],
+        kinds: NDArray[np.uint8] | None,
         where: Mask,
         amounts: NDArray[np.int64] = ...,
         /,
-    ) -> None: ...
+    ) -> None:
+        """Without `kinds`, each record has four amounts."""
     def size(self, advertiser: bytes, start: int, end: int, /) -> int: ...
     def cells(
         self, advertiser: bytes, start: int, end: int, campaign: bytes | None, named: bool, /

@@ -1,6 +1,7 @@
 """Events as the log and the network carry them: packed batches, which concatenate. `docs/storage.md` has the format."""
 
 import struct
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import lz4.block
@@ -8,7 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kestrel.counting import _native
-from kestrel.counting.text import Mask, Text
+from kestrel.counting.text import Text
+from kestrel.counting.types import Types
 from kestrel.errors import Damaged
 
 Rows = bytes | bytearray | memoryview
@@ -18,6 +20,8 @@ TEXT_FIELDS = ("id", "advertiser", "campaign", "user", "ip", "user_agent", "publ
 
 _VERSION = 0x20
 _HEADER = struct.Struct("<BIIII")  # version, records, their size as rows, plain bytes, compressed bytes
+_TYPES = 0x21
+"""In place of the version: no batch, but the types of the next one's records. Only added types need that."""
 _SAMPLE_BYTES, _SAMPLED_FROM_BYTES, _WORTHWHILE = 16 << 10, 128 << 10, 0.85
 
 
@@ -34,11 +38,13 @@ class Loose(NamedTuple):
 
     texts: tuple[Text, ...]
     time: bytes | NDArray[np.int64]
-    click: bytes | Mask
+    types: bytes
+    """As in `Types.numbers`."""
 
-    def pack(self, records: NDArray[np.int32]) -> Batch:
+    def pack(self, records: NDArray[np.int32], added: Sequence[str] = ()) -> Batch:
         body, plain, size, min_time, max_time = _native.pack_batch(*self, records)
-        return Batch(frame(body, plain, len(records), size), size, min_time, max_time)
+        types = frame_types(added, np.frombuffer(self.types, np.uint8).take(records).tobytes()) if added else b""
+        return Batch(types + frame(body, plain, len(records), size), size, min_time, max_time)
 
 
 def frame(body: bytes, plain: int, records: int, size: int) -> bytes:
@@ -50,6 +56,30 @@ def frame(body: bytes, plain: int, records: int, size: int) -> bytes:
     return b"".join((_HEADER.pack(_VERSION, records, size, plain, len(tail)), view[:plain], tail))
 
 
+def frame_types(added: Sequence[str], numbers: bytes) -> bytes:
+    """What must precede a batch whose records have these `Types`. Nothing, if all are impressions and clicks."""
+    if not numbers.translate(None, b"\0\1"):
+        return b""
+    names, packed = " ".join(added).encode(), lz4.block.compress(numbers)
+    return b"".join((_HEADER.pack(_TYPES, len(numbers), 0, len(names), len(packed)), names, packed))
+
+
+def _read_types(view: memoryview, at: int) -> tuple[Types, int]:
+    """Also where their batch begins."""
+    try:
+        _, count, _, plain, compressed = _HEADER.unpack_from(view, at)
+        end = (middle := at + _HEADER.size + plain) + compressed
+        if _HEADER.unpack_from(view, end)[:2] != (_VERSION, count) or count > 255 * compressed:
+            raise _damaged(at)
+        numbers = np.frombuffer(lz4.block.decompress(view[middle + 4 : end], count), np.uint8)
+        types = Types(str(view[middle - plain : middle], "ascii").split(), numbers)
+        if len(numbers) != count or numbers.max() >= len(types.names):
+            raise _damaged(at)
+    except (ValueError, struct.error, lz4.block.LZ4BlockError):
+        raise _damaged(at) from None
+    return types, end
+
+
 def _shrinks(sample: memoryview) -> bool:
     """Large unknown fields are often tokens. Unpacking those in every fold would cost much, and save nothing."""
     return len(lz4.block.compress(sample)) < _WORTHWHILE * len(sample)
@@ -57,25 +87,31 @@ def _shrinks(sample: memoryview) -> bool:
 
 def scan_rows(rows: Rows) -> tuple[Loose, int]:
     """The rows of `native/row.h` with which `rows` begins, and where they end."""
-    time, click, bounds, end = _native.scan_rows(rows)
+    time, types, bounds, end = _native.scan_rows(rows)
     fields = len(TEXT_FIELDS)
-    return Loose(tuple(Text(rows, bounds, field, fields + 1, len(click)) for field in range(fields)), time, click), end
+    return Loose(tuple(Text(rows, bounds, field, fields + 1, len(types)) for field in range(fields)), time, types), end
 
 
 def unpacked_size(rows: Rows) -> int:
     """The events' size as plain rows. Limits on time and memory go by it, since a repeated value packs into a byte."""
     size = at = 0
-    while at + _HEADER.size <= len(rows) and rows[at] == _VERSION:
+    while at + _HEADER.size <= len(rows) and rows[at] in (_VERSION, _TYPES):
         _, _, own, plain, compressed = _HEADER.unpack_from(rows, at)
         size, at = size + own, at + _HEADER.size + plain + compressed
     return size + max(0, len(rows) - at)
 
 
-def bodies(rows: Rows) -> tuple[list[Rows], int]:
-    """The pieces of the batches without frames or compression, and their records' number. Plain rows are packed."""
+def bodies(rows: Rows) -> tuple[list[Rows], int, dict[int, Types]]:
+    """The pieces of the batches without frames or compression, and their records' number. Plain rows are packed.
+
+    Last come the types of the batches that have added ones, each under the index of its first record.
+    """
     view, at, records = memoryview(rows), 0, 0
     pieces: list[Rows] = []
+    typed: dict[int, Types] = {}
     while at < len(view):
+        if view[at] == _TYPES:
+            typed[records], at = _read_types(view, at)
         if view[at] == _VERSION and at + _HEADER.size <= len(view):
             _, count, size, plain, compressed = _HEADER.unpack_from(view, at)
             middle = at + _HEADER.size + plain
@@ -89,12 +125,12 @@ def bodies(rows: Rows) -> tuple[list[Rows], int]:
                 raise _damaged(at) from None
         else:
             loose, length = scan_rows(view[at:])
-            if not length:
+            if not length or max(loose.types) > 1:
                 raise _damaged(at)
-            count, end = len(loose.click), at + length
+            count, end = len(loose.types), at + length
             pieces.append(_native.pack_batch(*loose, np.arange(count, dtype=np.int32))[0])
         at, records = end, records + count
-    return pieces, records
+    return pieces, records, typed
 
 
 def _damaged(at: int) -> Damaged:

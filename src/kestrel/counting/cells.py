@@ -11,14 +11,21 @@ _NAME_END = b"\xfe"
 class Cells(NamedTuple):
     names: bytes
     counts: bytes
-    """For each campaign, its four counts as native 32-bit integers."""
+    """For each name, its four measures as native integers."""
+    code: str = "I"
+    """The type of those integers, for `struct` and NumPy."""
+
+    @property
+    def is_nameless(self) -> bool:
+        """Whether its only cell is that of a view's overflow."""
+        return self.names == _NAME_END
 
     def keys(self, prefix: bytes = b"") -> list[bytes]:
         return (prefix + self.names.replace(_NAME_END, _NAME_END + prefix)).split(_NAME_END)[:-1]
 
     def by_campaign(self) -> dict[str, tuple[int, int, int, int]]:
-        return dict(zip(map(bytes.decode, self.keys()), struct.iter_unpack("4I", self.counts), strict=True))
+        return dict(zip(map(bytes.decode, self.keys()), struct.iter_unpack("4" + self.code, self.counts), strict=True))
 
     def __reduce_ex__(self, _: Any) -> tuple[Any, ...]:
         """Lets the buffers go to a worker without being copied."""
-        return Cells, (PickleBuffer(self.names), PickleBuffer(self.counts))
+        return Cells, (PickleBuffer(self.names), PickleBuffer(self.counts), self.code)

@@ -12,6 +12,7 @@ from kestrel.counting import _native
 from kestrel.counting.batches import TEXT_FIELDS, Loose, Rows, bodies
 from kestrel.counting.epoch import Exemption
 from kestrel.counting.text import BOOL, INT32, INT64, UINT32, Mask, Text
+from kestrel.counting.types import Types
 from kestrel.errors import Damaged
 from kestrel.settings import MINUTE_MS
 
@@ -32,7 +33,7 @@ def _unplaced() -> NDArray[np.int64]:
 
 
 class Columns:
-    __slots__ = ("_span", "_time", "click", "exempt", "ipv4", "minute", "position", "text")
+    __slots__ = ("_span", "_time", "click", "exempt", "ipv4", "minute", "position", "text", "types")
 
     def __init__(
         self,
@@ -44,6 +45,7 @@ class Columns:
         ipv4: Callable[[], NDArray[np.uint32] | None] = lambda: None,
         position: Callable[[], NDArray[np.int64]] = _unplaced,
         exempt: Sequence[Exemption] = (),
+        types: Types | None = None,
     ) -> None:
         self._time = time
         self.minute = minute
@@ -55,13 +57,16 @@ class Columns:
         self.position = position
         """Gives each record's position in the log. Only exemptions need it."""
         self.exempt = exempt
+        self.types = types
+        """None if all are impressions or clicks. An event of an added type is no click, and goes with impressions."""
         self._span = span
 
     @classmethod
     def from_rows(cls, rows: Rows, first: int = 0) -> "Columns":
         """Raises `Damaged` unless `rows` is whole batches of a known version. Positions count up from `first`."""
+        pieces, records, typed = bodies(rows)
         try:
-            time, minute, click, span, data, bounds, codes, values, ips = _native.read_batches(*bodies(rows))
+            time, minute, click, span, data, bounds, codes, values, ips = _native.read_batches(pieces, records)
         except ValueError as error:
             raise Damaged(f"a batch of events is damaged: {error}") from None
         count, distinct = len(click), memoryview(values).cast("I")
@@ -78,6 +83,11 @@ class Columns:
         columns = cls(lambda: np.frombuffer(time, INT64), minutes, clicks, text, span)
         if ips:
             columns.ipv4 = lambda: np.frombuffer(ips, UINT32)
+        if typed:
+            added, numbers = list[str](), clicks.astype(np.uint8)
+            for start, types in typed.items():
+                numbers[start : start + len(types.numbers)] = types.renumbered(added)
+            columns.types = Types(added, numbers)
         columns.position = lambda: np.arange(first, first + len(minutes))
         return columns
 
@@ -94,7 +104,9 @@ class Columns:
         time = _whole(table.column("time")).cast(pa.int64()).to_numpy()
         click = np.zeros(len(time), np.bool_)
         _CLICK.flag(text("type"), click)
-        return cls(time, time // MINUTE_MS, click, text, position=lambda: _whole(table.column("position")).to_numpy())
+        columns = cls(time, time // MINUTE_MS, click, text, types=Types.from_arrow(_whole(table.column("type"))))
+        columns.position = lambda: _whole(table.column("position")).to_numpy()
+        return columns
 
     def __len__(self) -> int:
         return len(self.click)
@@ -129,7 +141,12 @@ class Columns:
             lambda: None if (addresses := self.ipv4()) is None else addresses.take(records),
             lambda: self.position().take(records),
             self.exempt,
+            self.types and self.types.take(records),
         )
+
+    def built_in(self, among: Mask) -> Mask:
+        """Those of the selected records that are impressions or clicks."""
+        return among > self.types.is_added if self.types else among
 
     def exempting(self, exempt: Sequence[Exemption]) -> "Columns":
         columns = copy(self)
@@ -156,6 +173,8 @@ class Columns:
     def _array(self, name: str) -> pa.Array:
         if name == "time":
             return pa.Array.from_buffers(pa.int64(), len(self), [None, pa.py_buffer(self.time)])
+        if name == "type" and self.types:
+            return self.types.text.to_arrow()
         return (_TYPES.take(self.click.astype(np.int32)) if name == "type" else self.text(name)).to_arrow()
 
 
@@ -179,8 +198,9 @@ def select_rows(rows: Rows, keep: Mask) -> bytes:
     columns = Columns.from_rows(rows)
     if len(keep) != len(columns):
         raise Damaged(f"expected {len(keep)} events, found {len(columns)}")
-    loose = Loose(tuple(map(columns.text, TEXT_FIELDS)), columns.time, columns.click)
-    return loose.pack(keep.nonzero()[0].astype(INT32)).rows if keep.any() else b""
+    added, numbers = columns.types or ((), columns.click)
+    loose = Loose(tuple(map(columns.text, TEXT_FIELDS)), columns.time, numbers.tobytes())
+    return loose.pack(keep.nonzero()[0].astype(INT32), added).rows if keep.any() else b""
 
 
 def _whole(column: pa.Array | pa.ChunkedArray) -> pa.Array:

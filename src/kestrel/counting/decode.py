@@ -3,6 +3,7 @@
 import re
 import struct
 import sys
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec import Struct
@@ -10,9 +11,10 @@ from numpy.typing import NDArray
 
 from kestrel import limits
 from kestrel.counting import _native
-from kestrel.counting.batches import TEXT_FIELDS, frame, scan_rows
+from kestrel.counting.batches import TEXT_FIELDS, frame, frame_types, scan_rows
 from kestrel.counting.columns import Columns
-from kestrel.counting.text import BOOL, INT64, UINT32
+from kestrel.counting.text import INT64, UINT32
+from kestrel.counting.types import TYPE_BYTES, Types
 from kestrel.errors import Invalid
 from kestrel.names import partition_of as partition_of
 from kestrel.settings import MINUTE_MS
@@ -85,7 +87,10 @@ class Chunk(Struct, frozen=True, gc=False):
 class Router:
     """Collects the valid events of many bodies. It is for one thread at a time; large bodies let others run."""
 
-    def __init__(self, partitions: int) -> None:
+    def __init__(self, partitions: int, added_types: Callable[[], Sequence[str]] = tuple) -> None:
+        """`added_types` is asked before each body, and should return the same object for as long as they hold."""
+        self._added_types, self._added = added_types, list[str]()
+        self._admitted: Sequence[str] = ()
         self._router = _native.Router(
             partitions, limits.EVENT_BYTES, limits.EVENT_NESTING, limits.NAME_BYTES, limits.EVENTS_IN_BODY
         )
@@ -96,6 +101,8 @@ class Router:
         Returns the number of events, and (index, reason) for each rejected one. Raises `Invalid`, having added
         nothing, if the body as a whole can't be read.
         """
+        if (types := self._added_types()) is not self._admitted:
+            self._admit(types)
         if body and body[0] not in b"{[":
             if problem := _OTHER_OPENINGS.get(bytes(body[:2])):
                 raise Invalid(problem)
@@ -106,6 +113,12 @@ class Router:
             if not _LINES.match(body):
                 raise
         return self._add(body, False)
+
+    def _admit(self, types: Sequence[str]) -> None:
+        """Rows that wait to be drained have their types' numbers already, so the list only grows."""
+        added = [*dict.fromkeys([*self._added, *types])]
+        self._router.admit(b"".join(struct.pack(f"{1 + TYPE_BYTES}p", name.encode()) for name in added))
+        self._added, self._admitted = added, types
 
     def _add(self, body: Body, document: bool) -> tuple[int, list[tuple[int, str]]]:
         try:
@@ -119,17 +132,20 @@ class Router:
 
         `first_bytes` may give some partitions another limit for their first chunk. A chunk has at least one row.
         """
-        return [
-            Chunk(partition, frame(body, plain, count, size), size, count, earliest, latest, places)
-            for partition, body, plain, size, count, earliest, latest, places in self._router.pack(
-                max_bytes, first_bytes or {}
-            )
-        ]
+        chunks, packed = [], self._router.pack(max_bytes, first_bytes or {})
+        for partition, body, plain, size, count, earliest, latest, places, types in packed:
+            rows = frame(body, plain, count, size)
+            if self._added:
+                rows = frame_types(self._added, types) + rows
+            chunks.append(Chunk(partition, rows, size, count, earliest, latest, places))
+        return chunks
 
     def drain_columns(self) -> tuple[Columns, NDArray[np.uint32]]:
         """All partitions' events and their ordinals, for a caller that only looks at them."""
         rows, placements = self._router.drain()
-        texts, times, clicks = scan_rows(rows)[0]
+        texts, times, types = scan_rows(rows)[0]
         time, by_name = np.frombuffer(times, INT64), dict(zip(TEXT_FIELDS, texts, strict=True))
-        columns = Columns(time, time // MINUTE_MS, np.frombuffer(clicks, BOOL), by_name.__getitem__)
+        numbers = np.frombuffer(types, np.uint8)
+        columns = Columns(time, time // MINUTE_MS, numbers == 1, by_name.__getitem__)
+        columns.types = Types.of(self._added, numbers)
         return columns, np.frombuffer(placements, UINT32)[::3]

@@ -17,9 +17,13 @@ from kestrel.counting import _native
 from kestrel.counting.cells import Cells
 from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.counting.figures import Tally, tallies_of
 from kestrel.counting.lists import without_lists
 from kestrel.counting.rules import Definition
-from kestrel.counting.schedule import epoch_ranges
+from kestrel.counting.schedule import epoch_ranges, piece_ranges
+from kestrel.counting.spaces import COUNT_NAMES as COUNT_NAMES
+from kestrel.counting.spaces import Counts as Counts
+from kestrel.counting.tallies import Kinds, Tallies
 from kestrel.counting.text import BOOL, INT32, UINT8, Keys, Mask, Text, hash_keys, utf8
 from kestrel.counting.versions import definition_of
 from kestrel.errors import Invalid, Unavailable
@@ -31,8 +35,8 @@ LATE = 2
 ECHOES_LATE = 4
 """On time itself, but a duplicate of a late record."""
 
-Counts = tuple[int, int, int, int]
-COUNT_NAMES = ("impressions", "clicks", "invalid_impressions", "invalid_clicks")
+_FEW_EPOCHS = 32
+"""Looking at so many is quicker than finding those that govern a batch."""
 
 
 def check(epoch: Epoch) -> None:
@@ -77,6 +81,8 @@ def id_keys(columns: Columns, salt: bytes = b"") -> Keys:
 def keys_of(columns: Columns, ids: Text, salt: bytes) -> Keys:
     """The salt's 16 bytes shift each advertiser's keys by a secret amount, so no id can be aimed at another's."""
     keys = hash_keys(advertiser := columns.text("advertiser"), ids, flag=columns.click)
+    if types := columns.types:
+        keys += hash_keys(types.text) * types.is_added[:, None]
     if salt:
         shift, factors = hash_keys(advertiser), np.frombuffer(salt, "<u8")
         for word, factor in zip(shift.T, factors, strict=True):
@@ -88,14 +94,16 @@ def keys_of(columns: Columns, ids: Text, salt: bytes) -> Keys:
 class Counter:
     """Stage 2. It takes records that are not duplicates.
 
-    Their order decides which of a user's clicks exceed the cap, but not how many, so it changes no count.
+    Their order decides which of a user's clicks exceed the cap, but not how many. So it changes no campaign's counts,
+    but sums and views need the clicks of each advertiser's minute in log order, or else `subtotal.Unordered`.
     """
 
     _MARK: ClassVar[np.dtype[Any]] = BOOL
     """Of the byte that says whether an event is invalid."""
 
     def __init__(self) -> None:
-        self._tally = _native.Tally()
+        self.tallies = Tallies()
+        self._tally = self.tallies.campaigns
         self._clicks = _native.Ranks()
         self._definitions: dict[int, tuple[Epoch, Definition]] = {}
         self._prepared: list[Definition] = []
@@ -108,10 +116,25 @@ class Counter:
         """Count the records, or only those that `where` selects."""
         where = np.ones(len(columns), np.bool_) if where is None else np.ascontiguousarray(where)
         kinds = self.classify(columns, schedule, where)
-        self._tally.add(columns.text("advertiser"), columns.text("campaign"), columns.minute, kinds, where)
+        names = columns.text("advertiser"), columns.text("campaign")
+        self._tally.add(*names, columns.minute, kinds, columns.built_in(where))
+        self.measure(self.tallies, columns, schedule, kinds, where)
 
-    def classify(self, columns: Columns, schedule: Schedule, where: Mask) -> NDArray[np.uint8]:
-        """The place in `COUNT_NAMES` of the count that each record joins. The tally and `Sums` only add these up."""
+    def measure(self, tallies: Tallies, columns: Columns, schedule: Schedule, kinds: Kinds, where: Mask) -> None:
+        """Follows `classify`. Adds the added types, sums and views, each as the epoch of its minute declares them."""
+        if not columns.types and len(schedule) <= _FEW_EPOCHS and not has_measures(schedule):
+            return
+        for epoch, governed in by_epoch(columns, schedule, where):
+            for piece, some in by_epoch(columns, epoch.pieces(), governed) if epoch.earlier else [(epoch, governed)]:
+                if not (columns.types or piece.sums or piece.views):
+                    continue
+                if 2 * np.count_nonzero(some) < len(some):
+                    tallies.measure(columns.take(some), piece, kinds[some], some[some])
+                else:
+                    tallies.measure(columns, piece, kinds, some)
+
+    def classify(self, columns: Columns, schedule: Schedule, where: Mask) -> Kinds:
+        """Judges each record. Tallies and `Sums` only add up the result."""
         return self._kinds(columns, self._judge(columns, schedule, np.ascontiguousarray(where)))
 
     @staticmethod
@@ -122,11 +145,7 @@ class Counter:
 
     def load(self, table: pa.Table) -> None:
         """Add counts that `table` gave."""
-        for counts in table.to_batches():
-            cells = _cells(counts)
-            for kind, name in enumerate(COUNT_NAMES):
-                amounts = counts.column(name).to_numpy().astype(np.int64)
-                self._tally.add(*cells, np.full(len(counts), kind, UINT8), amounts > 0, amounts)
+        self.tallies.load(table)
 
     def cap_clicks(self, clicks: pa.RecordBatch, cap: int) -> None:
         """Applies the cap to clicks that `load` has counted as valid."""
@@ -141,7 +160,7 @@ class Counter:
         """The minutes from `start` on get the other's counts. The earlier ones keep theirs, and must be closed."""
         other.forget(start)
         other.load(self.table(0, start))
-        self._tally, self._clicks = other._tally, other._clicks
+        self.tallies, self._tally, self._clicks = other.tallies, other._tally, other._clicks
         self._definitions, self._prepared = {}, other._prepared
 
     def prime(self, columns: Columns, schedule: Schedule) -> None:
@@ -162,13 +181,14 @@ class Counter:
         if epoch.exempt:
             columns = columns.exempting(epoch.exempt)
         if not epoch.earlier:
-            return self._apply(self._definition(epoch), columns, where)
+            return self._apply(epoch, columns, where)
         invalid: Mask = np.zeros(len(columns), self._MARK)
         for piece, governed in by_epoch(columns, epoch.pieces(), where):
-            invalid[governed] = self._apply(self._definition(piece), columns.take(governed), where[governed])
+            invalid[governed] = self._apply(piece, columns.take(governed), where[governed])
         return invalid
 
-    def _apply(self, definition: Definition, columns: Columns, where: Mask) -> Mask:
+    def _apply(self, epoch: Epoch, columns: Columns, where: Mask) -> Mask:
+        definition = self._definition(epoch)
         if definition.needs_screening and not where.all():
             # Only the selected records are known to have been screened under these rules.
             invalid: Mask = np.zeros(len(columns), self._MARK)
@@ -176,8 +196,12 @@ class Counter:
         else:
             invalid = self._blocked(definition, columns, where)
         if definition.click_cap is not None and len(passed := ((columns.click & where) > invalid).nonzero()[0]):
-            self._cap(definition, definition.click_cap, columns, passed.astype(INT32), invalid)
+            self._before_cap(epoch, definition.click_cap, columns, records := passed.astype(INT32))
+            self._cap(definition, definition.click_cap, columns, records, invalid)
         return invalid
+
+    def _before_cap(self, epoch: Epoch, cap: int, columns: Columns, records: NDArray[np.int32]) -> None:
+        """Shows a subclass the clicks whose verdict depends on their order."""
 
     def _blocked(self, definition: Definition, columns: Columns, where: Mask) -> Mask:
         """The answer for the records that aren't selected doesn't matter."""
@@ -209,8 +233,15 @@ class Counter:
         found = self._tally.cells(utf8(advertiser), start, end, None if campaign is None else utf8(campaign), named)
         return {minute: Cells(names, counts) for minute, names, counts in found}
 
+    def figures(self, advertiser: str, minute: int, name: str | None = None, view: str = "") -> dict[str, Tally]:
+        """One window's campaigns, or its keys in a view, in the order in which they appeared."""
+        rows = self.tallies.rows(advertiser, minute, minute + 1, name, view).get(minute, {})
+        return tallies_of({space: cells.by_campaign() for space, cells in rows.items()})
+
     def render(self, advertiser: str, minute: int, campaign: str | None = None) -> bytes:
         """One window's `campaigns` object, as JSON. Given a campaign, it holds no other."""
+        if self.tallies.has_types():
+            return msgspec.json.encode(self.figures(advertiser, minute, campaign))
         return self._tally.render(utf8(advertiser), minute, None if campaign is None else utf8(campaign))
 
     def render_each(self, advertisers: list[str], minute: int, most_rows: int) -> list[bytes] | None:
@@ -218,6 +249,8 @@ class Counter:
         names, minutes = [*map(str.encode, advertisers)], repeat(minute)
         if sum(map(self._tally.size, names, minutes, repeat(minute + 1))) > most_rows:
             return None
+        if self.tallies.has_types():
+            return [*map(self.render, advertisers, minutes)]
         return [*map(self._tally.render, names, minutes, repeat(None))]
 
     def changed(
@@ -230,31 +263,26 @@ class Counter:
         return self._tally.changed(since, until, among, stamp)
 
     def table(self, start: int = 0, end: int = END_OF_TIME, dictionaries: bool = False) -> pa.Table:
-        """`advertiser`, `campaign`, `minute` (int32) and `COUNT_NAMES` (int64), in order of minute."""
-        advertisers, campaigns, minutes, counts = self._tally.export(start, end)
-        names = [
-            pa.DictionaryArray.from_arrays(
-                np.frombuffer(codes, np.int32), Text(data, bounds, 0, 1, values).to_arrow(), safe=False
-            )
-            for data, bounds, values, codes in (advertisers, campaigns)
-        ]
-        if not dictionaries:
-            names = [Text.from_arrow(column).to_arrow() for column in names]
-        numbers = np.frombuffer(minutes, np.int32), *np.frombuffer(counts, np.int64).reshape(len(COUNT_NAMES), -1)
-        return pa.table([*names, *numbers], names=["advertiser", "campaign", "minute", *COUNT_NAMES])
+        """All rows, as `Tallies.table` describes them."""
+        return self.tallies.table(start, end, dictionaries)
 
     def digest(self, start: int, end: int) -> int:
         """A checksum of the range's counts, below 2**63, whatever order they arose in. 0 if there are none."""
-        return self._tally.digest(start, end)
+        return self.tallies.digest(start, end)
 
     def forget(self, until: int) -> None:
         """Drop everything about the minutes before `until`."""
-        self._tally.forget(until)
+        self.tallies.forget(until)
         self._clicks.forget(until)
 
     @property
     def memory_bytes(self) -> int:
-        return self._tally.memory_bytes() + self._clicks.memory_bytes()
+        return self.tallies.memory_bytes + self._clicks.memory_bytes()
+
+
+def has_measures(schedule: Schedule) -> bool:
+    """Whether any minute has a sum or a view."""
+    return any(epoch.has_measures() for _, epoch in schedule)
 
 
 def _cells(rows: pa.RecordBatch) -> tuple[Text, Text, NDArray[np.int64]]:
@@ -264,8 +292,7 @@ def _cells(rows: pa.RecordBatch) -> tuple[Text, Text, NDArray[np.int64]]:
 
 def pieces_of(schedule: Schedule, start: int, end: int = END_OF_TIME) -> Iterator[Epoch]:
     """The epochs whose own rules and definition apply to some of the minutes [start, end)."""
-    for low, high, epoch in epoch_ranges(schedule, start, end):
-        yield from (piece for _, _, piece in epoch_ranges(epoch.pieces(), low, high))
+    return (piece for _, _, piece in piece_ranges(schedule, start, end))
 
 
 def by_epoch(columns: Columns, schedule: Schedule, where: Mask) -> Iterator[tuple[Epoch, Mask]]:

@@ -1,10 +1,12 @@
 """An epoch names everything that decides whether an event is billable."""
 
 from collections.abc import Sequence
-from typing import Any
+from typing import Annotated, Any
 
 from msgspec import Struct
 from msgspec.structs import fields, replace
+
+from kestrel import levels
 
 BUILT_IN = range(1_000_000, 1_001_000)
 """The numbers of Kestrel's own versions of the definition after 1. No plugin can take one."""
@@ -71,6 +73,12 @@ class Exemption(Struct, frozen=True, array_like=True, forbid_unknown_fields=True
         return rule == self.rule and self.first <= position <= self.last and self.start <= minute < self.end
 
 
+Sums = dict[str, str]
+"""By type of event, the field that is added up."""
+Views = dict[str, tuple[str, ...]]
+"""By name, the fields that events are counted by."""
+
+
 class Epoch(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     number: int
     rules: Rules = Rules()
@@ -84,6 +92,8 @@ class Epoch(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     """The `layer` of the minutes before, if it took over open windows. Those have no blocks that it must retract."""
     lists: dict[str, StoredList] = {}
     """By rule, the lists that `rules` leaves empty because they are files."""
+    sums: Annotated[Sums, levels.NEW] = {}
+    views: Annotated[Views, levels.NEW] = {}
 
     def in_partition(self, partition: int) -> "Epoch":
         return replace(self, lists={rule: stored.in_partition(partition) for rule, stored in self.lists.items()})
@@ -99,6 +109,10 @@ class Epoch(Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     def at(self, minute: int) -> "Epoch":
         """The epoch whose `rules` and `definition` apply to the minute."""
         return next((epoch for until, epoch in self.earlier if minute < until), self)
+
+    def has_measures(self) -> bool:
+        """Whether it has a sum or a view, for any minute."""
+        return bool(self.sums or self.views or (self.earlier and any(e.has_measures() for _, e in self.earlier)))
 
     def custom_rules(self) -> bool:
         """Whether it has any, for any minute."""

@@ -74,6 +74,6 @@ class Catcher(Counter):
         self._note(CLICK_CAP, columns, out > before)
 
     def _note(self, rule: str, columns: Columns, failing: Mask) -> None:
-        if events := int(np.count_nonzero(failing)):
+        if events := int(np.count_nonzero(columns.built_in(failing))):
             clicks = int(np.count_nonzero(failing & columns.click))
             self.caught = added(self.caught, {rule: (events - clicks, clicks)})

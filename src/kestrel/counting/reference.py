@@ -4,16 +4,18 @@ It takes one event at a time, and shares no logic with the rest of the package.
 """
 
 import ipaddress
+import json
 import re
 import string
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from decimal import ROUND_HALF_EVEN, Decimal, localcontext
 from functools import lru_cache
 from typing import Any, Protocol
 
 from msgspec.structs import replace
 
-from kestrel.counting.epoch import Rules
+from kestrel.counting.epoch import Epoch, Rules
 
 Event = Mapping[str, Any]
 Window = tuple[str, str, int]
@@ -21,6 +23,10 @@ Window = tuple[str, str, int]
 Table = dict[Window, tuple[int, ...]]
 """Impressions, clicks, invalid impressions and invalid clicks."""
 
+VIEW_KEYS = 10_000
+
+_BUILT_IN = ("impression", "click")
+_NUMBER = re.compile(r"(-?(?:0|[1-9][0-9]*)(?:\.[0-9]+)?)(?:[eE]([-+]?[0-9]+))?")
 _ASCII_LOWER = str.maketrans(string.ascii_uppercase, string.ascii_lowercase)
 
 
@@ -57,19 +63,93 @@ class Judge(Protocol):
         """Whose cap it uses up. Empty if it is exempt."""
 
 
-def count(events: Iterable[Event], judge_of: Callable[[int], Judge]) -> Table:
-    """Counts records that are not duplicates, given in log order, each under the rules of its minute."""
-    counts: dict[Window, list[int]] = defaultdict(lambda: [0, 0, 0, 0])
+def judged(events: Iterable[Event], judge_of: Callable[[int], Judge]) -> Iterator[tuple[Event, bool]]:
+    """Takes records that are not duplicates, in log order. Says whether each is invalid under its minute's rules."""
     clicks: Counter[tuple[Window, str]] = Counter()
     for event in events:
-        window = text_of(event, "advertiser"), text_of(event, "campaign"), minute_of(event)
         judge, click = judge_of(minute_of(event)), event["type"] == "click"
         invalid = judge.blocked(event)
         if click and not invalid and judge.click_cap is not None and (clicker := judge.clicker(event)):
-            clicks[window, clicker] += 1
-            invalid = clicks[window, clicker] > judge.click_cap
-        counts[window][click + 2 * invalid] += 1
+            clicks[window_of(event), clicker] += 1
+            invalid = clicks[window_of(event), clicker] > judge.click_cap
+        yield event, invalid
+
+
+def window_of(event: Event) -> Window:
+    return text_of(event, "advertiser"), text_of(event, "campaign"), minute_of(event)
+
+
+def count(events: Iterable[Event], judge_of: Callable[[int], Judge]) -> Table:
+    """The four counts. A campaign that has only events of added types has four zeros."""
+    counts: dict[Window, list[int]] = defaultdict(lambda: [0, 0, 0, 0])
+    for event, invalid in judged(events, judge_of):
+        counts[window_of(event)][(event["type"] == "click") + 2 * invalid] += event["type"] in _BUILT_IN
     return {window: tuple(four) for window, four in counts.items()}
+
+
+def measure(
+    verdicts: Iterable[tuple[Event, bool]], epoch_of: Callable[[int], Epoch], view: str = ""
+) -> dict[Window, dict[str, Any]]:
+    """The campaigns' counts with their `types`, as answers show them.
+
+    Given a view, a window has a key as JSON in place of its campaign, or nothing if the minute has too many keys.
+    """
+    windows: dict[tuple[str, int], dict[str, list[tuple[Event, bool]]]] = defaultdict(lambda: defaultdict(list))
+    for event, invalid in verdicts:
+        advertiser, name, minute = window_of(event)
+        if view:
+            if view not in epoch_of(minute).views:
+                continue
+            key = [key_of(field_of(event, field)) for field in epoch_of(minute).views[view]]
+            name = json.dumps(key, ensure_ascii=False, separators=(",", ":"))
+        windows[advertiser, minute][name].append((event, invalid))
+    figures: dict[Window, dict[str, Any]] = {}
+    for (advertiser, minute), rows in windows.items():
+        if view and len(rows) > VIEW_KEYS:
+            rows = {"": [verdict for own in rows.values() for verdict in own]}
+        figures |= {(advertiser, name, minute): _figures(own, epoch_of(minute).sums) for name, own in rows.items()}
+    return figures
+
+
+def _figures(verdicts: list[tuple[Event, bool]], sums: Mapping[str, str]) -> dict[str, Any]:
+    events = Counter((event["type"], invalid) for event, invalid in verdicts)
+    figures: dict[str, Any] = {f"{name}s": events[name, False] for name in _BUILT_IN}
+    figures |= {f"invalid_{name}s": events[name, True] for name in _BUILT_IN}
+    for name in sorted({name for name, _ in events if name in sums or name not in _BUILT_IN}):
+        own: dict[str, Any] = {"count": events[name, False], "invalid": events[name, True]}
+        if name in sums:
+            valid = [event for event, invalid in verdicts if event["type"] == name and not invalid]
+            amounts = [amount_of(field_of(event, sums[name])) for event in valid]
+            with localcontext(prec=50):
+                own |= {"sum": f"{sum(filter(None, amounts), Decimal(0)):.6f}", "missing": amounts.count(None)}
+        figures.setdefault("types", {})[name] = own
+    return figures
+
+
+class _Fractional(str):
+    """The text of a JSON number that has a fraction or an exponent."""
+
+
+def field_of(event: Event, name: str) -> object:
+    """A number is given as its text. An archived record has its further fields in `extra`, as JSON."""
+    if name in ("type", "advertiser", "campaign", "publisher", "server"):
+        return text_of(event, name)
+    text = (event.get("extra") or "{}") if "position" in event else json.dumps({name: event.get(name)})
+    return json.loads(text, parse_int=str, parse_float=_Fractional).get(name)
+
+
+def key_of(value: object) -> str | None:
+    """Text or an integer's digits, of 1 to 128 bytes."""
+    return value if type(value) is str and 1 <= len(value.encode()) <= 128 else None
+
+
+def amount_of(value: object) -> Decimal | None:
+    """A JSON number, or text that spells one, from 0 to below 10**9. It is rounded half to even to six places."""
+    if not (isinstance(value, str) and (number := _NUMBER.fullmatch(value))):
+        return None
+    exponent = max(-100_000, min(100_000, Decimal(number[2] or 0)))  # No event is long enough to make up for more.
+    exact = Decimal(f"{number[1]}e{exponent}")
+    return exact.copy_abs().quantize(Decimal("0.000001"), ROUND_HALF_EVEN) if 0 <= exact < 10**9 else None
 
 
 class Version1:

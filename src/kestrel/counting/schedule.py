@@ -1,7 +1,8 @@
 """Which minutes each epoch governs."""
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from itertools import pairwise
 from operator import attrgetter, itemgetter
 
 from kestrel.counting.epoch import Epoch, Schedule
@@ -25,8 +26,29 @@ def between(schedule: Schedule, start: int, end: int = END_OF_TIME) -> list[tupl
 
 
 def outline(schedule: Schedule, start: int, end: int) -> list[tuple[int, Epoch]]:
-    """`between`, with only what it takes to label windows and to find their blocks."""
-    return [(first, Epoch(epoch.number, continues=epoch.continues)) for first, epoch in between(schedule, start, end)]
+    """`between`, with only what it takes to label windows, and to find and read their blocks."""
+    return [(first, _without_rules(epoch)) for first, epoch in between(schedule, start, end)]
+
+
+def _without_rules(epoch: Epoch) -> Epoch:
+    earlier = tuple((until, _without_rules(each)) for until, each in epoch.earlier) if epoch.has_measures() else ()
+    return Epoch(epoch.number, earlier=earlier, continues=epoch.continues, sums=epoch.sums, views=epoch.views)
+
+
+def piece_ranges(schedule: Schedule, start: int, end: int) -> Iterator[tuple[int, int, Epoch]]:
+    """`epoch_ranges`, each with the epoch whose own rules, definition, sums and views apply there."""
+    for low, high, epoch in epoch_ranges(schedule, start, end):
+        yield from epoch_ranges(epoch.pieces(), low, high) if epoch.earlier else [(low, high, epoch)]
+
+
+def partly_summed(schedule: Schedule, edges: Sequence[int]) -> dict[int, set[str]]:
+    """By the number of a window [edges[i], edges[i + 1]), the types that only some of its minutes sum."""
+    found = {}
+    for number, window in enumerate(pairwise(edges)) if any(epoch.has_measures() for _, epoch in schedule) else ():
+        summed = [set(piece.sums) for _, _, piece in piece_ranges(schedule, *window)]
+        if summed and (types := set.union(*summed) - set.intersection(*summed)):
+            found[number] = types
+    return found
 
 
 def number_ranges(schedule: Schedule, start: int, end: int) -> list[tuple[int, int, int]]:

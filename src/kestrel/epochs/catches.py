@@ -76,7 +76,7 @@ def _catch(store: FileStore, trial: Trial, schedule: Schedule) -> tuple[tuple[in
     for part in parts:
         events, original = read_originals(selection, part, verdicts)
         catcher.classify(events, schedule, original)
-        traffic[part.group.clicks] += int(original.sum())
+        traffic[part.group.clicks] += int(events.built_in(original).sum())
     return (traffic[0], traffic[1]), catcher.caught
 
 

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from kestrel.billing.books import View
 from kestrel.billing.estimates import Change, Unfinished, price_preview, price_unfinished
 from kestrel.billing.money import add_up
+from kestrel.billing.usage import NOTHING
 from kestrel.counting.caught import Caught
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.explaining import OWN_RULE
@@ -78,9 +79,11 @@ def _describe_changes(changes: list[Change]) -> dict[str, object]:
     for change in changes:
         if change.currency and change.amount:
             amounts[change.currency].append(Decimal(change.amount))
+    usage = sum((change.usage for change in changes), NOTHING)
     total = {
-        "impressions": sum(change.impressions for change in changes),
-        "clicks": sum(change.clicks for change in changes),
+        "impressions": usage.impressions,
+        "clicks": usage.clicks,
+        **({"types": usage.types} if usage.types else {}),
         "money": {currency: str(add_up(each)) for currency, each in amounts.items()},
     }
     affected = len({change.advertiser for change in changes})

@@ -42,6 +42,8 @@ class View:
     subject: Subject
     opening: bytes
     """How its answers begin."""
+    has_rows: bool = False
+    """Whether its windows have `rows` in place of `campaigns`."""
     counts: dict[int, bytes] = field(default_factory=dict)
     amendments: dict[int, Exact] = field(default_factory=dict)
     loading: list[set[int]] = field(default_factory=list)
@@ -121,6 +123,7 @@ class Cache:
         if (view := self._views.get(subject)) is None:
             view = self._views[subject] = View(subject, answer_opening(selection_of(subject).advertiser))
             if not isinstance(subject, str):
+                view.has_rows = bool(subject.view)
                 self._selections.setdefault(subject.advertiser, []).append(view)
             self.added_bytes += _VIEW_BYTES
             self._advertisers = None
@@ -183,6 +186,9 @@ class Cache:
     def openings(self, view: View, minutes: Iterable[int]) -> list[bytes]:
         """The windows' JSON up to the value of `campaigns`."""
         closed, amendments = self._closed_openings, view.amendments
+        if view.has_rows:
+            labels = (label_minute(self.outline, minute, amendments.get(minute, NOTHING)) for minute in minutes)
+            return [label.opening("rows") for label in labels]
         if amendments:
             return [self._opening(minute, amendments.get(minute, NOTHING)) for minute in minutes]
         return [closed.get(minute) or self._opening(minute) for minute in minutes]
@@ -194,7 +200,7 @@ class Cache:
 
     def render(self, view: View, minutes: Sequence[int]) -> bytes:
         """The windows as JSON, without brackets. Raises `KeyError` if one is unknown."""
-        if len(minutes) == 1 and minutes[0] >= self.mark.exact_until:  # Nearly every update of a stream.
+        if len(minutes) == 1 and minutes[0] >= self.mark.exact_until and not view.has_rows:  # Nearly every update.
             return b"%b%b}" % (self._opening(minutes[0]), view.counts[minutes[0]])
         campaigns = [*map(view.counts.__getitem__, minutes)]
         return json_windows(self.openings(view, minutes), campaigns)

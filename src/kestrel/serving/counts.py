@@ -6,11 +6,12 @@ import asyncio
 import zlib
 from collections.abc import AsyncIterator
 from functools import lru_cache
+from typing import Annotated
 from zoneinfo import ZoneInfo
 
 from msgspec import Struct
 
-from kestrel import metrics
+from kestrel import levels, metrics
 from kestrel.errors import Invalid, Unavailable
 from kestrel.http.messages import JSON, Download, Request, Response, problem
 from kestrel.http.tokens import check_name
@@ -53,6 +54,8 @@ class Counts(Struct, frozen=True):
     """Where `windows` goes on, if it is large."""
     tag: bytes = b""
     """Of all the windows, if a worker has worked it out."""
+    fields: Annotated[tuple[str, ...], levels.NEW] = ()
+    """Those of the view."""
 
 
 @topic(0x98B31851)
@@ -74,6 +77,10 @@ class DropRest(Struct, frozen=True):
 
 def campaign_of(request: Request) -> str | None:
     return check_name(request.query["campaign"], "campaign") if "campaign" in request.query else None
+
+
+def view_of(request: Request) -> str:
+    return check_name(request.query["view"], "view") if "view" in request.query else ""
 
 
 def top_of(request: Request) -> Top | None:
@@ -102,7 +109,9 @@ def query_of(request: Request) -> Query:
         edges, steps = [start, end], (step, zone)
     else:
         edges, steps = [*_few_edges(start, end, step, rules)], None
-    return Query(request.advertiser, campaign_of(request), edges, step != "minute", top_of(request), steps)
+    return Query(
+        request.advertiser, campaign_of(request), edges, step != "minute", top_of(request), steps, view_of(request)
+    )
 
 
 def _tag_of(windows: bytes) -> bytes:
@@ -150,7 +159,9 @@ class _Answer:
             }
         else:
             kind, ranked = JSON, b"" if counts.ranked is None else b',"ranked":%d' % counts.ranked
-            first = b"".join((render.answer_opening(request.advertiser), ranked, mark.fields(age_ms), counts.windows))
+            first = b"".join(
+                (render.answer_opening(request.advertiser, counts.fields), ranked, mark.fields(age_ms), counts.windows)
+            )
         return Response(self._encoded(first, counts.rest is None), 200, kind, headers, good_until=good_until)
 
     def further(self, piece: bytes, is_last: bool) -> bytes:

@@ -12,11 +12,14 @@ import time
 from typing import TYPE_CHECKING, cast
 
 import msgspec
+from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.archive.query import TooMany, too_many
 from kestrel.counting.cells import Cells
+from kestrel.counting.fold import Fold
+from kestrel.counting.spaces import Space
 from kestrel.errors import Invalid
 from kestrel.serving import source
 from kestrel.serving.counts import Counts, DropRest, KeepRest, ReadCounts, ReadRest, Rest
@@ -30,6 +33,7 @@ from kestrel.serving.sharing import Sharing
 from kestrel.serving.small import Layout, Sums, snapshot, write_small
 from kestrel.serving.stream import first_minute
 from kestrel.serving.tops import ChooseTop, Chosen
+from kestrel.serving.views import check_view
 from kestrel.serving.windows import Query, Top, check_readable, provisional_minutes
 from kestrel.settings import END_OF_TIME
 from kestrel.workers.fair import PROMPT
@@ -43,6 +47,17 @@ TINY_ROWS = 500
 """Working on so many counts costs the loop less than a trip to a worker would."""
 REST_AFTER_COPY = 3
 """A large advertiser's provisional minutes are copied on the loop, which gets this many times as long to itself."""
+
+
+class _Row(Struct):
+    key: msgspec.Raw
+
+
+class _Names(Struct):
+    """The names in a window."""
+
+    campaigns: dict[str, msgspec.Raw] = {}
+    rows: list[_Row] = []
 
 
 def install(node: Host) -> None:
@@ -62,7 +77,8 @@ class DirectReads:
     async def read(self, read: ReadCounts) -> Counts:
         began, query = time.monotonic(), read.query
         partition = await source.partition_for(self._node, read, query.edges[-1])
-        if query.steps is None and (live := _live_rows(partition, query)) <= SMALL_ROWS // 4:
+        _check_view(partition, query)
+        if query.steps is None and not query.view and (live := _live_rows(partition, query)) <= SMALL_ROWS // 4:
             with contextlib.suppress(TooMany):
                 layout, known = self._look_up(partition, read)
                 if all(known) and _is_tiny(read, live, cast(list[Exact], known)):
@@ -96,10 +112,11 @@ class DirectReads:
         start = max(first_minute(request.start, timeline.floor, timeline.time), timeline.floor)
         if start >= (end := timeline.settings.first_unreached(timeline.time)):
             return Chosen(())
-        query = Query(request.advertiser, request.campaign, [start, end], True, Top(request.count))
+        query = Query(request.advertiser, request.campaign, [start, end], True, Top(request.count), view=request.view)
         counts = await self.read(ReadCounts(query, False, partition=request.partition, at_least=request.at_least))
         rest = [self._held.take(counts.rest.ticket) for _ in range(counts.rest.pieces)] if counts.rest else []
-        return Chosen(tuple(sorted(msgspec.json.decode(b"".join([counts.windows, *rest]))["campaigns"])))
+        window = msgspec.json.decode(b"".join([counts.windows, *rest]), type=_Names)
+        return Chosen(tuple(sorted([*window.campaigns, *(bytes(row.key).decode() for row in window.rows)])))
 
     async def read_rest(self, request: ReadRest) -> bytes:
         return self._held.take(request.ticket)
@@ -136,34 +153,44 @@ class DirectReads:
         cells = await _copy_cells(partition, read.query)
         waited_s, mark = time.monotonic() - began, source.watermark(partition, read)
         check_readable(partition.timeline, read.query.edges[0], read.query.edges[-1])
-        captured = capture(partition.timeline, read.query, cells)
+        fields, captured = _check_view(partition, read.query), capture(partition.timeline, read.query, cells)
         job = write_large, captured, read.csv
         written, ranked, tag = await read_files(self._node, partition, "scan", captured.blocks, *job)
         first, *others = cast(list[bytes], written)
         rest = Rest(self._node.name, self._held.hold(read.query.advertiser, others), len(others)) if others else None
-        return Counts(mark, first, waited_s, ranked, rest, tag)
+        return Counts(mark, first, waited_s, ranked, rest, tag, fields)
 
 
-async def _copy_cells(partition: Partition, query: Query) -> dict[int, Cells]:
+def _check_view(partition: Partition, query: Query) -> tuple[str, ...]:
+    return check_view(partition.timeline, query.view, query.campaign, query.edges[0], query.edges[-1])
+
+
+def _cells_of(fold: Fold, query: Query, minute: int) -> dict[int, dict[Space, Cells]]:
+    rows, scope = fold.counter.tallies.rows, (query.advertiser, minute, minute + 1)
+    cells = rows(*scope, view=query.view).get(minute, {}) if query.view else {}
+    if query.campaign is not None or not query.view:
+        cells |= rows(*scope, query.campaign).get(minute, {})
+    return {minute: cells} if cells else {}
+
+
+async def _copy_cells(partition: Partition, query: Query) -> dict[int, dict[Space, Cells]]:
     """Copies large minutes one at a time. Any that change meanwhile are copied again, with the small ones."""
-    timeline, feed, cells = partition.timeline, partition.state.feed, dict[int, Cells]()
+    timeline, feed, cells = partition.timeline, partition.state.feed, dict[int, dict[Space, Cells]]()
     if not (minutes := provisional_minutes(timeline, query)):
         return cells
     since, subject = timeline.position, [query.advertiser]
     feed.folded(since, timeline, source.fold_of(partition), 0, subject)
-    for minute in minutes if query.campaign is None else ():
+    for minute in minutes if query.campaign is None and not query.view else ():
         if (fold := source.fold_of(partition)).size(query.advertiser, minute, minute + 1) > SMALL_ROWS:
             began = time.monotonic()
-            cells |= fold.cells(query.advertiser, minute, minute + 1)
+            cells |= _cells_of(fold, query, minute)
             await asyncio.sleep(REST_AFTER_COPY * (time.monotonic() - began))
     timeline, feed, fold = partition.timeline, partition.state.feed, source.fold_of(partition)
     changed = feed.folded(since, timeline, fold, END_OF_TIME, subject)
-    current: dict[int, Cells] = {}
+    current: dict[int, dict[Space, Cells]] = {}
     for minute in provisional_minutes(timeline, query):
         is_kept = minute in cells and changed is not None and minute not in changed
-        current |= (
-            {minute: cells[minute]} if is_kept else fold.cells(query.advertiser, minute, minute + 1, query.campaign)
-        )
+        current |= {minute: cells[minute]} if is_kept else _cells_of(fold, query, minute)
     return current
 
 
@@ -177,6 +204,8 @@ def _live_rows(partition: Partition, query: Query) -> int:
     start, end = max(query.edges[0], partition.timeline.exact_until), query.edges[-1]
     if partition.fold is None or start >= end:
         return 0
+    if query.view:
+        return partition.fold.counter.tallies.size(query.advertiser, start, end, query.view)
     return 1 if query.campaign is not None else partition.fold.size(query.advertiser, start, end)
 
 

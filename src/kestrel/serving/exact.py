@@ -5,7 +5,6 @@ Jobs and their results are MessagePack. Pickle would look up each class by name,
 
 from collections.abc import Sequence
 from functools import lru_cache
-from itertools import starmap
 
 from msgspec import json, msgpack
 from msgspec.structs import replace
@@ -22,7 +21,7 @@ from kestrel.serving.messages import (
     Subject,
     selection_of,
 )
-from kestrel.serving.render import NOTHING, Exact, Tally
+from kestrel.serving.render import NOTHING, Exact
 from kestrel.serving.windows import Top
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
@@ -48,11 +47,13 @@ def read_sums(store: FileStore, source: bytes, advertiser: str, campaign: str | 
 def read_ranges(
     store: FileStore, sources: dict[Range, bytes], ranges: list[tuple[Subject, int, int]], streamed: bool
 ) -> bytes:
-    """Each range's windows, until the reply is full. It ends with None at one that is too large to be read this way."""
+    """Each range's windows, until the reply is full. It ends with None at a view, or at one that is too large."""
     outcomes, room = list[list[Exact] | None](), REPLY_BYTES
     for subject, start, end in ranges:
         chosen, minutes = selection_of(subject), None
         may_shorten = streamed and chosen.top is None
+        if chosen.view and room > 0:
+            return msgpack.encode([*outcomes, None])
         while room > 0:
             try:
                 reader = _reader(store, sources[start, end], minutes)
@@ -73,10 +74,8 @@ def _reader(store: FileStore, source: bytes, windows: int | None = None) -> Coun
 
 
 def _windows(reader: CountsReader, chosen: Selection, most_rows: int) -> list[Exact]:
-    windows = [
-        Exact(json.encode(dict(zip(counts, starmap(Tally, counts.values()), strict=True)))) if counts else NOTHING
-        for counts in reader.counts(chosen.advertiser, chosen.campaign, most_rows)
-    ]
+    tallies = reader.tallies(chosen.advertiser, chosen.campaign, most_rows)
+    windows = [Exact(json.encode(each)) if each else NOTHING for each in tallies]
     if chosen.top is not None:
         windows = [*map(Exact, top.cut([window.campaigns for window in windows], Top(0, names=chosen.top))[0])]
     for index, (version, through) in reader.marks(chosen.advertiser).items():

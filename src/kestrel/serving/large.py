@@ -1,8 +1,11 @@
 """Large answers, which a worker keeps in columns until they are written."""
 
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator
-from itertools import chain, pairwise, repeat
+from contextlib import ExitStack
+from itertools import chain, repeat
 from pickle import PickleBuffer
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -10,13 +13,21 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import limits
+from kestrel.archive.block import spaces_in
+from kestrel.archive.overflow import overflowed_minutes
 from kestrel.archive.query import Bucket, read_counts, too_many
-from kestrel.archive.scan_counts import Scan, add_up, remembering
+from kestrel.archive.scan_counts import Rows, Scan, add_up, remembering
+from kestrel.archive.series import Integers
 from kestrel.counting.cells import Cells
+from kestrel.counting.figures import tallies_of
+from kestrel.counting.schedule import partly_summed
+from kestrel.counting.spaces import OVERFLOW, Part, Space
 from kestrel.errors import Invalid
 from kestrel.serving import calendar, render, top
 from kestrel.serving.render import SHORTEST_ROW_BYTES, Exact, Tally, with_other
 from kestrel.serving.rendered import Tag
+from kestrel.serving.table import Table
+from kestrel.serving.views import campaign_test, fields_at
 from kestrel.serving.windows import Query, amended, exact_edges, labels_of, outline, visible_blocks
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
@@ -32,11 +43,11 @@ class Capture(Struct, frozen=True):
     timeline: Timeline
     """An `outline`."""
     blocks: list[FileRef]
-    cells: dict[int, Cells]
+    cells: dict[int, dict[Space, Cells]]
     """Of the provisional minutes."""
 
 
-def capture(timeline: Timeline, query: Query, cells: dict[int, Cells]) -> Capture:
+def capture(timeline: Timeline, query: Query, cells: dict[int, dict[Space, Cells]]) -> Capture:
     start, end = query.edges[0], query.edges[-1]
     return Capture(query, outline(timeline, start, end), visible_blocks(timeline, start, end), cells)
 
@@ -47,51 +58,142 @@ def write_large(store: FileStore, captured: Capture, csv: bool) -> tuple[list[Pi
     if query.steps is not None:
         step, zone = query.steps
         query = replace(query, edges=calendar.edges(query.edges[0], query.edges[-1], step, calendar.zone_named(zone)))
-    counts, marks, ranked = _scan(store, replace(captured, query=query))
+    counts, marks, ranked, table = _scan(store, replace(captured, query=query))
     labels = map(amended, labels_of(captured.timeline, query.edges, query.rollup), chain(marks, repeat(Bucket())))
     windows, tag = zip(labels, counts, strict=True), Tag()
     if csv:
         marked = bool(captured.timeline.incomplete_in(query.edges[0], query.edges[-1]))
-        texts = (render.csv_rows(query.advertiser, [window], marked) for window in windows)
+        rows = (render.csv_rows(query.advertiser, [window], marked, table) for window in windows)
+        texts: Iterator[bytes] = chain([render.csv_opening(table)], rows)
     else:
-        texts = (b"%b%b%b}" % (b"," * bool(at), label.opening(), text) for at, (label, text) in enumerate(windows))
+        texts = (
+            b"%b%b%b}" % (b"," * bool(at), label.opening(table.member), text)
+            for at, (label, text) in enumerate(windows)
+        )
     return list(map(PickleBuffer, _pieces(texts if csv else map(tag.add, texts)))), ranked, tag.text
 
 
 def scan_exact(store: FileStore, captured: Capture) -> list[Exact]:
-    counts, marks, _ = _scan(store, captured)
+    counts, marks, _, _ = _scan(store, captured)
     return [Exact(text, mark.version, mark.through) for text, mark in zip(counts, marks, strict=True)]
 
 
-def _scan(store: FileStore, captured: Capture) -> tuple[Iterator[bytes], list[Bucket], int | None]:
-    """Each window's counts, one at a time; the marks of the exact ones' amendments; and how many were ranked."""
-    query, timeline, ranked, totals = captured.query, captured.timeline, None, None
-    history, subject = (store, captured.blocks, timeline.schedule), (query.advertiser, query.campaign)
-    marks = read_counts(*history, query.advertiser, "", exact_edges(timeline, query.edges))  # No campaign is named so.
-    most_rows = min(limits.ROWS_IN_ANSWER, limits.ANSWER_BYTES // SHORTEST_ROW_BYTES)
-    with remembering(*subject) as known:
-        scan = Scan(*history, subject, query.edges, timeline.exact_until, captured.cells, known)
-        if query.top is None:
-            rows = add_up(scan.rows(), most_rows)
+class _Scanned(NamedTuple):
+    counts: Iterator[bytes]
+    """Each window's, one at a time."""
+    marks: list[Bucket]
+    """Of the exact windows' amendments."""
+    ranked: int | None
+    table: Table
+
+
+def _scan(store: FileStore, captured: Capture) -> _Scanned:
+    query, timeline, ranked = captured.query, captured.timeline, None
+    history, exact = (store, captured.blocks, timeline.schedule), exact_edges(timeline, query.edges)
+    marks = read_counts(*history, query.advertiser, "", exact)  # No campaign is named so.
+    fields, overflowed = fields_at(timeline.schedule, query.view, query.edges[0]), np.empty(0, np.int64)
+    if query.view:
+        overflowed = overflowed_minutes(*history, query.advertiser, query.view, query.edges[0], exact[-1])
+
+    with ExitStack() as stack:
+        scans, totals = _open(stack, store, captured, query.view, overflowed), dict[Space, Integers]()
+        if query.top is None and not (query.view and query.campaign is not None):
+            rows = {space: _added(scan.rows()) for space, scan in scans.items()}
         else:
-            events, totals = scan.totals()
-            chosen, ranked = top.choose(scan.keys, events, query.top)
-            if query.top.names is not None:
-                chosen = [scan.prefix + name.encode() for name in query.top.names]
-            rows = add_up(scan.rows_of(chosen), most_rows)
-        keys, skipped = scan.keys, len(scan.prefix)
-    if rows is None:
+            sums = {space: scan.totals() for space, scan in scans.items()}
+            chosen, ranked = _choose(query, fields, scans, {space: events for space, (events, _) in sums.items()})
+            rows = {
+                space: _added(scan.rows_of([scan.prefix + name for name in chosen])) for space, scan in scans.items()
+            }
+            if query.view and query.campaign is not None:  # Rows that have overflowed no longer name their campaign.
+                whole = _open(stack, store, captured, "", overflowed[:0])
+                sums = {space._replace(view=query.view): scan.totals() for space, scan in whole.items()}
+            totals = {space: windows for space, (_, windows) in sums.items()}
+        names = {space: _names(scans[space], each) for space, each in rows.items()}
+
+    live = (minute for minute, cells in captured.cells.items() if query.view and _has_overflowed(cells, query.view))
+    overflows = {bisect_right(query.edges, minute) - 1 for minute in (*overflowed.tolist(), *live)}
+    used = [space for space in rows | totals if len(rows.get(space, ())) or (space in totals and totals[space].any())]
+    table = Table(fields).with_types((space.type, space.part != Part.COUNTED) for space in used if space.type)
+    summed = partly_summed(timeline.schedule, query.edges) if query.rollup else {}
+    table = table.with_types((name, True) for types in summed.values() for name in types)
+    return _Scanned(_windows(query, rows, names, totals, summed, overflows), marks, ranked, table)
+
+
+def _open(stack: ExitStack, store: FileStore, captured: Capture, view: str, overflowed: Integers) -> dict[Space, Scan]:
+    """A scan for each space that the view, or else the campaigns, may have rows in."""
+    query, timeline, scans = captured.query, captured.timeline, {}
+    found = chain([Space(view)], *map(spaces_in, store.need(captured.blocks)), *captured.cells.values())
+    subject = query.advertiser, None if view else query.campaign
+    for space in {space for space in found if space.view == view}:
+        live = {minute: cells[space] for minute, cells in captured.cells.items() if space in cells}
+        known = stack.enter_context(remembering(*subject, space))
+        scope = subject, query.edges, timeline.exact_until, live, known, space, overflowed
+        scans[space] = Scan(store, captured.blocks, timeline.schedule, *scope)
+    return scans
+
+
+def _choose(
+    query: Query, fields: tuple[str, ...], scans: dict[Space, Scan], events: dict[Space, Integers]
+) -> tuple[list[bytes], int | None]:
+    """The names to show, and how many were ranked."""
+    basic, total = scans[Space(query.view)], events[Space(query.view)]
+    for space, scan in scans.items():
+        if space.type and len(some := np.flatnonzero(events[space])):
+            keys, skipped = scan.keys, len(scan.prefix)
+            total[basic.number([basic.prefix + keys[at][skipped:] for at in some.tolist()])] += events[space][some]
+    keys, skipped = basic.keys, len(basic.prefix)
+    if query.view:
+        is_wanted = campaign_test(fields, query.campaign)
+        total = total * np.fromiter((is_wanted(key[skipped:].decode()) for key in keys), np.bool_, len(total))
+    if query.top is None:
+        return [keys[at][skipped:] for at in np.flatnonzero(total).tolist()], None
+    chosen, ranked = top.choose(keys, total, query.top)
+    return [key[skipped:] for key in chosen] if query.top.names is None else [*map(str.encode, query.top.names)], ranked
+
+
+def _added(parts: Iterable[Rows]) -> Rows:
+    most_rows = min(limits.ROWS_IN_ANSWER, limits.ANSWER_BYTES // SHORTEST_ROW_BYTES)
+    if (rows := add_up(parts, most_rows)) is None:
         raise too_many(most_rows)
-    names = {number: keys[number][skipped:].decode() for number in np.flatnonzero(np.bincount(rows.campaign)).tolist()}
+    return rows
 
-    def windows() -> Iterator[bytes]:
-        bounds = pairwise(rows.window.searchsorted(np.arange(len(query.edges))).tolist())
-        for index, (first, end) in enumerate(bounds):
-            counts, shown = rows.counts[:, first:end], map(names.__getitem__, rows.campaign[first:end].tolist())
-            text = msgspec.json.encode(dict(zip(shown, map(Tally, *counts.tolist()), strict=True)))
-            yield text if totals is None else with_other(text, Tally(*(totals[:, index] - counts.sum(axis=1)).tolist()))
 
-    return windows(), marks, ranked
+def _names(scan: Scan, rows: Rows) -> dict[int, str]:
+    keys, skipped = scan.keys, len(scan.prefix)
+    return {number: keys[number][skipped:].decode() for number in np.flatnonzero(np.bincount(rows.campaign)).tolist()}
+
+
+def _has_overflowed(cells: dict[Space, Cells], view: str) -> bool:
+    return Space(view) in cells and cells[Space(view)].is_nameless
+
+
+def _windows(
+    query: Query,
+    rows: dict[Space, Rows],
+    names: dict[Space, dict[int, str]],
+    totals: dict[Space, Integers],
+    summed: dict[int, set[str]],
+    overflows: set[int],
+) -> Iterator[bytes]:
+    """`totals` is empty unless some names are left out of the rows."""
+    bounds = {space: each.window.searchsorted(np.arange(len(query.edges))).tolist() for space, each in rows.items()}
+    for index in range(len(query.edges) - 1):
+        shown, rest = {}, {space: each[:, index] for space, each in totals.items()}
+        for space, each in rows.items():
+            own = slice(*bounds[space][index : index + 2])
+            counts, named = each.counts[:, own], map(names[space].__getitem__, each.campaign[own].tolist())
+            shown[space] = dict(zip(named, zip(*counts.tolist(), strict=True), strict=True))
+            if space in rest:
+                rest[space] = rest[space] - counts.sum(axis=1)
+        tallies = tallies_of(shown) | tallies_of({space: {OVERFLOW: each.tolist()} for space, each in rest.items()})
+        if index in summed:
+            tallies = {name: tally.summing(summed[index]) for name, tally in tallies.items()}
+        other = tallies.pop(OVERFLOW, Tally())
+        if query.view:
+            yield render.view_rows(tallies, other, index in overflows)
+        else:
+            yield with_other(msgspec.json.encode(tallies), other) if totals else msgspec.json.encode(tallies)
 
 
 def _pieces(texts: Iterable[bytes]) -> Iterator[bytes]:

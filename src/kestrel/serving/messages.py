@@ -1,8 +1,10 @@
 """What a serving process asks a partition's replica, and gets back."""
 
+from typing import Annotated
+
 from msgspec import Struct, field
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.serving.render import Exact, Watermark
 from kestrel.serving.source import Read
 from kestrel.settings import END_OF_TIME
@@ -33,6 +35,8 @@ class Selection(Struct, frozen=True, array_like=True, gc=False):
     advertiser: str
     campaign: str | None = None
     top: tuple[str, ...] | None = None
+    view: Annotated[str, levels.NEW] = ""
+    """If set, it reads that view's rows in place of campaigns, and `top` holds keys as JSON."""
 
 
 Subject = str | Selection

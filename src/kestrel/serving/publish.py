@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import astuple, replace
 
 from kestrel.counting.fold import Fold
+from kestrel.counting.spaces import VIEW_KEYS
 from kestrel.errors import KestrelError, NotLeader
 from kestrel.fastpath.state import State
 from kestrel.net.session import Session
@@ -40,6 +41,7 @@ from kestrel.serving.messages import (
     selection_of,
 )
 from kestrel.serving.render import SHORTEST_ROW_BYTES, Exact, Watermark
+from kestrel.serving.views import live_rows
 from kestrel.serving.windows import Query, Top, outline, visible_blocks
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.absences import joined
@@ -55,6 +57,8 @@ _LARGE_ROWS = LARGE_BYTES // SHORTEST_ROW_BYTES
 _GATHER_S = 0.003
 """The fetches of one tick wait this long for each other, and then share one round of heartbeats."""
 _AT_ONCE = 128
+_VIEW_ROW_BYTES = 800
+"""A view's row takes as long to render as this much of campaigns."""
 _CROWD = 8
 """A load for this many streams starts their own worker. Until then they share the one for queries."""
 
@@ -156,7 +160,7 @@ class _Windows:
     """Renders each window that one fetch asks for once, until the reply is full."""
 
     def __init__(self, timeline: Timeline, fold: Fold, changed: dict[int, list[str]]) -> None:
-        self._exact_until, self._fold = timeline.exact_until, fold
+        self._exact_until, self._schedule, self._fold = timeline.exact_until, timeline.schedule, fold
         self._changed = {minute: set(names) for minute, names in changed.items() if minute >= timeline.exact_until}
         self.room, self.full = REPLY_BYTES, False
         self.by_minute: defaultdict[int, dict[Subject, bytes]] = defaultdict(dict)
@@ -195,7 +199,7 @@ class _Windows:
             for index, minute in enumerate(rows):
                 if total <= STREAMED_ROWS or index <= len(changed) or rows[minute] * SHORTEST_ROW_BYTES < self.room:
                     text = self.by_minute[minute][subject] = self._render(subject, minute)
-                    size += len(text)
+                    size += len(text) + (_VIEW_ROW_BYTES * rows[minute] if selection_of(subject).view else 0)
             self.costs.append((subject, size))
 
     def _has_room(self) -> bool:
@@ -204,7 +208,11 @@ class _Windows:
         return not self.full
 
     def _rows(self, subject: Subject, minute: int) -> int:
-        return self._fold.size(subject, minute, minute + 1) if isinstance(subject, str) else len(subject.top or "1")
+        if isinstance(subject, str):
+            return self._fold.size(subject, minute, minute + 1)
+        if subject.view:
+            return self._fold.counter.tallies.size(subject.advertiser, minute, minute + 1, subject.view)
+        return len(subject.top or "1")
 
     def _changed_in(self, gap: Gap) -> list[int]:
         advertiser = selection_of(gap.subject).advertiser
@@ -236,8 +244,11 @@ class _Windows:
 
     def _render(self, subject: Subject, minute: int) -> bytes:
         """A top takes more room than its size, since it takes longer: it adds up all the advertiser's campaigns."""
-        advertiser, campaign, names = astuple(selection_of(subject))
-        if names is None:
+        advertiser, campaign, names, view = astuple(selection_of(subject))
+        if view:
+            text = live_rows(self._fold.counter, self._schedule, minute, advertiser, campaign, names, view)
+            self.room -= len(text) + _VIEW_ROW_BYTES * self._rows(subject, minute)
+        elif names is None:
             self.room -= len(text := self._fold.render(advertiser, minute, campaign))
         else:
             text = top.live(self._fold, advertiser, minute, names, campaign)
@@ -267,7 +278,7 @@ async def _load(node: Host, load: Load) -> Loaded:
             reply = read_ranges(node.files.store, sources, load.ranges, load.streamed)
         outcomes = decode_outcomes(reply)
         subject, start, end = load.ranges[len(outcomes) - 1]
-        if outcomes[-1] is None and selection_of(subject).top is not None:
+        if outcomes[-1] is None and (selection_of(subject).top is not None or selection_of(subject).view):
             is_current = partition.state.feed.revised == revised
             outcomes[-1:] = [await _scan_top(node, partition, subject, start, end)] if is_current else []
         return Loaded(revised, outcomes)
@@ -276,12 +287,13 @@ async def _load(node: Host, load: Load) -> Loaded:
 
 
 async def _scan_top(node: Host, partition: Partition, subject: Subject, start: int, end: int) -> list[Exact] | None:
-    """The first minutes of a large advertiser's top."""
-    advertiser, campaign, names = astuple(selection_of(subject))
-    minute_bytes = (1 + len(names)) * SHORTEST_ROW_BYTES
+    """The first minutes of a view, or of a large advertiser's top."""
+    advertiser, campaign, names, view = astuple(selection_of(subject))
+    minute_bytes = (1 + len(names or ())) * SHORTEST_ROW_BYTES
     if minute_bytes * (end - start) > STREAMED_BYTES:
         return None
-    edges = [*range(start, min(end, start + LARGE_REPLY_BYTES // minute_bytes) + 1)]
-    captured = capture(partition.timeline, Query(advertiser, campaign, edges, top=Top(0, names=names)), {})
+    minutes = STREAMED_ROWS // VIEW_KEYS if names is None else LARGE_REPLY_BYTES // minute_bytes
+    edges, chosen = [*range(start, min(end, start + minutes) + 1)], None if names is None else Top(0, names=names)
+    captured = capture(partition.timeline, Query(advertiser, campaign, edges, top=chosen, view=view), {})
     async with node.workers.turn_in_group("scan", TOPS, advertiser):
         return await read_files(node, partition, "scan", captured.blocks, scan_exact, captured)

@@ -201,5 +201,5 @@ def _is_plain(request: Request) -> bool:
 
 
 def _subject(request: Request) -> Subject:
-    campaign = counts.campaign_of(request)
-    return request.advertiser if campaign is None else Selection(request.advertiser, campaign)
+    campaign, view = counts.campaign_of(request), counts.view_of(request)
+    return request.advertiser if campaign is None and not view else Selection(request.advertiser, campaign, view=view)

@@ -3,45 +3,32 @@
 import csv
 import io
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import lru_cache
 from operator import add
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import astuple
 
 from kestrel import limits, metrics
+from kestrel.counting.figures import Tally as Tally
 from kestrel.http.delays import TRANSIT_S
+from kestrel.serving.table import Table
 from kestrel.times import format_minute, format_time, uptime
 
 EMPTY = b"{}"
+TYPES = b'"types":{'
+"""Counts whose text lacks this have no added or summed types."""
 MESSAGE_END = b"]}\n\n"
 SHORTEST_ROW_BYTES = 78
 """Of a campaign with its counts, as JSON."""
 AGE_STEP_S = 0.02
+_USUAL = Table()
 
-CSV_HEADER = (
-    b"advertiser,campaign,start,end,kind,closed,version,epoch,"
-    b"impressions,clicks,invalid_impressions,invalid_clicks,as_of,stale"
-)
 _ROW_END = b"\xff"
 """Stands where `finish_csv` puts a row's last fields. UTF-8 never holds this byte."""
-
-
-class Tally(Struct, frozen=True, gc=False):
-    impressions: int = 0
-    clicks: int = 0
-    invalid_impressions: int = 0
-    invalid_clicks: int = 0
-
-    def __add__(self, other: "Tally") -> "Tally":
-        return Tally(
-            self.impressions + other.impressions,
-            self.clicks + other.clicks,
-            self.invalid_impressions + other.invalid_impressions,
-            self.invalid_clicks + other.invalid_clicks,
-        )
+_OWN_HEADER = b"\xfe"
+"""Rows with other columns than the usual ones begin with the names of those, between two of these."""
 
 
 decode_campaigns = msgspec.json.Decoder(dict[str, Tally]).decode
@@ -72,8 +59,8 @@ class Label(Struct, frozen=True, gc=False):
     incomplete: bool = False
 
     @lru_cache(maxsize=4096)  # noqa: B019
-    def opening(self) -> bytes:
-        """The window's JSON up to the value of `campaigns`. All advertisers share it, unless they were amended."""
+    def opening(self, member: str = "campaigns") -> bytes:
+        """The window's JSON up to the value of that member. All advertisers share it, unless they were amended."""
         text = (
             f'{{"start":"{format_minute(self.start)}","end":"{format_minute(self.end)}","kind":"{self.kind}",'
             f'"closed":{_boolean(self.closed)},"version":{self.version},"epoch":{self.epoch},'
@@ -84,12 +71,7 @@ class Label(Struct, frozen=True, gc=False):
             text += f'"epochs":[{",".join(map(str, self.epochs))}],'
         if self.incomplete:
             text += '"incomplete":true,'
-        return f'{text}"campaigns":'.encode()
-
-
-class _Counts(Struct):
-    campaigns: dict[str, Tally]
-    other: Tally | None = None
+        return f'{text}"{member}":'.encode()
 
 
 def with_other(campaigns: bytes, other: Tally) -> bytes:
@@ -98,6 +80,13 @@ def with_other(campaigns: bytes, other: Tally) -> bytes:
 
 
 NO_OTHERS = with_other(b"", Tally())
+NO_ROWS = b"[]" + NO_OTHERS
+
+
+def view_rows(rows: Mapping[str, Tally], other: Tally, overflow: bool) -> bytes:
+    """A window of a view as text, from the value of `rows` on. Each row's name is its key as JSON."""
+    listed = b",".join([b'{"key":%b,%b' % (key.encode(), msgspec.json.encode(rows[key])[1:]) for key in sorted(rows)])
+    return with_other(b"[%b]%b" % (listed, b',"overflow":true' * overflow), other)
 
 
 class Watermark(Struct, frozen=True, array_like=True, gc=False):
@@ -172,10 +161,16 @@ def good_for_s(age_ms: int | None) -> float:
     return math.inf if age_ms is None or is_stale(age_ms) else min(TRANSIT_S, (limits.STALE_AFTER_MS - age_ms) / 1000)
 
 
-def answer_opening(advertiser: str) -> bytes:
-    return b'{"advertiser":' + msgspec.json.encode(advertiser)
+def answer_opening(advertiser: str, fields: tuple[str, ...] = ()) -> bytes:
+    """`fields` are those of a view."""
+    return (
+        b'{"advertiser":'
+        + msgspec.json.encode(advertiser)
+        + (b',"fields":' + msgspec.json.encode(fields) if fields else b"")
+    )
 
 
+@lru_cache(maxsize=4096)
 def as_text(name: str) -> str:
     """Marks a name that a spreadsheet would run as a formula."""
     return "'" + name if name.startswith(("\t", "\r", "\n")) or name.lstrip().startswith(("=", "+", "-", "@")) else name
@@ -190,29 +185,39 @@ def json_windows(openings: Iterable[bytes], counts: list[bytes]) -> bytes:
     return b"},".join(map(add, openings, counts)) + b"}" if counts else b""
 
 
-def csv_rows(advertiser: str, windows: Iterable[tuple[Label, bytes]], marked: bool = False) -> bytes:
-    """One row for each campaign and window. A row with no campaign holds `other`, or stands for an empty window.
+def csv_opening(table: Table) -> bytes:
+    """What goes before the first of `csv_rows`."""
+    return b"" if table == _USUAL else _OWN_HEADER + csv_lines([table.columns])[:-2] + _OWN_HEADER
 
-    If the range has incomplete minutes, each row is `marked` with a last field.
-    """
-    text, advertiser = io.StringIO(), as_text(advertiser)
-    for label, counts in windows:
-        # The terminator holds CR and LF, so that the writer quotes the names that do.
-        writer = csv.writer(text, lineterminator="\udcff" + f",{_boolean(label.incomplete)}" * marked + "\r\n")
-        window = msgspec.json.decode(b'{"campaigns":%b}' % counts, type=_Counts)
-        times = format_minute(label.start), format_minute(label.end)
-        about = (*times, label.kind, _boolean(label.closed), label.version, label.epoch)
-        campaigns = sorted(window.campaigns.items())
-        if window.other is not None or not campaigns:
-            campaigns.append(("", window.other or Tally()))
-        writer.writerows((advertiser, as_text(name), *about, *astuple(tally)) for name, tally in campaigns)
-    return text.getvalue().encode(errors="surrogateescape")
+
+def csv_rows(
+    advertiser: str, windows: Iterable[tuple[Label, bytes]], marked: bool = False, table: Table = _USUAL
+) -> bytes:
+    """If the range has incomplete minutes, each row is `marked` with a last field."""
+    return b"".join(
+        csv_lines(
+            table.rows(advertiser, msgspec.json.decode(b"%b%b}" % (label.opening(table.member), counts))),
+            "\udcff" + f",{_boolean(label.incomplete)}" * marked + "\r\n",
+        )
+        for label, counts in windows
+    )
 
 
 def finish_csv(rows: bytes, as_of: int, stale: bool) -> bytes:
     """Adds what only the gateway knows, so that a saved file still says how fresh it was."""
+    header = ",".join(_USUAL.columns).encode()
+    if rows.startswith(_OWN_HEADER):
+        _, header, rows = rows.split(_OWN_HEADER)
     is_marked = rows.startswith(_ROW_END + b",", max(0, rows.find(_ROW_END)))
-    return CSV_HEADER + b",incomplete" * is_marked + b"\r\n" + end_rows(rows, as_of, stale)
+    return header + b",as_of,stale" + b",incomplete" * is_marked + b"\r\n" + end_rows(rows, as_of, stale)
+
+
+def csv_lines(rows: Iterable[Iterable[object]], ending: str = "\r\n") -> bytes:
+    """The ending must hold CR and LF, so that the writer quotes the names that do."""
+    text = io.StringIO()
+    cells = ([as_text(v) if type(v) is str else _boolean(v) if type(v) is bool else v for v in row] for row in rows)
+    csv.writer(text, lineterminator=ending).writerows(cells)
+    return text.getvalue().encode(errors="surrogateescape")
 
 
 def end_rows(rows: bytes, as_of: int, stale: bool) -> bytes:

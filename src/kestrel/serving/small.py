@@ -20,6 +20,7 @@ from kestrel.archive.recent import ENTRY_BYTES, Recent
 from kestrel.counting import schedule
 from kestrel.serving import render, top
 from kestrel.serving.render import EMPTY, Exact, Label, decode_campaigns
+from kestrel.serving.table import Table, types_in
 from kestrel.serving.windows import (
     Query,
     amended,
@@ -42,6 +43,7 @@ class Layout:
 
     def __init__(self, timeline: Timeline, edges: list[int], rollup: bool) -> None:
         self.closed_labels = labels_of(timeline, edges[: bisect_right(edges, timeline.closed_until)], rollup)
+        self.partly_summed = schedule.partly_summed(timeline.schedule, edges) if rollup else {}
         self.exact_edges = exact = exact_edges(timeline, edges)
         names: list[list[str]] = [[] for _ in exact[1:]]
         for block in visible_blocks(timeline, edges[0], edges[-1]):
@@ -98,6 +100,7 @@ class Snapshot(Struct, frozen=True):
     labels: list[Label]
     live: dict[int, bytes]
     """The campaigns of each provisional minute that has any."""
+    partly_summed: dict[int, set[str]]
 
 
 def snapshot(timeline: Timeline, fold: Fold | None, query: Query, layout: Layout) -> Snapshot:
@@ -105,7 +108,9 @@ def snapshot(timeline: Timeline, fold: Fold | None, query: Query, layout: Layout
     # Before the first cutover, or while the slow path is stuck, a long range has very many empty ones.
     held = minutes and counting(fold).cells(query.advertiser, minutes.start, minutes.stop, query.campaign, named=False)
     live = {minute: counting(fold).render(query.advertiser, minute, query.campaign) for minute in held}
-    return Snapshot(query, closed + labels_of(timeline, query.edges[len(closed) :], query.rollup), live)
+    return Snapshot(
+        query, closed + labels_of(timeline, query.edges[len(closed) :], query.rollup), live, layout.partly_summed
+    )
 
 
 def write_small(_: object, taken: Snapshot, exact: list[Exact], csv: bool) -> tuple[bytes, int | None]:
@@ -119,11 +124,17 @@ def write_small(_: object, taken: Snapshot, exact: list[Exact], csv: bool) -> tu
         live[bisect_right(query.edges, minute) - 1].append(campaigns)
     for index, parts in live.items():
         counts[index] = _added([part for part in (counts[index], *parts) if part != EMPTY])
+    for index, types in taken.partly_summed.items():
+        tallies = decode_campaigns(counts[index])
+        counts[index] = msgspec.json.encode({name: tally.summing(types) for name, tally in tallies.items()})
     if query.top is not None:
         counts, ranked = top.cut(counts, query.top)
     if csv:
         marked = any(label.incomplete for label in labels)
-        return render.csv_rows(query.advertiser, zip(labels, counts, strict=True), marked), ranked
+        typed = (msgspec.json.decode(b'{"campaigns":%b}' % text) for text in counts if render.TYPES in text)
+        table = Table().with_types(found for window in typed for found in types_in(window))
+        rows = render.csv_rows(query.advertiser, zip(labels, counts, strict=True), marked, table)
+        return render.csv_opening(table) + rows, ranked
     return render.json_windows(map(Label.opening, labels), counts), ranked
 
 

@@ -9,15 +9,19 @@ from functools import lru_cache
 from itertools import chain, compress, repeat
 from operator import ne
 
+import msgspec
+
 from kestrel import limits
-from kestrel.errors import Invalid, KestrelError
+from kestrel.errors import Conflict, Invalid, KestrelError
 from kestrel.http.messages import Feed, Outlet
 from kestrel.serving import source
 from kestrel.serving.cache import Cache, Effects, View, present_end
-from kestrel.serving.messages import LARGE_BYTES, Subject
-from kestrel.serving.render import EMPTY, MESSAGE_END, Moment
+from kestrel.serving.messages import LARGE_BYTES, Subject, selection_of
+from kestrel.serving.render import EMPTY, MESSAGE_END, NO_ROWS, TYPES, Moment, answer_opening
+from kestrel.serving.views import check_view
 from kestrel.serving.windows import check_kept
 from kestrel.settings import END_OF_TIME, MINUTE_MS
+from kestrel.timeline.timeline import Timeline
 from kestrel.times import uptime
 
 LAST_HOUR = -1
@@ -43,8 +47,8 @@ def first_minute(start: int, floor: int, log_time: int) -> int:
 
 class Stream(Feed):
     __slots__ = (
-        "_held", "_shown", "after", "attached", "awaits_load", "lacking", "on_attach", "owed", "plain", "ready",
-        "sent_at", "sent_bytes", "start", "started", "subject", "view",
+        "_fields", "_held", "_shown", "after", "attached", "awaits_load", "lacking", "on_attach", "owed", "plain",
+        "ready", "sent_at", "sent_bytes", "start", "started", "subject", "view",
     )  # fmt: skip
     view: View
 
@@ -63,10 +67,12 @@ class Stream(Feed):
         self.lacking: set[int] = set()
         """Those among them that may hold new events. It must get these before its `as_of` moves on."""
         self.sent_at, self.sent_bytes = time.monotonic(), 0
+        self._fields: tuple[str, ...] = ()
+        """Those of its view."""
         self._held: Moment | None = None
         """The last snapshot of which it has every event, while it lacks any."""
-        self._shown: dict[int, bytes] | None = {} if delta else None
-        """The campaigns that its reader has of each provisional window."""
+        self._shown: dict[int, bytes] | None = {} if delta and not selection_of(subject).view else None
+        """The campaigns that its reader has of each provisional window. A view's windows are always sent whole."""
 
     def attach(self, outlet: Outlet) -> None:
         super().attach(outlet)
@@ -84,13 +90,24 @@ class Stream(Feed):
             raise Invalid(
                 f"from may lie at most {limits.WINDOWS_IN_ANSWER:,} minutes back; use /v1/counts for the rest"
             )
-        cache.outline.check_counted(self.start, END_OF_TIME)
+        self.check(cache.outline)
         self.follow(self.subject, cache)
+
+    def check(self, outline: Timeline) -> None:
+        """Raises unless all its minutes can be read, and mean what they did in its earlier messages."""
+        outline.check_counted(self.start, END_OF_TIME)
+        if not isinstance(subject := self.subject, str):
+            fields = check_view(outline, subject.view, subject.campaign, self.start, END_OF_TIME)
+            if self._fields not in ((), fields):
+                raise Conflict(f"the view {subject.view!r} now counts by {', '.join(fields)}; open the stream again")
+            self._fields = fields
 
     def follow(self, subject: Subject, cache: Cache) -> None:
         """The next message holds every window of `subject`, whole."""
         self.subject, self.view = subject, cache.view(subject)
         self.view.streams[self] = None
+        if self._fields:
+            self.view.opening = answer_opening(selection_of(subject).advertiser, self._fields)
         if self._shown:
             self._shown.clear()
         self.lack(range(cache.outline.settings.first_unreached(cache.mark.time)), cache.moment)
@@ -126,7 +143,7 @@ class Stream(Feed):
                 self.ready.set_result(None)
             return _WINDOW_BYTES * len(ready) + sum(map(len, map(counts.__getitem__, ready)))
         present = present_end(cache.mark.time)
-        minutes = [minute for minute in sorted(ready) if minute < present or counts[minute] != EMPTY]
+        minutes = [minute for minute in sorted(ready) if minute < present or counts[minute] not in (EMPTY, NO_ROWS)]
         self.owed, self.lacking, self.plain = self.owed - ready, set(), self._shown is None
         if not minutes and self.started:
             return 0
@@ -183,6 +200,8 @@ def difference(before: bytes, after: bytes) -> bytes | None:
     """
     if before.startswith(EMPTY) or after.startswith(EMPTY) or _LOOKS_BETWEEN in after:
         return None
+    if TYPES in before or TYPES in after:
+        return _nested_difference(before, after)
     end, old_end, changed = _end_of_cells(after), _end_of_cells(before), list[bytes]()
     at = old_at = 2
     while at < end:  # In pieces, which stay in the processor's cache. One that is unchanged isn't split.
@@ -204,6 +223,20 @@ def difference(before: bytes, after: bytes) -> bytes | None:
     if old_at != old_end + len(_BETWEEN):
         return None
     return b'{"%b%b' % (_BETWEEN.join(changed), after[end:]) if changed else b"{" + after[end + 1 :]
+
+
+class _Window(msgspec.Struct):
+    campaigns: dict[str, msgspec.Raw]
+    other: msgspec.Raw = msgspec.field(default_factory=msgspec.Raw)
+
+
+def _nested_difference(before: bytes, after: bytes) -> bytes | None:
+    """`difference` for campaigns with `types`, whose text can't be cut without parsing it."""
+    old, new = (msgspec.json.decode(b'{"campaigns":%b}' % text, type=_Window) for text in (before, after))
+    if not old.campaigns.keys() <= new.campaigns.keys():
+        return None
+    changed = {name: text for name, text in new.campaigns.items() if old.campaigns.get(name) != text}
+    return msgspec.json.encode(changed) + (b',"other":' + bytes(new.other) if len(new.other) else b"")
 
 
 def _end_of_cells(campaigns: bytes) -> int:

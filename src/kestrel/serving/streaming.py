@@ -178,7 +178,7 @@ class StreamChannel(Channel):
         if update.outline is not None or effects.relabelled or effects.counted_everywhere:
             for stream in list(self._streams):
                 stream.take(effects, cache)
-                self._check(stream, partial(cache.outline.check_counted, stream.start, END_OF_TIME))
+                self._check(stream, partial(stream.check, cache.outline))
             self._owing |= {stream: None for stream in self._streams if stream.owed}
         for minutes, view in effects.amended:
             self._note(view.streams, minutes, effects)

@@ -6,9 +6,10 @@ from collections.abc import Sequence
 
 import msgspec
 import numpy as np
-from msgspec.structs import astuple
 
 from kestrel.archive.series import SEPARATOR, Integers
+from kestrel.counting.cells import Cells
+from kestrel.counting.figures import tallies_of
 from kestrel.counting.fold import Fold
 from kestrel.serving.render import NO_OTHERS, Tally, decode_campaigns, with_other
 from kestrel.serving.windows import Top
@@ -34,13 +35,13 @@ def cut(texts: list[bytes], top: Top) -> tuple[list[bytes], int]:
     windows, events = [*map(decode_campaigns, texts)], Counter[str]()
     for window in windows:
         for name, tally in window.items():
-            events[name] += sum(astuple(tally))
+            events[name] += tally.events
     keys, ranked = choose([name.encode() for name in events], np.array([*events.values()], np.int64), top)
     kept, result = set(map(bytes.decode, keys) if top.names is None else top.names), []
     for window in windows:
         shown = {name: tally for name, tally in window.items() if name in kept}
-        others = (astuple(tally) for name, tally in window.items() if name not in kept)
-        result.append(with_other(msgspec.json.encode(shown), Tally(*map(sum, zip(*others, strict=True)))))
+        others = (tally for name, tally in window.items() if name not in kept)
+        result.append(with_other(msgspec.json.encode(shown), sum(others, Tally())))
     return result, ranked
 
 
@@ -51,7 +52,11 @@ def live(fold: Fold, advertiser: str, minute: int, names: Sequence[str], campaig
         if held is None or set(names).issuperset(map(bytes.decode, held.keys())):
             return fold.render(advertiser, minute) + NO_OTHERS
     campaigns = b"{%b}" % b",".join(filter(None, (fold.render(advertiser, minute, name)[1:-1] for name in names)))
-    cells = fold.cells(advertiser, minute, minute + 1, campaign, named=False).get(minute)
-    counts = np.frombuffer(cells.counts if cells else b"", np.uint32)
-    shown = astuple(sum(decode_campaigns(campaigns).values(), Tally()))
-    return with_other(campaigns, Tally(*(int(counts[kind::4].sum()) - shown[kind] for kind in range(4))))
+    rows = fold.counter.tallies.rows(advertiser, minute, minute + 1, campaign, named=False).get(minute, {})
+    whole = tallies_of({space: {"": _total(cells)} for space, cells in rows.items()}).get("", Tally())
+    return with_other(campaigns, whole - sum(decode_campaigns(campaigns).values(), Tally()))
+
+
+def _total(cells: Cells) -> list[int]:
+    counts = np.frombuffer(cells.counts, cells.code)
+    return [int(counts[kind::4].sum()) for kind in range(4)]

@@ -6,9 +6,11 @@ import random
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Annotated
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.errors import KestrelError
 from kestrel.serving import source
 from kestrel.serving.host import Asker
@@ -32,6 +34,7 @@ class ChooseTop(source.Read, frozen=True):
     campaign: str | None
     start: int
     count: int
+    view: Annotated[str, levels.NEW] = ""
 
 
 class Chosen(Struct, frozen=True):
@@ -93,9 +96,9 @@ class Tops:
         old, names = selection_of(stream.subject), tuple[str, ...]()
         if follower.count:
             request = ChooseTop(
-                old.advertiser, old.campaign, stream.start, follower.count, partition=follower.partition
+                old.advertiser, old.campaign, stream.start, follower.count, old.view, partition=follower.partition
             )
             names = (await source.ask(self._host, request, Chosen, stream.after))[0].names
         if len(names) == follower.count:
             follower.due = time.monotonic() + FULL_TOP_S * random.uniform(0.75, 1.25)
-        return Selection(old.advertiser, old.campaign, names)
+        return Selection(old.advertiser, old.campaign, names, old.view)

@@ -12,12 +12,19 @@ from numpy.typing import NDArray
 from kestrel.archive.series import key_range, split_key
 from kestrel.billing.spend.messages import Live
 from kestrel.counting.definition import COUNT_NAMES
+from kestrel.counting.spaces import CAMPAIGNS, Part, Space
 
 Numbers = NDArray[np.int64]
 
+_PAIR = b"\xfd"
+"""With a pair's number, it goes before a campaign's key. UTF-8 never holds this byte."""
+
 
 class Entries(NamedTuple):
-    """Valid events by campaign. An entry may cover more minutes than its own, but none of another day or price."""
+    """Valid events by campaign. An entry may cover more minutes than its own, but none of another day or price.
+
+    Under a number that is not a campaign's own, the two counts are two of its measures in another space.
+    """
 
     campaign: Numbers
     minute: Numbers
@@ -47,6 +54,10 @@ class Campaigns:
         """As JSON."""
         self._numbers: dict[bytes, int] = {}
         self._new: list[bytes] = []
+        self.pairs: dict[tuple[Space, int], int] = {}
+        """Numbers the pairs of measures that are in use beyond the basic counts, by space and first measure."""
+        self.pair = self.campaign = self.owner
+        """For each number: its pair, or -1 if it is a campaign's own; and its campaign's own number."""
 
     def __len__(self) -> int:
         return len(self._numbers)
@@ -67,14 +78,29 @@ class Campaigns:
 
     def entries_of(self, live: Live) -> Entries:
         prefixes = np.array([key_range(name)[0] for name in live.advertisers], object).repeat(live.sizes)
-        numbers = self.numbers([*map(bytes.__add__, prefixes, live.cells.keys())])
-        counts = np.frombuffer(live.cells.counts, np.uint32).reshape(-1, len(COUNT_NAMES)).astype(np.int64)
-        return Entries(numbers, np.full(len(numbers), live.minute), counts[:, 0], counts[:, 1])
+        keys = [*map(bytes.__add__, prefixes, live.cells.keys())]
+        counts = np.frombuffer(live.cells.counts, live.cells.code).reshape(-1, len(COUNT_NAMES)).astype(np.int64)
+        return self.entries(live.space, keys, np.arange(len(keys)), np.full(len(keys), live.minute), counts.T)
+
+    def entries(self, space: Space, keys: list[bytes], key: Numbers, minute: Numbers, measures: Numbers) -> Entries:
+        """Of rows as a `Series` has them. The keys lack the space's prefix."""
+        own = Entries(self.numbers(keys).take(key), minute, *measures[:2].copy())
+        if space == CAMPAIGNS:
+            return own
+        parts = []
+        for first in (0, 2) if space.part == Part.SUMMED else (0,):
+            prefix = _PAIR + bytes([self.pairs.setdefault((space, first), len(self.pairs))])
+            numbers = self.numbers([*map(prefix.__add__, keys)])
+            parts.append(Entries(numbers.take(key), minute, *measures[first : first + 2]))
+        return Entries.joined(parts)
 
     def extend(self) -> None:
         if not self._new:
             return
-        owners, names = zip(*map(split_key, self._new), strict=True)
+        keys = [key[2:] if key.startswith(_PAIR) else key for key in self._new]
+        self.pair = np.concatenate([self.pair, [key[1] if key.startswith(_PAIR) else -1 for key in self._new]])
+        self.campaign = np.concatenate([self.campaign, self.numbers(keys)])
+        owners, names = zip(*map(split_key, keys), strict=True)
         self.owner = np.concatenate([self.owner, np.fromiter(map(self.advertiser, owners), np.int64)])
         self.by_owner = np.argsort(self.owner, kind="stable")
         self.names = pa.concat_arrays([self.names, pa.array(map(msgspec.json.encode, names), pa.binary())])

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
-from kestrel.archive.block import ROLL_UPS, read_batches
+from kestrel.archive.block import ROLL_UPS, campaign_spaces, read_space
 from kestrel.archive.series import ALL_KEYS, key_range
 from kestrel.billing.spend.campaigns import Campaigns, Entries
 from kestrel.timeline.absences import Range
@@ -29,10 +29,10 @@ def read_block(
 
     def read(edges: list[int], keys: tuple[bytes, bytes]) -> Iterator[Entries]:
         bounds = np.sort(edges)
-        for batch in read_batches(path, block, bounds, keys):
-            rows = batch.collapse(np.add)
-            first = bounds.take(rows.minute)
-            yield Entries(campaigns.numbers(rows.keys).take(rows.key), first, *rows.values[:2].astype(np.int64))
+        for space in campaign_spaces(path):
+            for batch in read_space(path, block, bounds, keys, space):
+                rows = batch.collapse(np.add)
+                yield campaigns.entries(space, rows.keys, rows.key, bounds.take(rows.minute), rows.values)
 
     entries = Entries.joined(read(shared, ALL_KEYS))
     campaigns.extend()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import struct
 import time
 from collections import defaultdict
 from collections.abc import Iterator
@@ -29,6 +30,7 @@ from kestrel.billing.spend.sheet import Written, write_spend
 from kestrel.counting.cells import Cells
 from kestrel.counting.definition import pieces_of
 from kestrel.counting.fold import Fold
+from kestrel.counting.spaces import CAMPAIGNS, Space
 from kestrel.errors import Expired, Unavailable
 from kestrel.fastpath.state import State
 from kestrel.serving import source
@@ -44,7 +46,7 @@ if TYPE_CHECKING:
     from kestrel.partition.partition import Partition
 
 _ADVERTISERS_IN_TURN = 1000
-_NO_CELLS, _CELL_BYTES = Cells(b"", b""), 16
+_NO_CELLS = Cells(b"", b"")
 
 
 def install(node: Host, outbox: Outbox) -> None:
@@ -172,9 +174,20 @@ def copy_live(fold: Fold, changed: dict[int, list[str]] | None) -> Iterator[Live
     for minute, names in changed.items():
         for at in range(0, len(names), _ADVERTISERS_IN_TURN):
             some = names[at : at + _ADVERTISERS_IN_TURN]
-            found = [fold.cells(name, minute, minute + 1).get(minute, _NO_CELLS) for name in some]
-            cells = Cells(b"".join(each.names for each in found), b"".join(each.counts for each in found))
-            yield Live(minute, some, [len(each.counts) // _CELL_BYTES for each in found], cells)
+            if fold.counter.tallies.has_types():
+                rows = [fold.counter.tallies.rows(name, minute, minute + 1).get(minute, {}) for name in some]
+                for space in {CAMPAIGNS}.union(*rows):
+                    yield _joined(minute, some, [each.get(space, _NO_CELLS) for each in rows], space)
+            else:
+                yield _joined(
+                    minute, some, [fold.cells(name, minute, minute + 1).get(minute, _NO_CELLS) for name in some]
+                )
+
+
+def _joined(minute: int, advertisers: list[str], found: list[Cells], space: Space = CAMPAIGNS) -> Live:
+    cells = Cells(b"".join(each.names for each in found), b"".join(each.counts for each in found), space.code)
+    cell_bytes = struct.calcsize(4 * space.code)
+    return Live(minute, advertisers, [len(each.counts) // cell_bytes for each in found], cells, space)
 
 
 def snapshot_of(

@@ -5,6 +5,7 @@ from msgspec import Struct
 from kestrel.billing.books import View
 from kestrel.billing.relay import Document
 from kestrel.counting.cells import Cells
+from kestrel.counting.spaces import CAMPAIGNS, Space
 from kestrel.serving.render import Watermark
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.absences import Range
@@ -62,6 +63,7 @@ class Live(Struct, frozen=True):
     sizes: list[int]
     """How many of the cells each has."""
     cells: Cells
+    space: Space = CAMPAIGNS
 
 
 class Snapshot(Struct, frozen=True):

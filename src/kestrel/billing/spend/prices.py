@@ -13,14 +13,17 @@ import pyarrow.compute as pc
 
 from kestrel.archive.series import key_range, run_starts
 from kestrel.billing.books import Period
+from kestrel.billing.money import TYPE_PRICES, TypePrice
 from kestrel.billing.spend.campaigns import Campaigns, Entries, Numbers
 from kestrel.billing.spend.messages import FRESHNESS
+from kestrel.billing.spend.types import COUNT, Pairs, TypeLines, as_members, join
 from kestrel.billing.tariff import Tariff
 from kestrel.serving.calendar import edges, zone_named
 from kestrel.settings import DAY_MINUTES
 
-_PRICE, _COUNT = pa.decimal256(27, 12), pa.decimal256(19, 0)
-AMOUNT = pa.decimal256(60, 15)
+_PRICE = pa.decimal256(27, 12)
+_FREE = pa.scalar(0, _PRICE)
+AMOUNT = pa.decimal256(63, 18)
 _SHIFT = 32
 """Two numbers make one key: the first goes above this many bits."""
 
@@ -36,6 +39,8 @@ class Part(NamedTuple):
     """The default price, and then each of those campaigns'."""
     other_currency: tuple[str, int] | None = None
     """Its code and digits, unless it is the advertiser's present one."""
+    types: Mapping[str, list[TypePrice]] = {}
+    """For each type that has a price, in the same order as `cpm`."""
 
 
 class Account(NamedTuple):
@@ -64,7 +69,11 @@ def open_account(advertiser: str, tariff: Tariff, minute: int, campaigns: Campai
         numbers = campaigns.numbers([prefix + name.encode() for name in own])
         prices = [cpm, *(each.cpm or cpm for each in own.values())], [cpc, *(each.cpc or cpc for each in own.values())]
         cpms, cpcs = (pa.array(texts, pa.string()) for texts in prices)
-        parts.append(Part(first, numbers, cpms, cpcs, (rates.currency, revision.digits) if is_other else None))
+        defaults = {name: (rates.prices or {}).get(name, TypePrice()) for name in rates.priced_types()}
+        types = {
+            name: [price, *(each.prices.get(name, price) for each in own.values())] for name, price in defaults.items()
+        }
+        parts.append(Part(first, numbers, cpms, cpcs, (rates.currency, revision.digits) if is_other else None, types))
     about = {"advertiser": advertiser, "day": date, "tz": tariff.tz, "currency": now.rates.currency}
     opening = b'%b,%b,"campaigns":{' % (msgspec.json.encode(about)[:-1], FRESHNESS)
     return Account(opening, now.digits, parts, end, min(end, tariff.next_change(minute) or end))
@@ -91,6 +100,20 @@ def add_lines(*lines: Lines) -> Lines:
     return Lines(coded.dictionary.to_numpy(), *(_sums(coded.indices.to_numpy(), each, 0) for each in counts))
 
 
+def _split_pairs(lines: Lines, campaigns: Campaigns) -> tuple[Lines, Pairs]:
+    """The campaigns' own lines, and beside each of them the measures that other lines hold for it."""
+    if not campaigns.pairs:
+        return lines, {}
+    number, pairs = lines.key & (1 << _SHIFT) - 1, Pairs()
+    pair = campaigns.pair.take(number)
+    own = Lines(*(column[pair < 0] for column in lines))
+    line = pc.index_in(lines.key - number + campaigns.campaign.take(number), pa.array(own.key)).to_numpy()
+    for measures, each in campaigns.pairs.items():
+        some, pairs[measures] = pair == each, np.zeros((2, len(own.key)), np.int64)
+        pairs[measures][:, line[some]] = lines.impressions[some], lines.clicks[some]
+    return own, pairs
+
+
 def _sums(groups: Numbers, values: Numbers, least: int) -> Numbers:
     """Exact up to 2^53 events."""
     return np.bincount(groups, values, least).astype(np.int64)
@@ -105,7 +128,7 @@ class Totals(NamedTuple):
     is_listed: np.typing.NDArray[np.bool_]
     """It has events today, or a price of its own."""
     others: pa.Array
-    """The JSON member for its amounts in other currencies, after a comma, or else nothing."""
+    """The JSON members for its types and for its amounts in other currencies, each after a comma."""
 
 
 class PriceList:
@@ -130,6 +153,13 @@ class PriceList:
             pa.concat_arrays(each).cast(_PRICE) for each in ([p.cpm for p in parts], [p.cpc for p in parts])
         )
         self._per_impression = pc.multiply(cpm, pa.scalar(Decimal("0.001")))
+        self._types: dict[str, list[pa.Array]] = {}
+        """By type, the prices `each` and `of_sum`."""
+        for name in {name for part in parts for name in part.types}:
+            prices = [price for part in parts for price in part.types.get(name, [TypePrice()] * len(part.cpm))]
+            self._types[name] = [
+                pa.array([getattr(p, each) or "0" for p in prices]).cast(_PRICE) for each in TYPE_PRICES
+            ]
 
     def lines(self, entries: Entries, owner: Numbers) -> Lines:
         """Leaves out what lies in no advertiser's today."""
@@ -138,14 +168,16 @@ class PriceList:
         today = when < self._ends.take(part)
         return Lines((part << _SHIFT | entries.campaign)[today], entries.impressions[today], entries.clicks[today])
 
-    def totals(self, lines: Lines, campaigns: int) -> Totals:
+    def totals(self, lines: Lines, numbered: Campaigns) -> Totals:
+        (lines, pairs), campaigns = _split_pairs(lines, numbered), len(numbered)
         part, campaign = lines.key >> _SHIFT, lines.key & (1 << _SHIFT) - 1
         own = pc.index_in(lines.key, self._own).fill_null(-1).to_numpy()
         price = np.where(own < 0, self._defaults.take(part), own + part + 1)
         amounts = pc.add(
-            pc.multiply(self._per_impression.take(price), pa.array(lines.impressions).cast(_COUNT)),
-            pc.multiply(self._cpc.take(price), pa.array(lines.clicks).cast(_COUNT)),
+            pc.multiply(self._per_impression.take(price), pa.array(lines.impressions).cast(COUNT)),
+            pc.multiply(self._cpc.take(price), pa.array(lines.clicks).cast(COUNT)),
         )
+        amounts, types = self._add_types(lines, pairs, price, amounts, campaigns)
         currency = self._currency.take(part)
         table = pa.table({"campaign": campaign, "currency": currency, "amount": amounts})
         sums = _amounts_by(table.filter(currency < 0), "campaign")
@@ -155,8 +187,28 @@ class PriceList:
         is_listed = np.zeros(campaigns, np.bool_)
         is_listed[campaign] = is_listed[self._priced] = True
         impressions, clicks = (_sums(campaign, each, campaigns) for each in (lines.impressions, lines.clicks))
-        others = table.filter((currency >= 0) & (lines.impressions + lines.clicks > 0))
-        return Totals(impressions, clicks, amount, is_listed, self._as_members(others, campaigns))
+        has_events = sum((each[0] for each in pairs.values()), lines.impressions + lines.clicks) > 0
+        others = self._as_members(table.filter((currency >= 0) & has_events), campaigns)
+        return Totals(impressions, clicks, amount, is_listed, others if types is None else join(types, others))
+
+    def _add_types(
+        self, lines: Lines, pairs: Pairs, price: Numbers, amounts: pa.Array, campaigns: int
+    ) -> tuple[pa.Array, pa.Array | None]:
+        """The lines' amounts with what their types cost, and each campaign's JSON members for its types."""
+        campaign, basic = lines.key & (1 << _SHIFT) - 1, {"impression": lines.impressions, "click": lines.clicks}
+        texts, missing = [], np.zeros(len(campaign), np.int64)
+        for name in sorted({*self._types, *(space.type for space, _ in pairs)}):
+            own = TypeLines.of(name, pairs, basic.get(name), len(campaign))
+            if name in self._types:
+                each, of_sum = (prices.take(price) for prices in self._types[name])
+                cost = pc.add(pc.multiply(each, pa.array(own.valid).cast(COUNT)), pc.multiply(of_sum, own.sum))
+                amounts, needs_sum = pc.add(amounts, cost).cast(AMOUNT), np.asarray(pc.not_equal(of_sum, _FREE))
+                missing += needs_sum * (own.valid - own.with_value)
+                own = own._replace(summed=own.summed + needs_sum * own.valid)
+            texts.append(
+                TypeLines(*(_sums(campaign, each, campaigns) for each in own)).as_json(name, name not in basic)
+            )
+        return amounts, as_members(texts, _sums(campaign, missing, campaigns)) if texts else None
 
     def _as_members(self, lines: pa.Table, campaigns: int) -> pa.Array:
         sums = _amounts_by(lines, "campaign", "currency").sort_by(

@@ -61,7 +61,7 @@ class Sheet:
         self._live: dict[int, Entries] = {}
         self._prices = PriceList({})
         self._lines = self._prices.lines(Entries.joined([]), self._campaigns.owner)
-        self._totals = self._prices.totals(self._lines, 0)
+        self._totals = self._prices.totals(self._lines, self._campaigns)
         self._openings = pa.array([], pa.binary())
         self._digits: Numbers = np.empty(0, np.int64)
         """Of each advertiser's minor unit. -1 for one that has no rates, or is unknown."""
@@ -80,7 +80,7 @@ class Sheet:
             self._lines = add_lines(self._prices.lines(self._all_entries(), campaigns.owner))
         else:
             self._lines = add_lines(self._lines, self._prices.lines(Entries.joined(changes), campaigns.owner))
-        before, self._totals = self._totals, self._prices.totals(self._lines, len(campaigns))
+        before, self._totals = self._totals, self._prices.totals(self._lines, campaigns)
 
         known, now = len(before.clicks), self._totals
         changed = now.is_listed.copy()

@@ -84,7 +84,7 @@ static bool pack_column(Buffer *body, const Text text, bool repeats, size_t *wei
     return true;
 }
 
-bool pack_records(Packed *packed, const Text *texts, const int64_t *time, const uint8_t *click, const uint32_t *record,
+bool pack_records(Packed *packed, const Text *texts, const int64_t *time, const uint8_t *type, const uint32_t *record,
                   size_t count) {
     Buffer *body = &packed->body;
     SCOPED_BUFFER codes = {0};
@@ -96,7 +96,7 @@ bool pack_records(Packed *packed, const Text *texts, const int64_t *time, const 
     for (size_t i = 0; i < count; i++) {
         size_t at = record ? record[i] : i;
         uint64_t step = (uint64_t)time[at] - (uint64_t)previous;
-        out = put_varint(out, (step << 1 ^ -(step >> 63)) << 1 | (click[at] != 0));
+        out = put_varint(out, (step << 1 ^ -(step >> 63)) << 1 | (type[at] == CLICK));
         previous = time[at];
         packed->earliest = Py_MIN(packed->earliest, previous), packed->latest = Py_MAX(packed->latest, previous);
     }

@@ -15,5 +15,5 @@ static inline void packed_free(Packed *packed) { buffer_free(&packed->body); }
 #define SCOPED_PACKED __attribute__((cleanup(packed_free))) Packed
 
 /* Packs the `count` records that `record` lists, or the first `count` if it is NULL. False with MemoryError set. */
-bool pack_records(Packed *packed, const Text *texts, const int64_t *time, const uint8_t *click, const uint32_t *record,
+bool pack_records(Packed *packed, const Text *texts, const int64_t *time, const uint8_t *type, const uint32_t *record,
                   size_t count);

@@ -151,19 +151,37 @@ static Outcome read_members(Decoder *decoder, Json *json, Event *event) {
     return json->error ? EVENT_MALFORMED : EVENT_ACCEPTED;
 }
 
+PyObject *admit_types(Decoder *decoder, PyObject *names) {
+    if (!PyBytes_Check(names) || slice_of(names).size > sizeof decoder->added)
+        return PyErr_Format(PyExc_ValueError, "a row can't hold these types");
+    memcpy(decoder->added, slice_of(names).at, slice_of(names).size);
+    Py_RETURN_NONE;
+}
+
+/* The number of an added type, or -1 once the event has been rejected. */
+static __attribute__((noinline)) int added_type(Decoder *decoder, const Event *event, Slice name) {
+    for (size_t i = 0; i < Py_ARRAY_LENGTH(decoder->added) && decoder->added[i].size; i++)
+        if (slices_equal(name, (Slice){decoder->added[i].name, decoder->added[i].size})) return FIRST_ADDED + (int)i;
+    reject_value(decoder, event, TYPE,
+                 decoder->added[0].size ? "is unknown; send \"impression\", \"click\" or a type that has been added"
+                                        : "is unknown; send \"impression\" or \"click\"");
+    return -1;
+}
+
 static Outcome write_row(Decoder *decoder, const Event *event, const uint8_t *readable, uint8_t *row, Buffer *rows) {
     uint8_t scratch[SHORT_TEXT];
     const JsonValue *values = event->values;
     Slice type = values[TYPE].escaped ? short_text(&values[TYPE], scratch) : values[TYPE].text;
-    bool click = slices_equal(type, SLICE("click"));
-    if (!click && !slices_equal(type, SLICE("impression")))
-        return reject_value(decoder, event, TYPE, "is unknown; send \"impression\" or \"click\"");
+    int number = slices_equal(type, SLICE("click"));
+    if (!number && !slices_equal(type, SLICE("impression")) && (number = added_type(decoder, event, type)) < 0)
+        return EVENT_REJECTED;
+
     int64_t time;
     if (!parse_usual_time(values[TIME].text, &time)) {
         const char *problem = parse_time(short_text(&values[TIME], scratch), &time);
         if (problem) return reject_value(decoder, event, TIME, problem);
     }
-    row_begin(row, click, time);
+    row_begin(row, number, time);
 
     uint8_t *end = row + ROW_HEADER;
 #pragma GCC unroll 8 /* Each field then has its own branches, which predict well. */

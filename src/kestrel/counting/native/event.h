@@ -18,11 +18,16 @@ typedef struct {
 } Joint;
 
 #define UNKNOWN_JOINTS 16
+#define TYPE_BYTES 32
 
 typedef struct {
     int event_bytes, nesting, name_bytes;
     /* What last followed each field, and each of an event's unknown members. In EXTRA's place, what began an event. */
     Joint joints[FIELDS + UNKNOWN_JOINTS];
+    /* The added types that it accepts, in the order of their numbers. The unused ones are empty. */
+    struct {
+        uint8_t size, name[TYPE_BYTES];
+    } added[ROW_TYPE + 1 - FIRST_ADDED];
     /* The current event's unknown fields, as JSON. */
     Buffer extra;
     /* Each event that Python must mend: its start and end, counted back from the body's end. */
@@ -43,5 +48,8 @@ typedef enum {
 
 /* Appends a row to `rows` if the event is accepted. */
 Outcome decode_event(Decoder *decoder, Json *json, Buffer *rows);
+
+/* `names` is `Decoder.added` as bytes. Returns None, or NULL with an exception set. */
+PyObject *admit_types(Decoder *decoder, PyObject *names);
 
 Outcome reject(Decoder *decoder, const char *format, ...) __attribute__((format(printf, 2, 3)));

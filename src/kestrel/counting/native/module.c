@@ -8,6 +8,8 @@ static PyMethodDef functions[] = {
     METHOD("gather", text_gather, METH_O),
     METHOD("member", text_member, METH_VARARGS),
     METHOD("split", text_split, METH_VARARGS),
+    METHOD("read_amounts", read_amounts, METH_VARARGS),
+    METHOD("view_keys", view_keys, METH_VARARGS),
     METHOD("hash_keys", hash_keys, METH_VARARGS),
     METHOD("mark_ids", mark_ids, METH_VARARGS),
     METHOD("deal_ids", deal_ids, METH_VARARGS),

@@ -1,6 +1,6 @@
 /* An event as the decoder writes it, before it is packed into a batch. Logs of the first format hold these rows.
  *
- *   1 byte    version (high four bits), and 1 for a click (lowest bit)
+ *   1 byte    version (high four bits), and the type's number (low four bits)
  *   6 bytes   time, in epoch milliseconds
  *   3 bytes   lengths of id, advertiser and campaign
  *   12 bytes  lengths of user, ip, user_agent, publisher, server and extra; 0 means absent
@@ -14,9 +14,12 @@
 
 enum { ID, ADVERTISER, CAMPAIGN, USER, IP, USER_AGENT, PUBLISHER, SERVER, EXTRA, TEXT_FIELDS };
 
+/* The numbers of added types are the decoder's own. Only their names are stored. */
+enum { IMPRESSION, CLICK, FIRST_ADDED };
+
 #define NAME_FIELDS 3
 #define ROW_VERSION 0x10
-#define ROW_CLICK 0x01
+#define ROW_TYPE 0x0f
 #define ROW_HEADER 22
 /* In the year 5138. It keeps every minute far below END_OF_TIME. */
 #define TIME_LIMIT 100000000000000
@@ -34,8 +37,8 @@ static inline uint32_t *row_bounds(const uint8_t *row, uint32_t offset, uint32_t
     return out;
 }
 
-static inline void row_begin(uint8_t *row, bool click, int64_t time) {
-    row[0] = ROW_VERSION | (click ? ROW_CLICK : 0);
+static inline void row_begin(uint8_t *row, int type, int64_t time) {
+    row[0] = ROW_VERSION | type;
     memcpy(row + 1, &time, 6);
 }
 

@@ -8,7 +8,7 @@ static inline size_t measure(Slice rows, size_t offset) {
     const uint8_t *row = rows.at + offset;
     size_t size = ROW_HEADER, left = rows.size - offset;
     for (int line = 0; line < 3; line++) prefetch_at(row, 2048 + 64 * line);
-    if (left < ROW_HEADER || (row[0] & ~ROW_CLICK) != ROW_VERSION) return 0;
+    if (left < ROW_HEADER || (row[0] & ~ROW_TYPE) != ROW_VERSION) return 0;
     for (int field = 0; field < TEXT_FIELDS; field++) size += row_length(row, field);
     return size <= left && row_time(row) < TIME_LIMIT ? size : 0;
 }
@@ -23,21 +23,21 @@ PyObject *scan_rows(PyObject *module, PyObject *source) {
     for (size_t offset = 0, size; (size = measure(rows, offset)); offset += size) count++;
     relock(thread);
 
-    SCOPED_OBJECT *times = new_bytes(count * sizeof(int64_t)), *clicks = new_bytes(count);
+    SCOPED_OBJECT *times = new_bytes(count * sizeof(int64_t)), *types = new_bytes(count);
     SCOPED_OBJECT *bounds = new_bytes(count * (TEXT_FIELDS + 1) * sizeof(uint32_t));
-    if (!times || !clicks || !bounds) return NULL;
+    if (!times || !types || !bounds) return NULL;
     int64_t *time = bytes_of(times);
-    uint8_t *click = bytes_of(clicks);
+    uint8_t *type = bytes_of(types);
     uint32_t *bound = bytes_of(bounds), offset = 0;
     thread = unlock_if_long(rows.size / 256);
     for (size_t i = 0; i < count; i++) {
         const uint8_t *row = rows.at + offset;
         for (int line = 0; line < 3; line++) prefetch_at(row, 2048 + 64 * line);
-        click[i] = row[0] & ROW_CLICK;
+        type[i] = row[0] & ROW_TYPE;
         time[i] = row_time(row);
         bound = row_bounds(row, offset, bound);
         offset = bound[-1];
     }
     relock(thread);
-    return Py_BuildValue("OOOI", times, clicks, bounds, offset);
+    return Py_BuildValue("OOOI", times, types, bounds, offset);
 }

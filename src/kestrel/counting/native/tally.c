@@ -4,11 +4,14 @@
 #include "views.h"
 
 #define BLOCK 256
+#define TOO_MANY_EVENTS "a campaign has 2**32 events in one minute"
 
 static void clear_sheet(void *state) {
     Sheet *sheet = state;
     map_free(&sheet->cells);
     map_free(&sheet->windows);
+    map_free(&sheet->carries);
+    buffer_free(&sheet->overflowed);
     buffer_free(&sheet->names);
     buffer_free(&sheet->lists);
     buffer_free(&sheet->stamps);
@@ -43,11 +46,8 @@ static bool make_room_in_list(Sheet *sheet, Window *window) {
     return true;
 }
 
-static Cell *add_cell(Sheet *sheet, Key key, Slice advertiser, Slice campaign) {
+static Cell *new_cell(Sheet *sheet, Window *window, Key key, Slice campaign) {
     Name name;
-    Key advertiser_key = key_of(advertiser);
-    Window *window = map_find(&sheet->windows, advertiser_key, sizeof *window);
-    if (!window && !(window = add_window(sheet, advertiser_key, advertiser))) return NULL;
     if (!make_room_in_list(sheet, window) || !keep_name(sheet, campaign, &name)) return NULL;
     Cell *cell = map_add(&sheet->cells, key, sizeof *cell);
     if (!cell) return NULL;
@@ -57,12 +57,63 @@ static Cell *add_cell(Sheet *sheet, Key key, Slice advertiser, Slice campaign) {
     return cell;
 }
 
+/* The nameless cell, if the window has no other. */
+static Cell *overflow_cell(const Sheet *sheet, const Window *window) {
+    Cell *cell = window->cells == 1 ? sheet_cell(sheet, *sheet_list(sheet, window)) : NULL;
+    return cell && !cell->campaign.size ? cell : NULL;
+}
+
+static Key nameless_key(const Window *window) { return key_join(window->key, key_of(SLICE(""))); }
+
+/* The cell for a name that has none of its own yet. */
+static Cell *add_cell(const Tally *self, Sheet *sheet, Key key, Slice advertiser, Slice campaign) {
+    Key advertiser_key = key_of(advertiser);
+    Window *window = map_find(&sheet->windows, advertiser_key, sizeof *window);
+    if (!window && !(window = add_window(sheet, advertiser_key, advertiser))) return NULL;
+    if (self->most_cells) {
+        if (overflow_cell(sheet, window)) return overflow_cell(sheet, window);
+        bool overflows = window->cells == self->most_cells || !campaign.size;
+        if (overflows && !buffer_append(&sheet->overflowed, &window->key, sizeof(Key))) return NULL;
+    }
+    return new_cell(sheet, window, key, campaign);
+}
+
+static bool add_counts(const Tally *self, Sheet *sheet, Cell *cell, const uint64_t *amounts) {
+    for (size_t kind = 0; kind < COUNTS; kind++) {
+        uint64_t sum = cell->counts[kind] + amounts[kind];
+        cell->counts[kind] = (uint32_t)sum;
+        if (!(sum >> 32)) continue;
+        if (!self->wide) return PyErr_Format(PyExc_OverflowError, TOO_MANY_EVENTS);
+        Carry *carry = map_find(&sheet->carries, cell->key, sizeof *carry);
+        if (!carry && !(carry = map_add(&sheet->carries, cell->key, sizeof *carry))) return false;
+        carry->high[kind] += (uint32_t)(sum >> 32);
+    }
+    return true;
+}
+
+/* Moves all of a window's counts to its nameless cell. */
+static bool collapse(const Tally *self, Sheet *sheet, Window *window) {
+    Cell *rest = map_find(&sheet->cells, nameless_key(window), sizeof *rest);
+    if (!rest && !(rest = new_cell(sheet, window, nameless_key(window), SLICE("")))) return false;
+    uint32_t *list = sheet_list(sheet, window);
+    for (uint32_t i = 0; i < window->cells; i++) {
+        Cell *cell = sheet_cell(sheet, list[i]);
+        if (cell == rest) continue;
+        uint64_t counts[COUNTS];
+        for (size_t kind = 0; kind < COUNTS; kind++) counts[kind] = sheet_count(sheet, cell, kind);
+        if (!add_counts(self, sheet, rest, counts)) return false;
+        cell->window = 0, sheet->dropped++;
+    }
+    list[0] = (uint32_t)(rest - sheet_cell(sheet, 1)) + 1, window->cells = 1;
+    return true;
+}
+
 typedef struct {
     Text advertisers, campaigns;
     Hasher advertiser_keys, campaign_keys;
     const int64_t *minute;
     const uint8_t *kinds, *where;
-    /* What each record adds, if not 1. */
+    /* What each record adds, if not 1. Without `kinds`, it has an amount for each of the counts. */
     const int64_t *amounts;
 } Batch;
 
@@ -104,12 +155,16 @@ static bool count_block(Tally *self, const Batch *batch, size_t start, size_t en
     for (Item *item = items; item < last; item++) {
         size_t i = item->record;
         Cell *cell = map_find(&item->sheet->cells, item->key, sizeof *cell);
-        if (!cell)
-            cell = add_cell(item->sheet, item->key, text_at(&batch->advertisers, i), text_at(&batch->campaigns, i));
+        if (!cell || !cell->window)
+            cell = add_cell(self, item->sheet, item->key, text_at(&batch->advertisers, i), text_at(&batch->campaigns, i));
         if (!cell) return false;
-        uint32_t *count = &cell->counts[batch->kinds[i] % COUNTS];
-        if (__builtin_add_overflow(*count, batch->amounts ? batch->amounts[i] : 1, count))
-            return PyErr_Format(PyExc_OverflowError, "a campaign has 2**32 events in one minute");
+        if (batch->kinds) {
+            uint32_t *count = &cell->counts[batch->kinds[i] % COUNTS];
+            if (__builtin_add_overflow(*count, batch->amounts ? batch->amounts[i] : 1, count))
+                return PyErr_Format(PyExc_OverflowError, TOO_MANY_EVENTS);
+        } else if (!add_counts(self, item->sheet, cell, (const uint64_t *)batch->amounts + i * COUNTS)) {
+            return false;
+        }
         ((uint64_t *)item->sheet->stamps.at)[cell->window - 1] = item->sheet->stamp = self->stamp;
     }
     return true;
@@ -122,9 +177,9 @@ static PyObject *tally_add(Tally *self, PyObject *args) {
     Batch batch = {.advertisers = view_text(&views, advertisers), .campaigns = view_text(&views, campaigns)};
     size_t records = batch.advertisers.records;
     batch.minute = view_array(&views, minute, records * sizeof(int64_t));
-    batch.kinds = view_array(&views, kinds, records);
+    batch.kinds = amounts && kinds == Py_None ? NULL : view_array(&views, kinds, records);
     batch.where = view_array(&views, where, records);
-    batch.amounts = amounts ? view_array(&views, amounts, records * sizeof(int64_t)) : NULL;
+    batch.amounts = amounts ? view_array(&views, amounts, records * (batch.kinds ? 1 : COUNTS) * sizeof(int64_t)) : NULL;
     if (views.failed) return NULL;
     if (batch.campaigns.records != records) return PyErr_Format(PyExc_TypeError, "the columns differ in length");
 
@@ -134,6 +189,23 @@ static PyObject *tally_add(Tally *self, PyObject *args) {
     batch.campaign_keys = campaign_keys;
     for (size_t start = 0; start < records; start += BLOCK)
         if (!count_block(self, &batch, start, Py_MIN(start + BLOCK, records))) return NULL;
+    Py_RETURN_NONE;
+}
+
+static PyObject *tally_collapse(Tally *self, PyObject *args) {
+    Tally *judge;
+    long long start, end;
+    if (!PyArg_ParseTuple(args, "O!LL", &TallyType, &judge, &start, &end)) return NULL;
+    FOR_MINUTES(index, &judge->minutes, start, end) {
+        Minute item = minutes_at(&judge->minutes, index);
+        const Buffer *keys = &((Sheet *)item.state)->overflowed;
+        for (size_t at = 0; at < keys->size; at += sizeof(Key)) {
+            Sheet *sheet = minutes_state(&self->minutes, item.minute, sizeof(Sheet));
+            if (!sheet) return NULL;
+            Window *window = map_find(&sheet->windows, *(Key *)(keys->at + at), sizeof *window);
+            if (window && !overflow_cell(sheet, window) && !collapse(self, sheet, window)) return NULL;
+        }
+    }
     Py_RETURN_NONE;
 }
 
@@ -154,10 +226,16 @@ static PyObject *tally_memory_bytes(Tally *self, PyObject *unused) {
     size_t bytes = self->minutes.items.capacity + litter_bytes(self->litter);
     FOR_ALL_MINUTES(index, &self->minutes) {
         const Sheet *sheet = minutes_at(&self->minutes, index).state;
-        bytes += sizeof *sheet + map_bytes(&sheet->cells) + map_bytes(&sheet->windows);
+        bytes += sizeof *sheet + map_bytes(&sheet->cells) + map_bytes(&sheet->windows) + map_bytes(&sheet->carries);
         bytes += sheet->names.capacity + sheet->lists.capacity + sheet->stamps.capacity;
     }
     return PyLong_FromSize_t(bytes);
+}
+
+static PyObject *tally_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    Tally *self = (Tally *)type->tp_alloc(type, 0);
+    if (self && !PyArg_ParseTuple(args, "|Ip", &self->most_cells, &self->wide)) Py_CLEAR(self);
+    return (PyObject *)self;
 }
 
 static void tally_dealloc(Tally *self) {
@@ -166,7 +244,8 @@ static void tally_dealloc(Tally *self) {
     Py_TYPE(self)->tp_free(self);
 }
 
-DEFINE_TYPE(Tally, PyType_GenericNew, tally_dealloc, METHOD("add", tally_add, METH_VARARGS),
+DEFINE_TYPE(Tally, tally_new, tally_dealloc, METHOD("add", tally_add, METH_VARARGS),
+            METHOD("collapse", tally_collapse, METH_VARARGS),
             METHOD("size", tally_size, METH_VARARGS), METHOD("cells", tally_cells, METH_VARARGS),
             METHOD("render", tally_render, METH_VARARGS),
             METHOD("changed", tally_changed, METH_VARARGS), METHOD("export", tally_export, METH_VARARGS),

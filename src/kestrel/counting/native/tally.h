@@ -16,7 +16,7 @@ typedef struct {
     /* Impressions, clicks, invalid impressions and invalid clicks. */
     uint32_t counts[COUNTS];
     Name campaign;
-    /* An entry number. */
+    /* An entry number. 0 once the window has overflowed, and the counts have moved to its nameless cell. */
     uint32_t window;
 } Cell;
 
@@ -28,9 +28,18 @@ typedef struct {
     uint32_t list, cells;
 } Window;
 
+/* The high words of a cell's counts, under the cell's key. Few cells need them. */
 typedef struct {
-    Map cells, windows;
+    Key key;
+    uint32_t high[COUNTS];
+} Carry;
+
+typedef struct {
+    Map cells, windows, carries;
     Buffer names, lists;
+    /* The keys of the windows that have overflowed, and how many cells were given up for that. */
+    Buffer overflowed;
+    size_t dropped;
     /* The tally's stamp at each window's last change, and the newest of those. */
     Buffer stamps;
     uint64_t stamp;
@@ -43,6 +52,10 @@ typedef struct {
     /* Of the minutes last forgotten. Each batch frees some. */
     Litter *litter;
     uint64_t stamp;
+    /* A window overflows if it gets more cells than this, or a nameless one. 0 means never. */
+    uint32_t most_cells;
+    /* Whether counts have 64 bits. */
+    int wide;
 } Tally;
 
 static inline Cell *sheet_cell(const Sheet *sheet, uint32_t number) {
@@ -59,6 +72,11 @@ static inline uint32_t *sheet_list(const Sheet *sheet, const Window *window) {
 
 static inline Slice sheet_name(const Sheet *sheet, Name name) {
     return (Slice){sheet->names.at + name.start, name.size};
+}
+
+static inline uint64_t sheet_count(const Sheet *sheet, const Cell *cell, size_t kind) {
+    const Carry *carry = map_find(&sheet->carries, cell->key, sizeof *carry);
+    return cell->counts[kind] | (carry ? (uint64_t)carry->high[kind] << 32 : 0);
 }
 
 /* Reading, in tally_read.c and tally_export.c. */

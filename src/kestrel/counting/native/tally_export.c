@@ -41,8 +41,10 @@ PyObject *tally_export(Tally *self, PyObject *args) {
     long long start, end;
     if (!PyArg_ParseTuple(args, "LL", &start, &end)) return NULL;
     size_t rows = 0, row = 0;
-    FOR_MINUTES(index, &self->minutes, start, end)
-    rows += ((Sheet *)minutes_at(&self->minutes, index).state)->cells.count;
+    FOR_MINUTES(index, &self->minutes, start, end) {
+        const Sheet *sheet = minutes_at(&self->minutes, index).state;
+        rows += sheet->cells.count - sheet->dropped;
+    }
     SCOPED_DICTIONARY advertisers = {0}, campaigns = {0};
     SCOPED_OBJECT *minutes = new_bytes(rows * sizeof(int32_t)), *counts = new_bytes(COUNTS * rows * sizeof(int64_t));
     if (!minutes || !counts || !add_bound(&advertisers) || !add_bound(&campaigns)) return NULL;
@@ -50,15 +52,17 @@ PyObject *tally_export(Tally *self, PyObject *args) {
     FOR_MINUTES(index, &self->minutes, start, end) {
         Minute item = minutes_at(&self->minutes, index);
         const Sheet *sheet = item.state;
-        for (uint32_t number = 1; number <= sheet->cells.count; number++, row++) {
+        for (uint32_t number = 1; number <= sheet->cells.count; number++) {
             const Cell *cell = sheet_cell(sheet, number);
+            if (!cell->window) continue;
             const Window *window = sheet_window(sheet, cell->window);
             Slice campaign = sheet_name(sheet, cell->campaign);
             if (!add_row(&advertisers, window->key, sheet_name(sheet, window->advertiser))) return NULL;
             if (!add_row(&campaigns, key_of(campaign), campaign)) return NULL;
             ((int32_t *)bytes_of(minutes))[row] = (int32_t)item.minute;
             for (size_t kind = 0; kind < COUNTS; kind++)
-                ((int64_t *)bytes_of(counts))[kind * rows + row] = cell->counts[kind];
+                ((int64_t *)bytes_of(counts))[kind * rows + row] = (int64_t)sheet_count(sheet, cell, kind);
+            row++;
         }
     }
     return Py_BuildValue("NNOO", finish(&advertisers), finish(&campaigns), minutes, counts);

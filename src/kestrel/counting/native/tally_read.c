@@ -20,6 +20,7 @@ static Cells cells_of(const Sheet *sheet, PyObject *advertiser, PyObject *campai
     if (campaign != Py_None) {
         Key key = key_join(key_of(slice_of(advertiser)), key_of(slice_of(campaign)));
         const Cell *cell = map_find(&sheet->cells, key, sizeof *cell);
+        if (cell && !cell->window) cell = NULL;
         if (cell) *only = (uint32_t)(cell - sheet_cell(sheet, 1)) + 1;
         return (Cells){only, cell != NULL};
     }
@@ -66,11 +67,13 @@ PyObject *tally_cells(Tally *self, PyObject *args) {
         Cells cells = cells_of(item.state, advertiser, campaign, &only);
         if (!cells.count) continue;
         SCOPED_BUFFER names = {0};
-        SCOPED_OBJECT *counts = new_bytes(cells.count * COUNTS * sizeof(uint32_t));
+        SCOPED_OBJECT *counts = new_bytes(cells.count * COUNTS * (self->wide ? sizeof(uint64_t) : sizeof(uint32_t)));
         if (!counts) return NULL;
         for (size_t i = 0; i < cells.count; i++) {
             const Cell *cell = named ? cell_at(item.state, cells, i) : sheet_cell(item.state, cells.numbers[i]);
-            memcpy((uint32_t *)bytes_of(counts) + i * COUNTS, cell->counts, sizeof cell->counts);
+            if (!self->wide) memcpy((uint32_t *)bytes_of(counts) + i * COUNTS, cell->counts, sizeof cell->counts);
+            for (size_t kind = 0; self->wide && kind < COUNTS; kind++)
+                ((uint64_t *)bytes_of(counts))[i * COUNTS + kind] = sheet_count(item.state, cell, kind);
             Slice name = sheet_name(item.state, cell->campaign);
             if (named && !(buffer_append(&names, name.at, name.size) && buffer_append(&names, "\xfe", 1))) return NULL;
         }
@@ -171,8 +174,13 @@ PyObject *tally_digest(Tally *self, PyObject *args) {
     FOR_MINUTES(index, &self->minutes, start, end) {
         Minute item = minutes_at(&self->minutes, index);
         const Sheet *sheet = item.state;
-        for (uint32_t number = 1; number <= sheet->cells.count; number++)
-            sum += XXH3_64bits_withSeed(sheet_cell(sheet, number), offsetof(Cell, campaign), (uint64_t)item.minute);
+        for (uint32_t number = 1; number <= sheet->cells.count; number++) {
+            const Cell *cell = sheet_cell(sheet, number);
+            if (!cell->window) continue;
+            sum += XXH3_64bits_withSeed(cell, offsetof(Cell, campaign), (uint64_t)item.minute);
+            const Carry *carry = map_find(&sheet->carries, cell->key, sizeof *carry);
+            if (carry) sum += XXH3_64bits_withSeed(carry, sizeof *carry, ~(uint64_t)item.minute);
+        }
     }
     return PyLong_FromUnsignedLongLong(sum >> 1);
 }

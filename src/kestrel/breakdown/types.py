@@ -1,0 +1,94 @@
+"""A breakdown's added and summed types.
+
+While the top is searched for, events of added types count as impressions, so that keys rank by all their events. The
+types' own rows are kept apart, each under its space's prefix and its key, and they put that right in the answer.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from copy import copy
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from kestrel.breakdown.groups import Rows, added, joined_fields
+from kestrel.counting.columns import Columns
+from kestrel.counting.definition import Counter
+from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.counting.figures import Tally, tallies_of
+from kestrel.counting.schedule import piece_ranges
+from kestrel.counting.spaces import CAMPAIGNS, COUNT_NAMES, MARK, Space, split_space
+from kestrel.counting.tallies import Kinds, Tallies
+from kestrel.counting.text import Mask, Text
+from kestrel.settings import END_OF_TIME
+
+NO_ROWS = added([]).pack()
+_UNLISTED = b"\xfe"
+"""Stands for all the keys that the answer leaves out. UTF-8 never holds this byte."""
+
+
+class TypeSums:
+    """Adds up judged records by type, for the keys that an answer lists."""
+
+    def __init__(self, by: Sequence[str], listed: Rows, schedule: Schedule) -> None:
+        self._by, self._listed = by, listed.keys
+        self._keys = Text.from_arrow(pa.concat_arrays([listed.keys, pa.array([_UNLISTED])]))
+        self._schedule = [
+            (start, Epoch(0, sums=piece.sums)) for start, _, piece in piece_ranges(schedule, 0, END_OF_TIME)
+        ]
+        self._parts: list[Rows] = []
+
+    def add(self, events: Columns, kinds: Kinds, where: Mask) -> None:
+        """A record's key takes the place of its advertiser, so that the tallies put each space's prefix before it."""
+        keys = joined_fields([*map(events.text, self._by)]).to_arrow().view(pa.binary()).fill_null(b"")
+        key = self._keys.take(pc.index_in(keys, self._listed).fill_null(len(self._listed)).to_numpy())
+        renamed, tallies = copy(events), Tallies()
+        renamed.text = lambda name: key if name in ("advertiser", "campaign") else events.text(name)
+        Counter().measure(tallies, renamed, self._schedule, kinds, where)
+        if tallies:
+            self._parts = [added([*self._parts, typed(by_advertiser(tallies.table(dictionaries=True)))])]
+
+    def result(self) -> bytes:
+        return added(self._parts).pack()
+
+
+def by_advertiser(table: pa.Table) -> Rows:
+    """Adds up a `Tallies.table` that has dictionaries."""
+    names = table["advertiser"].combine_chunks()
+    counts = np.zeros((len(COUNT_NAMES), len(names.dictionary)), np.int64)
+    for total, name in zip(counts, COUNT_NAMES, strict=True):
+        np.add.at(total, names.indices.to_numpy(), table[name].to_numpy())
+    return Rows(names.dictionary.view(pa.binary()), counts.T)
+
+
+def typed(rows: Rows) -> Rows:
+    """Those whose keys have a prefix."""
+    return rows.take(np.flatnonzero(pc.greater(rows.keys, MARK)))
+
+
+def for_ranking(rows: Rows) -> Rows:
+    """Without prefixes, and with the events of added types as impressions."""
+    if not len(typed(rows).keys):
+        return rows
+    spaces, keys = zip(*map(split_space, rows.keys.to_pylist()), strict=True)
+    measures = np.array([space.event_measures for space in spaces])[:, None]
+    as_impressions = rows.counts[:, [0, 0, 1, 1]] * [1, 0, 1, 0] * (measures > 0)
+    return added(
+        [Rows(pa.array(keys, pa.binary()), np.where(measures == len(COUNT_NAMES), rows.counts, as_impressions))]
+    )
+
+
+def with_types(listed: Rows, other: Sequence[int], types: Rows) -> list[Tally]:
+    """For each listed key, and last for all the others."""
+    keys = [*listed.keys.to_pylist(), _UNLISTED]
+    basic = dict(zip(keys, np.array([*listed.counts, other]), strict=True))
+    rows: dict[Space, dict[bytes, np.ndarray]] = defaultdict(dict, {CAMPAIGNS: basic})
+    for (space, key), measures in zip(map(split_space, types.keys.to_pylist()), types.counts, strict=True):
+        key = key if key in basic else _UNLISTED
+        rows[space][key] = rows[space].get(key, 0) + measures
+        if space.event_measures:
+            basic[key][::2] -= measures[:2]
+    return [
+        *tallies_of({space: {key: row.tolist() for key, row in own.items()} for space, own in rows.items()}).values()
+    ]

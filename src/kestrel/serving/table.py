@@ -1,0 +1,92 @@
+"""Windows of counts as a table, for CSV answers and for every format of `kestrel export`. Pure."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from datetime import datetime
+from decimal import Decimal
+from operator import itemgetter
+from typing import Any
+
+from msgspec import Struct
+
+from kestrel.counting.spaces import COUNT_NAMES
+
+Json = Mapping[str, Any]
+Row = tuple[Any, ...]
+
+_LABELS = {"start": datetime, "end": datetime, "kind": str, "closed": bool, "version": int, "epoch": int}
+_FIGURES = {"count": int, "invalid": int, "sum": Decimal, "missing": int}
+_VIEW_FLAGS = {"other": bool, "overflow": bool}
+_ADDED_BY_WRITERS = ("as_of", "stale", "incomplete")
+_NO_EVENTS = dict.fromkeys(COUNT_NAMES, 0)
+_NONE_OF_THE_TYPE = {"count": 0, "invalid": 0}
+_counts_of = itemgetter(*COUNT_NAMES)
+
+
+class Table(Struct, frozen=True):
+    """A choice of columns."""
+
+    fields: tuple[str, ...] = ()
+    """Those of a view. They take the place of `campaign`."""
+    types: dict[str, bool] = {}
+    """The types that have columns, in order, and whether each has those of a sum."""
+
+    @property
+    def member(self) -> str:
+        """The member of a window that holds its counts."""
+        return "rows" if self.fields else "campaigns"
+
+    @property
+    def columns(self) -> dict[str, type]:
+        """Times and sums are text in a row. A field that is named like another column gets `key_` before its name."""
+        rest = _LABELS | self.count_columns | (_VIEW_FLAGS if self.fields else {})
+        columns: dict[str, type] = {"advertiser": str}
+        for name in self.fields or ("campaign",):
+            while name in columns or name in rest or name in _ADDED_BY_WRITERS:
+                name = f"key_{name}"
+            columns[name] = str
+        return columns | rest
+
+    @property
+    def count_columns(self) -> dict[str, type]:
+        return dict.fromkeys(COUNT_NAMES, int) | {f"{name}_{each}": _FIGURES[each] for name, each in self._figures()}
+
+    def counts(self, tally: Json) -> Row:
+        """Its cells for `count_columns`."""
+        return (*_counts_of(tally), *_cells(tally, self._figures())) if self.types else _counts_of(tally)
+
+    def _figures(self) -> list[tuple[str, str]]:
+        return [(name, figure) for name, summed in self.types.items() for figure in [*_FIGURES][: 4 if summed else 2]]
+
+    def with_types(self, found: Iterable[tuple[str, bool]]) -> "Table":
+        """Each type comes with whether it has a sum."""
+        return Table(self.fields, dict(sorted({*self.types.items(), *found})))
+
+    def rows(self, advertiser: str, window: Json, *more: object) -> list[Row]:
+        """A row without names holds `other`, or stands for an empty window, which might otherwise seem missing."""
+        about, other = itemgetter(*_LABELS)(window), window.get("other")
+        if self.fields:
+            flags = [(is_other, window.get("overflow", False), *more) for is_other in (False, True)]
+            named = [(row["key"], row, flags[0]) for row in window["rows"]]
+            if other != _NO_EVENTS or not named:
+                named.append(([None] * len(self.fields), other, flags[1]))
+        else:
+            named = [((name,), tally, more) for name, tally in sorted(window["campaigns"].items())]
+            if other or not named:
+                named.append(((None,), other or _NO_EVENTS, more))
+        return [(advertiser, *names, *about, *self.counts(tally), *last) for names, tally, last in named]
+
+
+def _cells(tally: Json, figures: list[tuple[str, str]]) -> list[object]:
+    """A sum and its `missing` are null where the row has no events of the type, or its minutes have no sum."""
+    types = {
+        name: {"count": tally[f"{name}s"], "invalid": tally[f"invalid_{name}s"]} for name in ("impression", "click")
+    }
+    types |= tally.get("types", {})
+    return [types.get(name, _NONE_OF_THE_TYPE).get(figure) for name, figure in figures]
+
+
+def types_in(window: Json) -> Iterator[tuple[str, bool]]:
+    """For `Table.with_types`."""
+    for tally in *window.get("campaigns", {}).values(), *window.get("rows", ()), window.get("other", {}):
+        if "types" in tally:
+            yield from ((name, "sum" in each) for name, each in tally["types"].items())
