@@ -54,7 +54,7 @@ def for_plugin(events: Columns, some: Mask) -> Columns:
         raise KeyError(f"events have no field {name!r}; for a further one, use text('extra').member({name!r})")
 
     time, minute, click = lambda: taken.time.astype(INT64), taken.minute.astype(INT64), taken.click.copy()
-    return Columns(time, minute, click, text, position=taken.position, exempt=events.exempt)
+    return Columns(time, minute, click, text, position=taken.position, exempt=events.exempt, types=taken.types)
 
 
 def call_plugin(name: str, function: Callable[[Columns], Values], events: Columns, some: Mask) -> Values:

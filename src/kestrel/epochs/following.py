@@ -7,12 +7,10 @@ from __future__ import annotations
 
 import asyncio
 
-import pyarrow as pa
-
 from kestrel.changes.emptied import list_emptied
 from kestrel.cluster import changes
-from kestrel.counting.definition import COUNT_NAMES
 from kestrel.counting.epoch import Epoch
+from kestrel.counting.tallies import differing
 from kestrel.epochs import orders, retention, staging
 from kestrel.epochs.catching_up import missed_since
 from kestrel.epochs.holding import hold
@@ -59,7 +57,7 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
     changed: tuple[str, ...] = ()
     if (own := orders.known(node.view, number)) and own.notice:
         tables = state.fold.table(timeline.closed_until), state.recount.counter.table(timeline.closed_until)
-        changed = await asyncio.to_thread(_differing, *tables)
+        changed = await asyncio.to_thread(differing, *tables)
     return await partition.propose(Enforce(number, changed, needs_lists=True))
 
 
@@ -91,12 +89,6 @@ async def archive_all_written(partition: Partition) -> None:
     written = partition.state.hurry_until = partition.log.last
     while not partition.state.has_archived(written):
         await asyncio.sleep(_LOOK_EVERY_S)
-
-
-def _differing(old: pa.Table, new: pa.Table) -> tuple[str, ...]:
-    """The advertisers that have other counts in the one table than in the other."""
-    rows = old.join(new, ["advertiser", "campaign", "minute", *COUNT_NAMES], join_type="left anti", use_threads=False)
-    return tuple(sorted(rows["advertiser"].unique().to_pylist()))
 
 
 class ReplayFollower:

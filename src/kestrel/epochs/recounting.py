@@ -18,7 +18,7 @@ from kestrel.counting.definition import Counter
 from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.identities import OwnIds
 from kestrel.counting.schedule import between
-from kestrel.counting.subtotal import Subtotal
+from kestrel.counting.subtotal import Subtotal, Unordered
 from kestrel.epochs.host import Host
 from kestrel.fastpath.state import Recount
 from kestrel.log.entry import Entry
@@ -56,7 +56,7 @@ async def recount(node: Host, partition: Partition, number: int) -> None:
 
 
 async def _recount(node: Host, partition: Partition, number: int) -> None:
-    state, timeline, counter = partition.state, partition.timeline, Counter()
+    state, timeline, counter = partition.state, partition.timeline, Unordered()
     start = state.recount_start()
     schedule = between(state.recount_schedule(), start)
     await with_files(node.files, lambda: asyncio.to_thread(counter.prepare, schedule, start))
@@ -84,6 +84,8 @@ async def _recount(node: Host, partition: Partition, number: int) -> None:
         if next(turns) % ENTRIES_AT_ONCE == 0:
             await asyncio.sleep(0)
     recounting.backlog = None
+    for _ in counter.settle():
+        await asyncio.sleep(0)
     state.recounted(number)
 
 

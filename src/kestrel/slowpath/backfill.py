@@ -1,7 +1,6 @@
 """Makes up for files that were absent: counts what was left uncounted, and builds lost blocks and indexes again."""
 
 from collections.abc import Iterator, Sequence
-from dataclasses import replace
 
 import numpy as np
 
@@ -11,7 +10,7 @@ from kestrel.archive.layout import seal_archive
 from kestrel.archive.query import visible_rows
 from kestrel.archive.scan import Reading, Selection
 from kestrel.archive.series import Sum
-from kestrel.archive.tally import write_blocks
+from kestrel.archive.tally import uncounted, write_blocks
 from kestrel.counting.definition import id_keys
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.schedule import epoch_ranges
@@ -62,12 +61,8 @@ def count_the_rest(
     total = Sum(np.add)
     for low, high, epoch in epoch_ranges(schedule, start, end):
         total.add(recounted := recount(store, settings, files, None, low, high, epoch, through))
-    for rows in visible_rows(store, [file for file in files if file.kind == "block"], schedule, "counts", start, end):
-        total.add(replace(rows, values=-rows.values))
-    rest = total.result() or recounted
-    # A count can only exceed its recount where records were given up, and there it is the better of the two.
-    rest = replace(rest, values=rest.values.clip(0))
-    rest = rest.take(np.flatnonzero(rest.values.sum(axis=0)))
+    served = visible_rows(store, [file for file in files if file.kind == "block"], schedule, "counts", start, end)
+    rest = uncounted(total.result() or recounted, served)
     return write_blocks(store, partition, schedule, {"counts": rest}) if rest else ()
 
 

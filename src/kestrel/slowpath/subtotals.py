@@ -68,4 +68,4 @@ def subtotal_tail(store: FileStore, tail: Located, uncounted: Integers, schedule
 def _subtotal(batches: Iterable[tuple[Columns, Mask]], schedule: Schedule) -> Subtotal:
     counter = Uncapped()
     counts, _ = count_batches(counter, (batch for batch in batches if len(batch[0])), schedule)
-    return Subtotal(counts.to_table(counter.table().schema), counter.clicks())
+    return Subtotal(counts.to_table(counter.table().schema), counter.clicks(), counter.withheld)

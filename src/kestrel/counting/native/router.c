@@ -75,21 +75,21 @@ static PyObject *pack_rows(const Buffer *rows, const Located *located, size_t co
     if (!ordinals || !buffer_reserve(&scratch, count * (sizeof(int64_t) + (TEXT_FIELDS + 1) * sizeof(uint32_t) + 1))) return NULL;
     int64_t *time = (int64_t *)scratch.at;
     uint32_t *bounds = (uint32_t *)(time + count), *bound = bounds, *ordinal = bytes_of(ordinals);
-    uint8_t *click = (uint8_t *)(bounds + count * (TEXT_FIELDS + 1));
+    uint8_t *type = (uint8_t *)(bounds + count * (TEXT_FIELDS + 1));
     PyThreadState *thread = unlocked ? PyEval_SaveThread() : NULL;
     for (size_t i = 0; i < count; i++) {
         for (int line = 0; line < 4 && i + 8 < count; line++) prefetch_at(rows->at, located[i + 8].offset + 64 * line);
         const uint8_t *row = rows->at + located[i].offset;
-        time[i] = row_time(row), click[i] = row[0] & ROW_CLICK, ordinal[i] = located[i].ordinal;
+        time[i] = row_time(row), type[i] = row[0] & ROW_TYPE, ordinal[i] = located[i].ordinal;
         bound = row_bounds(row, located[i].offset, bound);
     }
     Text texts[TEXT_FIELDS];
     for (int field = 0; field < TEXT_FIELDS; field++)
         texts[field] = (Text){{rows->at, rows->size}, bounds + field, NULL, TEXT_FIELDS + 1, count, count};
-    bool done = pack_records(&packed, texts, time, click, NULL, count);
+    bool done = pack_records(&packed, texts, time, type, NULL, count);
     relock(thread);
-    return !done ? NULL : Py_BuildValue("INnnnLLO", located->partition, buffer_to_bytes(&packed.body), packed.plain,
-                                        packed.weight, count, packed.earliest, packed.latest, ordinals);
+    return !done ? NULL : Py_BuildValue("INnnnLLOy#", located->partition, buffer_to_bytes(&packed.body), packed.plain,
+                                        packed.weight, count, packed.earliest, packed.latest, ordinals, type, count);
 }
 
 static PyObject *router_pack(Router *self, PyObject *args) {
@@ -138,6 +138,10 @@ static PyObject *router_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     return (PyObject *)self;
 }
 
+static PyObject *router_admit(Router *self, PyObject *names) {
+    return check_idle(self->busy) ? admit_types(&self->intake.decoder, names) : NULL;
+}
+
 static void router_dealloc(Router *self) {
     buffer_free(&self->intake.decoder.extra);
     buffer_free(&self->intake.rows);
@@ -146,6 +150,7 @@ static void router_dealloc(Router *self) {
 }
 
 DEFINE_TYPE(Router, router_new, router_dealloc, METHOD("add", router_add, METH_VARARGS),
+            METHOD("admit", router_admit, METH_O),
             METHOD("drain", router_drain, METH_NOARGS), METHOD("pack", router_pack, METH_VARARGS));
 
 PyObject *count_lines(PyObject *module, PyObject *body) {
