@@ -10,11 +10,11 @@ CAMPAIGNS_IN_QUESTION = 8
 
 def clean_name(name: str) -> str:
     """Names that look the same must not differ because of the editor that saved them."""
-    return unicodedata.normalize("NFC", name).replace("\xa0", " ").strip()
+    return unicodedata.normalize("NFC", name.strip()).replace("\xa0", " ").rstrip("\0 ")
 
 
 def is_odd(name: str) -> bool:
-    return clean_name(name).rstrip("\0") != name
+    return clean_name(name) != name
 
 
 def partition_of(advertiser: str, partitions: int) -> int:

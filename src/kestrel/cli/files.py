@@ -17,6 +17,7 @@ from kestrel.cli.progress import Progress
 from kestrel.client import AsyncClient, Denied
 from kestrel.client.tasks import task_group
 from kestrel.errors import Invalid, KestrelError
+from kestrel.loading.cleaning import Spelling
 from kestrel.loading.duplicates import REMEMBERED_IDS, Duplicates
 from kestrel.loading.loader import BODY_BYTES, Loader, usable_parts
 from kestrel.loading.lookalikes import Survey
@@ -69,6 +70,7 @@ def add_mapping(parser: argparse.ArgumentParser, made_ids: str) -> None:
     add("--null", action="append", default=[], metavar="TEXT", help="a text that means 'no value', such as NA")
     add("--click-column", metavar="COLUMN", help="each row is an impression, and also a click where this is 1")
     add("--drop-unmapped", action="store_true", help="leave other columns out of the raw log")
+    add("--clean", action="store_true", help="clean ids and names in JSON and Parquet too, as in text tables")
     add("--verbatim", action="store_true", help="take text exactly as written: spaces, accents, names such as 2.0")
     add("--time-format", metavar="FORMAT", help="s, ms, us, ns, excel, or a pattern: '%%d/%%m/%%Y %%H:%%M:%%S'")
     add("--tz", metavar="ZONE", help="the zone of times without an offset: UTC, Asia/Shanghai or +08:00")
@@ -171,6 +173,8 @@ def mapping_of(args: argparse.Namespace) -> Mapping:
         if re.search(r"=[^,]*,", old):
             raise Invalid(f"--value {item} would be one replacement; repeat --value for each")
         values.setdefault(_field(name), {})[old] = new
+    if args.clean and args.verbatim:
+        raise Invalid("--clean and --verbatim contradict each other; keep one")
     return Mapping(
         columns={_field(name): tuple(columns.split("+")) for name, columns in pairs},
         constants={_field(name): value for name, value in constants},
@@ -179,7 +183,7 @@ def mapping_of(args: argparse.Namespace) -> Mapping:
         click_column=args.click_column,
         time=TimeFormat(args.time_format, args.tz, parse_duration(args.shift, "--shift")),
         drop_unmapped=args.drop_unmapped,
-        verbatim=args.verbatim,
+        spelling=Spelling.CLEAN if args.clean else Spelling.VERBATIM if args.verbatim else Spelling.UNDECLARED,
         make_ids=args.make_ids,
     )
 
@@ -188,7 +192,7 @@ def _layout(args: argparse.Namespace) -> Layout:
     delimiter = "\t" if args.delimiter in ("tab", r"\t") else args.delimiter
     if delimiter is not None and not (len(delimiter) == 1 and delimiter.isascii() and delimiter not in '"\r\n'):
         raise Invalid(f"--delimiter {delimiter!r} must be one ASCII character, or `tab`")
-    return Layout(args.format, delimiter, not args.no_header, args.encoding, args.replace_bad_bytes)
+    return Layout(args.format, delimiter, not args.no_header, args.encoding, args.replace_bad_bytes, not args.dry_run)
 
 
 def _print_events(sources: Sequence[Source], from_line: int, rejects: Rejects, duplicates: Duplicates) -> None:

@@ -1,56 +1,51 @@
-"""Keeps a consumer's cleaning of names and ids from parting its events from those that came by another route."""
+"""Cleaning gives a value one spelling, whichever program saved it.
 
-import asyncio
-import math
-import time
-from collections.abc import Callable
+The API takes ids and names byte for byte. So an event that also reaches the cluster by another route would count twice
+if a loader cleaned it, and only the user knows whether there is such a route. See `journal/cleaning-is-declared.md`.
+"""
 
-from kestrel.client.errors import Denied, may_pass
-from kestrel.client.transport import Transport
-from kestrel.loading.asking import Asker
-from kestrel.loading.knownnames import KnownNames
-from kestrel.loading.respellings import Respellings
-from kestrel.loading.rows import Events
-from kestrel.loading.shipped import ShippedIds
+import ipaddress
+from enum import Enum
 
-_KEPT_FOR = 10
-"""What a search has found is used for so many times as long as it took. Then the log is searched again."""
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from kestrel.loading import values
+from kestrel.loading.rows import Faults, layout_of, mask_of
+from kestrel.names import clean_name
+
+ADVICE = "pass --clean to clean it, or --verbatim if the same events also reach the cluster by another route"
+_FIRST_ADDRESS = int(ipaddress.ip_address("1.0.0.0"))
+"""No sender has an address in 0.0.0.0/8, so a smaller number is some log's code for one."""
 
 
-class CleaningGuard:
-    def __init__(self, transport: Transport, respelled: Respellings, asker: Asker) -> None:
-        self._transport, self._respelled, self._asker = transport, respelled, asker
-        self._names = KnownNames(transport, 0)
-        self._shipped, self._shipped_until = ShippedIds(transport, 0), -math.inf
+class Spelling(Enum):
+    CLEAN = "clean"
+    VERBATIM = "verbatim"
+    UNDECLARED = "undeclared"
+    """Optional fields are cleaned. An event is rejected if cleaning would change its id or one of its names."""
 
-    async def convert(self, convert: Callable[[], Events]) -> Events:
-        """Rejects the events whose names the cluster knows as written, and restores the ids that it has so.
 
-        If the token may not search for those, it rejects the events whose ids are padded.
-        """
-        events = await asyncio.to_thread(convert)
-        if names := self._respelled.seen - self._names.asked:
-            await self._asker.ask(lambda: self._names.ask(names))
-            self._names.asked |= names
-            if self._names.known != self._respelled.refused:
-                self._respelled.refused = frozenset(self._names.known)
-                events = await asyncio.to_thread(convert)
-        self._respelled.seen.clear()
-        if events.padded and not self._respelled.refuses_padding:
-            restored = await self._asker.ask(lambda: self._restored(events)) or events
-            return await asyncio.to_thread(convert) if self._respelled.refuses_padding else restored
-        return events
+def cleaned(field: str, text: pa.Array) -> pa.Array:
+    text = pc.utf8_trim_whitespace(text)
+    data = layout_of(text)[1]
+    if field in ("advertiser", "campaign") and (data.max(initial=0) >= 0x80 or not data.all()):
+        return values.each(text, clean_name)  # Plain ASCII needs nothing but the trimming.
+    if field == "ip" and (is_number := pc.ascii_is_decimal(text)).true_count:
+        return pc.if_else(is_number, values.each(pc.if_else(is_number, text, None), _numbered_address), text)
+    return text
 
-    async def _restored(self, events: Events) -> Events:
-        began = time.monotonic()
-        if is_new := began >= self._shipped_until:
-            self._shipped = ShippedIds(self._transport, 0)
-        try:
-            events = await self._shipped.restored(events)
-        except Denied as error:
-            if may_pass(error):
-                raise
-            self._respelled.refuses_padding = True
-        if is_new:
-            self._shipped_until = began + _KEPT_FOR * (time.monotonic() - began)
-        return events
+
+def reject_changed(field: str, written: pa.Array, clean: pa.Array, faults: Faults) -> None:
+    if not clean.equals(written):
+        faults.add(mask_of(pc.not_equal(written, clean)), lambda row: why_rejected(field, written[row].as_py()))
+
+
+def why_rejected(field: str, written: str) -> str:
+    return f"{field} {written[:60]!a} has odd spaces or accents; {ADVICE}"
+
+
+def _numbered_address(digits: str) -> str:
+    if len(digits) < 40 and _FIRST_ADDRESS <= int(digits) < 2**128:
+        return values.address(int(digits))
+    return digits

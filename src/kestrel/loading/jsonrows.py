@@ -14,11 +14,11 @@ import pyarrow.compute as pc
 from kestrel.counting.decode import without_half_pairs
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
-from kestrel.loading import jsontext, values
-from kestrel.loading.mapping import FIELDS, Mapping, advice_on
+from kestrel.loading import cleaning, jsontext, values
+from kestrel.loading.cleaning import Spelling
+from kestrel.loading.mapping import FIELDS, NAMES, Mapping, advice_on
 from kestrel.loading.members import to_rows
 from kestrel.loading.paths import Ambiguous, in_json, name_for
-from kestrel.loading.respellings import PADDING_REFUSAL, Respellings
 from kestrel.loading.rows import Events, Faults, column_key, mask_of, shown
 
 SEARCHED_BYTES = 128 * MIB
@@ -75,7 +75,7 @@ def mapped(events: Events, mapping: Mapping) -> Events:
     if not mapping.is_identity:
         return mapping.convert(to_rows(events, mapping))
     events = _with_field_names(events)
-    return events if mapping.verbatim else cleaned(events, mapping.respelled)
+    return events if mapping.verbatim else _cleaned(events, mapping.spelling)
 
 
 def _other_spellings(field: str) -> str:
@@ -117,35 +117,26 @@ def garbled(events: Events, names: tuple[str, ...], advice: str) -> dict[int, st
     }
 
 
-def cleaned(events: Events, respelled: Respellings) -> Events:
+def _cleaned(events: Events, spelling: Spelling) -> Events:
     """The events with their fields spelled as mapping would spell them. Only the lines that change are parsed here."""
     columns, indexes, _ = events.decoded()
     changes: dict[int, dict[str, str]] = {}
-    faults, padded = Faults(), np.zeros(len(indexes), np.bool_)
-    written, spelled = {}, {}
-    places: frozenset[tuple[str, int]] = frozenset()
+    faults = Faults()
     for name in (name for name in FIELDS if name not in ("type", "time")):
         sent = columns.text(name).to_arrow()
-        clean = values.one_spelling(name, pc.utf8_trim_whitespace(sent))
-        written[name], spelled[name] = sent, clean
+        clean = cleaning.cleaned(name, sent)
         if name == "id":
             values.refuse_rewritten_numbers(name, clean, faults, whole_too=False)
-            padded = mask_of(pc.not_equal(sent, clean))
-            if respelled.refuses_padding:
-                faults.reasons |= dict.fromkeys(np.flatnonzero(padded).tolist(), PADDING_REFUSAL)
-        if name == "advertiser":
-            places = frozenset(zip(clean.filter(padded).to_pylist(), columns.minute[padded].tolist(), strict=True))
-        if not clean.equals(sent):
+        if spelling is Spelling.UNDECLARED and name in NAMES:
+            cleaning.reject_changed(name, sent, clean, faults)
+        elif not clean.equals(sent):
             differs = mask_of(pc.not_equal(sent, clean))
             for index, text in zip(indexes[differs].tolist(), clean.filter(differs).to_pylist(), strict=True):
                 changes.setdefault(index, {})[name] = text
-    respelled.note(written, spelled, faults)
-    events = changed(events, changes)
-    events.padded = places
-    return events.without({int(indexes[row]): reason for row, reason in faults.reasons.items()})
+    return _changed(events, changes).without({int(indexes[row]): reason for row, reason in faults.reasons.items()})
 
 
-def changed(events: Events, changes: dict[int, dict[str, str]]) -> Events:
+def _changed(events: Events, changes: dict[int, dict[str, str]]) -> Events:
     """With other values for some fields of the events at these indexes."""
     if not changes:
         return events

@@ -35,6 +35,7 @@ _DEFAULTS = {
     "log_level": "2",  # It would log 20 failed connections a second. Each report names the last error instead.
 }
 _FIXED = {
+    "check.crcs": "true",  # A broker sends batches from its disk unchecked, and librdkafka checks none by default.
     "enable.auto.commit": "false",
     "enable.auto.offset.store": "false",
     "enable.partition.eof": "true",  # The end of a partition can lie past its last message, after transaction markers.
@@ -42,8 +43,6 @@ _FIXED = {
 _HOPELESS = (KafkaError.TOPIC_AUTHORIZATION_FAILED, KafkaError.GROUP_AUTHORIZATION_FAILED)
 _UNREADABLE = (KafkaError._BAD_MSG, KafkaError._BAD_COMPRESSION, KafkaError._NOT_IMPLEMENTED)
 """A batch is damaged, or packed in an unknown way. Asking again won't help, and its offsets must not be passed."""
-_PAST_FORMER_IDS = "kestrel-3"
-"""A commit's metadata, if release 0.2.0 has sent no message from its offset on. Moving a group's offsets erases it."""
 OLDEST_LIBRARY = 0x020D0200
 """librdkafka 2.13.2. From 2.2 until then, a partition that is paused at its end resumes one message too far."""
 
@@ -112,7 +111,6 @@ class Topic:
         """If the group is new, where its partitions began. What Kafka deleted before then was never its to read."""
         self._starts_at_origin = settings["auto.offset.reset"].lower() in ("earliest", "smallest", "beginning")
         self._recorded: set[Partition] = set()
-        self._former_ends: dict[Partition, int] = {}
 
     async def poll(self, paused: bool) -> dict[Partition, Stretch]:
         """A paused member still polls, or the group would expel it."""
@@ -145,15 +143,6 @@ class Topic:
         with suppress(KafkaException):
             self.cluster = (await _call(self._asking, self._observer.list_topics, topic, _BROKER_S)).cluster_id or ""
 
-    async def learn_former_ends(self, partitions: set[Partition]) -> None:
-        if unknown := partitions - self._former_ends.keys():
-            with suppress(KafkaException):
-                self._former_ends |= await _call(self._asking, self._find_former_ends, unknown)
-
-    def is_past_former_ids(self, partition: Partition, offset: int) -> bool:
-        """Whether a member of release 0.2.0 is known to have sent no message from this offset on."""
-        return offset >= self._former_ends.get(partition, offset + 1)
-
     async def close(self) -> None:
         for thread, client in (self._reading, self._consumer), (self._asking, self._observer):
             await _call(thread, client.close)
@@ -170,7 +159,6 @@ class Topic:
         self._paused = None
         for each in partitions:
             self._expected.pop(_key(each), None)
-            self._former_ends.pop(_key(each), None)
 
     def _poll(self, paused: bool) -> tuple[dict[Partition, Stretch], list[Gap]]:
         if paused is not self._paused:
@@ -214,7 +202,7 @@ class Topic:
         assigned = [*map(_key, self._consumer.assignment())]
         try:
             offsets = self._unrecorded_origins(set(assigned) - offsets.keys()) | offsets
-            own = [self._to_commit(key, offsets[key]) for key in assigned if key in offsets]
+            own = [TopicPartition(*key, offsets[key]) for key in assigned if key in offsets]
             if own and any(each.error for each in self._consumer.commit(offsets=own, asynchronous=False)):
                 return False
         except KafkaException as error:
@@ -222,15 +210,6 @@ class Topic:
             return False
         self._recorded.update(assigned)
         return True
-
-    def _to_commit(self, key: Partition, offset: int) -> TopicPartition:
-        return TopicPartition(*key, offset, _PAST_FORMER_IDS if self.is_past_former_ids(key, offset) else "")
-
-    def _find_former_ends(self, partitions: set[Partition]) -> dict[Partition, int]:
-        """An earlier member can have sent all that a partition holds now, unless its commit says otherwise."""
-        commits = self._observer.committed([TopicPartition(*key) for key in partitions], _BROKER_S)
-        marked = {_key(each): each.offset for each in commits if not each.error and each.metadata == _PAST_FORMER_IDS}
-        return marked | self._edges(partitions - marked.keys(), OFFSET_END)
 
     def _unrecorded_origins(self, partitions: set[Partition]) -> dict[Partition, int]:
         """After any commit the group is no longer new, and a later member has only commits to say where it began."""

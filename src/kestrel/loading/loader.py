@@ -7,19 +7,18 @@ from concurrent.futures import Future
 from contextlib import AsyncExitStack, closing
 
 from kestrel.audit.marks import Marks
-from kestrel.client import AsyncClient, Denied
+from kestrel.client import AsyncClient
 from kestrel.client.delivery import Parcel
 from kestrel.client.receipts import POLL_S, Receipts
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Request
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
+from kestrel.loading import cleaning
 from kestrel.loading.duplicates import Duplicates
-from kestrel.loading.knownnames import KnownNames
 from kestrel.loading.lookalikes import Survey, leaving_out, refusal
 from kestrel.loading.rejects import Rejects
-from kestrel.loading.rows import Events, Reject
-from kestrel.loading.shipped import ShippedIds
+from kestrel.loading.rows import Reject
 from kestrel.loading.source import Part, Source
 from kestrel.loading.turns import turn
 
@@ -38,7 +37,7 @@ def usable_parts(source: Source, from_line: int = 1) -> Iterator[Part]:
                 continue
             if index == 0:
                 first = part.convert()
-                if not len(first.lines):
+                if not (len(first.lines) or any(cleaning.ADVICE in each.reason for each in first.rejects)):
                     reject = first.rejects[0]
                     raise Invalid(f"{source.name}, line {reject.line:,}: {reject.reason}")
             yield part
@@ -73,8 +72,6 @@ class Loader:
         self._receipts = Receipts(client.transport, patience)
         self._duplicates = duplicates
         self._knows_window = False
-        self._names = KnownNames(client.transport, patience)
-        self._shipped = ShippedIds(client.transport, patience)
         self._saved = 0
         self._unfinished: list[tuple[int, int]] = []
         self._next = (0, 1)
@@ -156,26 +153,10 @@ class Loader:
             self._duplicates.set_window(reply.json()["milliseconds"])
             self._knows_window = True
 
-    async def _refuse_renaming(self, source: Source) -> None:
-        """Events that another route has sent as written would count again under the cleaned name."""
-        await self._names.ask(source.respelled)
-        if self._names.known:
-            raise Invalid(f"{source.name}: {min(self._names.known).refusal} in the file")
-
-    async def _converted(self, source: Source, part: Part) -> Events:
-        try:
-            return await self._shipped.restored(await asyncio.to_thread(part.convert))
-        except Denied as error:
-            raise Denied(
-                f"{source.name} has ids with spaces around them, and only the log can say if they were sent so: "
-                f"{error}. Pass --verbatim if a shipper has read this file, or else --map id=id to trim them"
-            ) from error
-
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
-        events = (await self._converted(source, part)).since(start[1])
+        events = (await asyncio.to_thread(part.convert)).since(start[1])
         if source in self._skipped:
             events = await asyncio.to_thread(leaving_out, events, self._skipped[source])
-        await self._refuse_renaming(source)
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):
             lines, decoded = batch.lines, await asyncio.to_thread(batch.decoded)

@@ -8,8 +8,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from kestrel.errors import Invalid
-from kestrel.loading import jsontext, values
-from kestrel.loading.respellings import Respellings
+from kestrel.loading import cleaning, jsontext, values
+from kestrel.loading.cleaning import Spelling
 from kestrel.loading.rowids import unhashed
 from kestrel.loading.rows import Events, Faults, Mask, Reject, Rows, column_key, mask_of, shown
 from kestrel.loading.timeformat import TimeFormat
@@ -17,7 +17,6 @@ from kestrel.loading.timeformat import TimeFormat
 REQUIRED = ("id", "type", "advertiser", "campaign", "time")
 NAMES = ("id", "advertiser", "campaign")
 FIELDS = (*REQUIRED, "user", "ip", "user_agent", "publisher", "server")
-_RESPELLED = "advertiser", "campaign"
 _TYPES = pa.array(["impression", "click"])
 _YES = pa.array(["1", "1.0", "true", "t", "yes", "y"])
 _NO = pa.array(["0", "0.0", "false", "f", "no", "n"])
@@ -44,11 +43,10 @@ class Mapping:
     """Each row is an impression, and also a click where this column says yes."""
     time: TimeFormat = field(default_factory=TimeFormat)
     drop_unmapped: bool = False
-    verbatim: bool = False
+    spelling: Spelling = Spelling.UNDECLARED
     make_ids: bool = False
     id_salt: str | None = None
     """Gives a file made ids of its own."""
-    respelled: Respellings = field(default_factory=Respellings, compare=False, repr=False)
 
     def __post_init__(self) -> None:
         if "id" in self.constants:
@@ -66,6 +64,10 @@ class Mapping:
             raise Invalid("--click-column decides each event's type, so leave out --map type and --set type")
         if unknown := self.values.keys() - {*FIELDS, *self.columns}:
             raise Invalid(f"--value names {min(unknown)!r}, which is not a field; the fields are {', '.join(FIELDS)}")
+
+    @property
+    def verbatim(self) -> bool:
+        return self.spelling is Spelling.VERBATIM
 
     @property
     def is_identity(self) -> bool:
@@ -113,7 +115,8 @@ class Mapping:
             read = self.read_keys
             for name, column in plain.items():
                 if column_key(name) not in read:
-                    members[self.kept_name(name)] = self._clean(column) if pa.types.is_string(column.type) else column
+                    is_text = pa.types.is_string(column.type)
+                    members[self.kept_name(name)] = self._spelled("", column) if is_text else column
         elif rows.ids is not None and (digest := unhashed(rows, self.read_keys)) is not None:
             members["dropped_hash"] = digest  # Nothing else would tell the row from another file's.
         clicked = self._clicked(plain, faults) if self.click_column else None
@@ -133,29 +136,18 @@ class Mapping:
 
     def _fields(self, columns: dict[str, pa.Array], rows: Rows, faults: Faults) -> dict[str, pa.Array]:
         count = len(rows.lines)
-        fields = {
-            name: pa.repeat(self._spelled(name, pa.array([value]))[0], count) for name, value in self.constants.items()
-        }
-        names = {name: pa.repeat(value, count) for name, value in self.constants.items() if name in _RESPELLED}
+        fields = {name: pa.repeat(self._constant(name, value), count) for name, value in self.constants.items()}
         if rows.ids is not None:
             fields["id"] = rows.ids
         for name, keys in self.sources.items():
             if all(key in columns for key in keys):
                 decode = rows.decoders.get(name)
                 parts = [values.each(columns[key], decode) if decode else columns[key] for key in keys]
-                if name in _RESPELLED:
-                    parts = [values.as_text(name, part, faults) for part in parts]
-                    names[name] = parts[0] if len(parts) == 1 else pc.binary_join_element_wise(*parts, ":")
                 fields[name] = self._field(name, parts, faults)
-                if name in _RESPELLED and name in self.values:  # The user has chosen a replaced name's spelling.
-                    is_replaced = pc.is_in(self._spelled(name, names[name]), pa.array(list(self.values[name])))
-                    names[name] = pc.if_else(is_replaced, fields[name], names[name])
         if self.click_column:
             fields["type"] = pa.repeat("impression", count)
         for name in REQUIRED:
             _require(name, fields[name], self.sources.get(name, ()), faults)
-        if not self.verbatim:
-            self.respelled.note(names, fields, faults)
         for name in () if self.verbatim else NAMES:
             if name not in self.constants:
                 values.refuse_rewritten_numbers(name, fields[name], faults)
@@ -168,7 +160,11 @@ class Mapping:
     def _field(self, name: str, columns: list[pa.Array], faults: Faults) -> pa.Array:
         if name == "time" and len(columns) == 1 and pa.types.is_timestamp(columns[0].type):
             return columns[0]
-        parts = [self._spelled(name, values.as_text(name, column, faults)) for column in columns]
+        written = [values.as_text(name, column, faults) for column in columns]
+        parts = [self._spelled(name, each) for each in written]
+        if self._rejects_changes(name):
+            for before, after in zip(written, parts, strict=True):
+                cleaning.reject_changed(name, before, after, faults)
         text = parts[0] if len(parts) == 1 else pc.binary_join_element_wise(*parts, " " if name == "time" else ":")
         for part in parts if name in NAMES and len(parts) > 1 and not self.verbatim else ():
             values.refuse_rewritten_numbers(name, part, faults, whole_too=False)
@@ -179,18 +175,25 @@ class Mapping:
             text = pc.coalesce(pa.array(list(replacements.values())).take(found), text)
         return text
 
-    def _spelled(self, name: str, text: pa.Array) -> pa.Array:
-        return self._clean(text) if self.verbatim else values.one_spelling(name, self._clean(text))
+    def _rejects_changes(self, name: str) -> bool:
+        return self.spelling is Spelling.UNDECLARED and name in NAMES
 
-    def _clean(self, text: pa.Array) -> pa.Array:
+    def _constant(self, name: str, value: str) -> pa.Scalar:
+        spelled = self._spelled(name, pa.array([value]))[0]
+        if self._rejects_changes(name) and spelled.as_py() not in (value, None):
+            raise Invalid(f"--set {cleaning.why_rejected(name, value)}")
+        return spelled
+
+    def _spelled(self, name: str, text: pa.Array) -> pa.Array:
+        """`name` is empty for a column that is no field. An absent value becomes null."""
         if not self.verbatim:
-            text = pc.utf8_trim_whitespace(text)
+            text = cleaning.cleaned(name, text)
         absent = pc.is_in(text, pa.array(["", *self.nulls])) if self.nulls else pc.equal(pc.binary_length(text), 0)
         return pc.if_else(absent, None, text) if absent.true_count else text
 
     def _clicked(self, columns: dict[str, pa.Array], faults: Faults) -> Mask:
         name = next(name for name in columns if column_key(name) == column_key(self.click_column or ""))
-        text = pc.ascii_lower(self._clean(values.as_text(name, columns[name], faults))).fill_null("0")
+        text = pc.ascii_lower(self._spelled("", values.as_text(name, columns[name], faults))).fill_null("0")
         clicked = mask_of(pc.is_in(text, _YES))
         faults.add(~clicked & ~mask_of(pc.is_in(text, _NO)), lambda row: f"{name} {shown(text[row])} is not 0 or 1")
         return clicked

@@ -8,11 +8,10 @@ again after a crash or a rebalance. Their events then count as duplicates.
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import accumulate, groupby, pairwise
-from operator import attrgetter
+from itertools import accumulate, pairwise
 
 import numpy as np
 from confluent_kafka import Message
@@ -23,9 +22,6 @@ from kestrel.client.tasks import task_group
 from kestrel.client.transport import Transport
 from kestrel.errors import Invalid
 from kestrel.limits import EVENTS_IN_BODY, MIB
-from kestrel.loading.asking import Asker
-from kestrel.loading.cleaning import CleaningGuard
-from kestrel.loading.former import FormerIds
 from kestrel.loading.kafka import Partition, Stretch, Topic
 from kestrel.loading.loader import BODY_BYTES
 from kestrel.loading.mapping import Mapping
@@ -64,8 +60,6 @@ class _Piece:
     ends_stretch: bool = False
     memory: int = 0
     """The last piece of a stretch stands for all of it."""
-    former: FormerIds | None = None
-    """If release 0.2.0 may have sent its events."""
 
 
 def message_names(cluster: str, stretches: list[tuple[Partition, Stretch]]) -> list[str]:
@@ -100,17 +94,6 @@ def _fits(piece: _Piece, size: int, count: int) -> bool:
     return size + len(piece.ndjson) <= BODY_BYTES and count + len(piece.sources) <= EVENTS_IN_BODY
 
 
-async def _unless(stop: asyncio.Event, work: Coroutine[None, None, Events]) -> Events | None:
-    """None if the work is given up, which has a while to end after the stop."""
-    task, stopping = asyncio.create_task(work), asyncio.create_task(stop.wait())
-    try:
-        await asyncio.wait([task, stopping], return_when=asyncio.FIRST_COMPLETED)
-        return task.result() if (await asyncio.wait([task], timeout=PAUSE_AFTER_S))[0] else None
-    finally:
-        task.cancel()
-        stopping.cancel()
-
-
 class Relay:
     def __init__(
         self,
@@ -133,16 +116,11 @@ class Relay:
         self._changed = asyncio.Condition()
         self._durable: dict[Partition, int] = {}
         self._last_rejected: Message | None = None
-        self._former: dict[str, FormerIds] = {}
-        """By topic."""
-        self._asker = Asker(transport)
-        self._guard = CleaningGuard(transport, mapping.respelled, self._asker)
 
     @property
     def obstacle(self) -> str:
         """Why a request has had to be sent again."""
-        obstacles = *self._asker.obstacles.values(), *(parcel.obstacle for parcel in self._sending)
-        return next((str(each) for each in obstacles if each), "")
+        return next((str(parcel.obstacle) for parcel in self._sending if parcel.obstacle), "")
 
     async def run(self, stop: asyncio.Event) -> None:
         try:
@@ -183,10 +161,6 @@ class Relay:
             self.paused = lacks_cluster or not self._has_room()
             stretches = await self._topic.poll(self.paused)
             error = _cut_at_binary(stretches) or self._topic.unreadable
-            if self._mapping.make_ids:
-                await self._topic.learn_former_ends(set(stretches))
-                begun = {key.topic for key, each in stretches.items() if each.began_at >= 0}
-                self._former |= {topic: FormerIds(self._transport, topic) for topic in begun}
             # A committed offset is what shows a later deletion, also if the cluster takes nothing until then.
             self._durable = {
                 key: each.began_at for key, each in stretches.items() if each.began_at >= 0
@@ -198,9 +172,7 @@ class Relay:
                 if self._topic.cluster is None:
                     continue
             if held and not self.gate.reason:
-                if (events := await _unless(stop, self._convert(held))) is None:
-                    break
-                self._pile(*await asyncio.to_thread(self._cut, held, events))
+                self._pile(*await asyncio.to_thread(self._convert, held))
                 held = []
                 await self._announce()
         if error and any(stretch.messages for _, stretch in held):
@@ -209,30 +181,21 @@ class Relay:
             return Invalid(f"{error}. Earlier messages are not committed either: {first}")
         return error
 
-    async def _convert(self, stretches: list[tuple[Partition, Stretch]]) -> Events:
-        """All partitions in one call, since a call costs as much as some hundred messages."""
-
-        def convert() -> Events:
-            names = message_names(self._topic.cluster or "", stretches) if self._mapping.make_ids else []
-            values = [message.value() or b"" for _, stretch in stretches for message in stretch.messages]
-            return to_events(values, self._mapping, names)
-
-        return await self._guard.convert(convert)
-
-    def _cut(
-        self, stretches: list[tuple[Partition, Stretch]], events: Events
+    def _convert(
+        self, stretches: list[tuple[Partition, Stretch]]
     ) -> tuple[list[_Piece], list[tuple[Partition, Message, str]]]:
+        """All partitions in one call, since a call costs as much as some hundred messages."""
         messages = [message for _, stretch in stretches for message in stretch.messages]
         values = [message.value() or b"" for message in messages]
+        names = message_names(self._topic.cluster or "", stretches) if self._mapping.make_ids else []
+        events = to_events(values, self._mapping, names)
         edges = [0, *accumulate(len(stretch.messages) for _, stretch in stretches)]
         pieces = []
         starts = events.lines.searchsorted(edges)
         for (key, stretch), (first, end), (low, high) in zip(stretches, pairwise(edges), pairwise(starts), strict=True):
             own = Events(events.lines[low:high] - first, events.json[low:high])
-            is_new = not stretch.messages or self._topic.is_past_former_ids(key, stretch.messages[0].offset() or 0)
-            former = None if is_new else self._former.get(key.topic)
             batches = [*own.batches(BODY_BYTES)] or [own]
-            pieces += [_Piece(key, bytes(each.ndjson), stretch, each.lines, former=former) for each in batches]
+            pieces += [_Piece(key, bytes(each.ndjson), stretch, each.lines) for each in batches]
             pieces[-1].ends_stretch = True
             pieces[-1].memory = len(own.ndjson) + sum(map(len, values[first:end])) + (end - first + 5) * _OBJECT_BYTES
         owners = np.searchsorted(edges, [reject.line for reject in events.rejects], "right") - 1
@@ -273,8 +236,6 @@ class Relay:
             parcel = Parcel(b"".join(piece.ndjson for piece in pieces), edges[-1])
             self._sending[parcel] = {piece.partition for piece in pieces}
             await self._announce()
-            if any(piece.former for piece in pieces):
-                await self._restore_former_ids(parcel, pieces)
             delivery = await parcel.deliver(self._transport, math.inf, patient=True)
             for rejection in delivery.rejected:
                 at = int(np.searchsorted(edges, index := rejection.index or 0, "right")) - 1
@@ -288,16 +249,6 @@ class Relay:
                     self._durable[piece.partition] = piece.stretch.following
             del self._sending[parcel]
             await self._announce()
-
-    async def _restore_former_ids(self, parcel: Parcel, pieces: list[_Piece]) -> None:
-        runs = [
-            (former, b"".join(each.ndjson for each in run)) for former, run in groupby(pieces, attrgetter("former"))
-        ]
-
-        async def restored() -> bytes:
-            return b"".join([await former.restored(run) if former else run for former, run in runs])
-
-        parcel.body = await self._asker.ask(restored) or parcel.body
 
     def _reject(self, partition: Partition, message: Message, reason: str) -> None:
         """A message may hold thousands of events. Its content goes with the first of those rejected in a row."""

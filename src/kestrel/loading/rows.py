@@ -53,8 +53,6 @@ class Events:
     rejects: list[Reject] = field(default_factory=list)
     ids: pa.Array | None = None
     """As in `Rows`, until the events are mapped."""
-    padded: frozenset[tuple[str, int]] = frozenset()
-    """The advertisers and minutes of events that a shipper could have sent, and whose ids were trimmed."""
     _decoded: Decoded | None = field(default=None, init=False)
 
     def decoded(self) -> Decoded:
@@ -70,7 +68,7 @@ class Events:
         keep[list(reasons)] = False
         rejects = [Reject(int(self.lines[at]), why, self.json[at].as_py().rstrip("\n")) for at, why in reasons.items()]
         rejects = sorted(self.rejects + rejects, key=lambda reject: reject.line)
-        return Events(self.lines[keep], self.json.filter(keep), rejects, padded=self.padded)
+        return Events(self.lines[keep], self.json.filter(keep), rejects)
 
     def since(self, line: int) -> "Events":
         keep = self.lines >= line

@@ -13,7 +13,7 @@ import zipfile
 import zlib
 from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -24,13 +24,13 @@ import pyarrow as pa
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading import w3c
+from kestrel.loading.cleaning import Spelling
 from kestrel.loading.cut import LastColumn
 from kestrel.loading.delimited import read_delimited
 from kestrel.loading.jsonfile import read_json, read_ndjson, wrapped_array
 from kestrel.loading.jsonrows import garbled, mapped, with_needed_keys
 from kestrel.loading.mapping import NAMES, Mapping
 from kestrel.loading.parquet import Parquet
-from kestrel.loading.respellings import Written
 from kestrel.loading.rowids import RowIds
 from kestrel.loading.rows import Events, Rows
 from kestrel.loading.streams import Blocking, Concatenated
@@ -60,6 +60,8 @@ class Layout:
     has_header: bool = True
     encoding: str = "utf-8-sig"
     replace_bad_bytes: bool = False
+    checks_first: bool = True
+    """Whether a compressed file is read to its end, where its checksum is, before any row is used."""
 
 
 @dataclass(frozen=True)
@@ -87,11 +89,6 @@ class Source:
             if stat.S_ISDIR(status.st_mode):
                 raise Invalid(f"{name} is a folder; name its files, as in {os.path.join(name, '*')}")
             self.size = status.st_size if stat.S_ISREG(status.st_mode) else None
-
-    @property
-    def respelled(self) -> set[Written]:
-        """The names that have been cleaned so far."""
-        return self._mapping.respelled.seen
 
     @property
     def warnings(self) -> list[str]:
@@ -174,18 +171,20 @@ class Source:
         layout, stream = self._layout, file
         for magic, unpack in _UNPACKERS.items():
             if file.peek(8).startswith(magic):
-                stream = stack.enter_context(io.BufferedReader(unpack(file), MIB))
+                packed = self._checked(file, unpack, stack) if layout.checks_first else file
+                stream = stack.enter_context(io.BufferedReader(unpack(packed), MIB))
                 break
         if layout.format == "parquet" or (layout.format is None and stream.peek(4).startswith(b"PAR1")):
             if stream is not file or self.size is None:  # Parquet is read from its end.
-                copy = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
-                shutil.copyfileobj(stream, copy)
-                stream = copy
+                stream = _copy_of(stream, stack)
             self._parquet = Parquet(stream)
             return self._parquet.read(self._mapping)
         is_pipe = stream is file and self.size is None
         text = self._text = Text(stream, layout.encoding, layout.replace_bad_bytes, is_pipe)
-        match layout.format or self._format_of(text):
+        kind = layout.format or self._format_of(text)
+        if kind not in ("ndjson", "json") and not self._mapping.verbatim:  # The API takes no tables as they are.
+            self._mapping = replace(self._mapping, spelling=Spelling.CLEAN)
+        match kind:
             case "ndjson":
                 batches = read_ndjson(text)
             case "json":
@@ -196,6 +195,15 @@ class Source:
                 delimiter = layout.delimiter or ("\t" if other == "tsv" else None)
                 return read_delimited(text, self._mapping, delimiter, layout.has_header)
         return batches if self._mapping.is_identity else with_needed_keys(batches, self._mapping)
+
+    def _checked(self, file: Any, unpack: Callable[[Any], Any], stack: ExitStack) -> Any:
+        """Raises if the file is damaged. A flipped bit often unpacks into rows that look right."""
+        file = _copy_of(file, stack) if self.size is None else file
+        stream = stack.enter_context(unpack(file))
+        while stream.read(MIB):
+            pass
+        file.seek(0)
+        return file
 
     def _format_of(self, text: Text) -> str:
         head = text.head()
@@ -210,6 +218,13 @@ class Source:
         if ".json" in suffixes or (first_line.startswith("[") and not suffixes & {".csv", ".tsv"}):
             return "json"
         return "ndjson" if says_lines else "csv"
+
+
+def _copy_of(stream: Any, stack: ExitStack) -> Any:
+    copy = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+    shutil.copyfileobj(stream, copy)
+    copy.seek(0)
+    return copy
 
 
 def _only_member(archive: zipfile.ZipFile) -> Any:

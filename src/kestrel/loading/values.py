@@ -1,7 +1,6 @@
-"""Turns a column of any type into a field's text, and gives that text one spelling."""
+"""Turns a column of any type into a field's text."""
 
 import ipaddress
-import unicodedata
 import uuid
 from collections.abc import Callable
 from contextlib import suppress
@@ -19,8 +18,6 @@ from kestrel.loading.paths import element, is_list
 from kestrel.loading.rows import Faults, layout_of, mask_of, shown
 
 _ROUNDED = r"\d[.,]\d+[Ee]\+?\d+|\d[Ee]\+\d+"
-_FIRST_ADDRESS = 2**24
-"""No sender has an address in 0.0.0.0/8, so a smaller number is some log's code for one."""
 
 
 def plain(column: pa.Array) -> pa.Array:
@@ -61,16 +58,6 @@ def as_text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
         raise Invalid(f"{name} comes from a column of {kind}, which is not text or a number") from None
 
 
-def one_spelling(name: str, text: pa.Array) -> pa.Array:
-    """Values that mean the same must not count apart, or slip past a rule, because of the program that saved them."""
-    data = layout_of(text)[1]
-    if name in ("advertiser", "campaign") and (data.max(initial=0) >= 0x80 or not data.all()):
-        return each(text, lambda value: unicodedata.normalize("NFC", value).replace("\xa0", " ").rstrip("\0 "))
-    if name == "ip" and (is_number := pc.ascii_is_decimal(text)).true_count:
-        return pc.if_else(is_number, each(pc.if_else(is_number, text, None), _numbered_address), text)
-    return text
-
-
 def shortened(ids: pa.Array) -> pa.Array:
     """An id that is too long for the cluster becomes its SHA-256."""
     is_long = pc.greater(pc.binary_length(ids), NAME_BYTES)
@@ -99,13 +86,7 @@ def _without_idle_zeros(number: Decimal) -> str:
     return f"{whole}.{fraction.rstrip('0')}".removesuffix(".")
 
 
-def _numbered_address(digits: str) -> str:
-    if len(digits) < 40 and _FIRST_ADDRESS <= int(digits) < 2**128:
-        return _address(int(digits))
-    return digits
-
-
-def _address(value: int | bytes | str) -> str:
+def address(value: int | bytes | str) -> str:
     address = ipaddress.ip_address(value)
     return str(getattr(address, "ipv4_mapped", None) or address)
 
@@ -118,11 +99,11 @@ def _bytes_as_text(name: str, column: pa.Array, faults: Faults) -> pa.Array:
         with suppress(ValueError):
             text = (raw.rstrip(b"\0") if is_fixed else raw).decode()
             if name == "ip" and len(raw) in (4, 16):
-                return _address(text.strip())
+                return address(text.strip())
             if not is_fixed or (text and text.isprintable()):
                 return text
         if name == "ip" and len(raw) in (4, 16):
-            return _address(raw)
+            return address(raw)
         if is_fixed and len(raw) == 16:
             return str(uuid.UUID(bytes=raw))
         if name in ("advertiser", "campaign"):

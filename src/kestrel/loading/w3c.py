@@ -12,6 +12,9 @@ from kestrel.loading.rows import Reject, Rows, distinct_keys
 from kestrel.loading.text import Text
 
 OPENING = re.compile(r"\s*(?:#.*\n\s*)*?#(?:Version: *1\.\d\s*\n(?=#|\Z)|Fields:)", re.IGNORECASE)
+_ENCODED_ONCE = re.compile(r"%(20|22|5C)", re.IGNORECASE)
+_ENCODED_TWICE = re.compile(r"%25(20|22|5C)", re.IGNORECASE)
+_BETWEEN_ADDRESSES = re.compile(r"(?:%(?:25)?20|\\x20|\+)?(?:,|%2C)(?:%(?:25)?20|\\x20|\+)*", re.IGNORECASE)
 
 
 def read_w3c(text: Text, mapping: Mapping) -> Iterator[Rows]:
@@ -45,14 +48,24 @@ def read_w3c(text: Text, mapping: Mapping) -> Iterator[Rows]:
 
 def _decoders(has_tabs: bool) -> dict[str, Callable[[str], str]]:
     """Rules name plain values. CloudFront, with tabs, percent-encodes them; IIS writes an agent's spaces as `+`."""
-    return {"publisher": unquote, "user_agent": unquote if has_tabs else _spaced}
+    return {"publisher": _unquoted, "user_agent": _unquoted if has_tabs else _spaced, "ip": _addresses}
+
+
+def _unquoted(value: str) -> str:
+    """Some CloudFront logs encode every space, quote and backslash twice, so that a space is `%2520`."""
+    return unquote(value if _ENCODED_ONCE.search(value) else _ENCODED_TWICE.sub(r"%\1", value))
+
+
+def _addresses(forwarded: str) -> str:
+    """`X-Forwarded-For` has a space after each comma. While that is encoded, no rule matches the next address."""
+    return _BETWEEN_ADDRESSES.sub(",", forwarded)
 
 
 def _spaced(agent: str) -> str:
     """An agent that was quoted, or whose spaces are encoded, has its own plus signs."""
     if " " in agent:
         return agent
-    return unquote(agent) if "%20" in agent else re.sub(r"(?<![+(])\+", " ", agent)
+    return _unquoted(agent) if "%20" in agent or "%2520" in agent else re.sub(r"(?<![+(])\+", " ", agent)
 
 
 def _cells(line: str) -> list[str]:
