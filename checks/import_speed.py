@@ -59,7 +59,7 @@ REWRITTEN = {
         "--map publisher=imp.0.tagid,ip=device.ip,user_agent=device.ua,advertiser=bid.adomain,campaign=bid.cid "
         "--time-format s",
     ),
-    "ndjson, padded": (lambda _, event: json.dumps(event | {"campaign": event["campaign"] + " "}) + "\n", ""),
+    "ndjson, padded": (lambda _, event: json.dumps(event | {"campaign": event["campaign"] + " "}) + "\n", "--clean"),
     "json, indented": (lambda _, event: json.dumps(event, indent=2) + "\n", ""),
     "csv, line breaks": (with_line_breaks, ""),
     "tsv, ragged": (ragged, ""),

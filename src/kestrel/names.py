@@ -4,17 +4,10 @@ import unicodedata
 
 from xxhash import xxh3_64_intdigest
 
-CAMPAIGNS_IN_QUESTION = 8
-"""For `GET /v1/uncleaned-name`. So many of the longest names fit in a request's first line."""
-
 
 def clean_name(name: str) -> str:
     """Names that look the same must not differ because of the editor that saved them."""
     return unicodedata.normalize("NFC", name.strip()).replace("\xa0", " ").rstrip("\0 ")
-
-
-def is_odd(name: str) -> bool:
-    return clean_name(name) != name
 
 
 def partition_of(advertiser: str, partitions: int) -> int:

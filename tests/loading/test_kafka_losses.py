@@ -14,6 +14,7 @@ from kestrel.client import AsyncClient
 from kestrel.counting.decode import Router
 from kestrel.errors import Invalid
 from kestrel.loading import kafka, messages, relay
+from kestrel.loading.cleaning import Spelling
 from kestrel.loading.kafka import Topic
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.rejects import Rejects
@@ -196,7 +197,7 @@ async def test_a_message_is_kept_once_however_many_of_its_events_are_rejected(br
 def test_names_are_cleaned_however_many_events_one_poll_brings(monkeypatch):
     monkeypatch.setattr("kestrel.limits.EVENTS_IN_BODY", 10)
     value = json.dumps([event("e", " acme\xa0inc"), {"id": "lacks all else"}] * 4).encode()
-    events = messages.to_events([value] * 5, Mapping())
+    events = messages.to_events([value] * 5, Mapping(spelling=Spelling.CLEAN))
     assert {json.loads(line).get("advertiser") for line in events.json.to_pylist()} == {"acme inc", None}
     assert [*events.decoded().reasons] == [*range(1, 40, 2)]
 
@@ -209,7 +210,9 @@ async def test_it_starts_with_the_group_protocol_of_kafka_4():
 
 @pytest.mark.parametrize("lead", ["\ufeff\ufeff", "\n\ufeff"])
 def test_a_second_byte_order_mark_crashes_nothing(lead):
-    events = messages.to_events([(lead + json.dumps(event("e", " padded "))).encode()], Mapping())
+    events = messages.to_events(
+        [(lead + json.dumps(event("e", " padded "))).encode()], Mapping(spelling=Spelling.CLEAN)
+    )
     assert [json.loads(line)["advertiser"] for line in events.json.to_pylist()] == ["padded"]
 
 

@@ -182,7 +182,8 @@ def test_a_key_that_is_read_may_not_be_repeated(read):
 def test_json_is_cleaned_as_a_table_is(read, flags):
     names = ["Caf\xe9 noir", "Cafe\u0301 noir", " Caf\xe9\xa0noir\t", "Caf\xe9 noir\0\0"]
     text = ndjson(*(event(n, campaign=name, publisher="p ", ip=3221225985, x=2**70) for n, name in enumerate(names)))
-    result = read(text, *flags)
+    result = read(text, *flags, "--clean")
+    assert len(result.events) == len(names)
     assert {(e["campaign"], e["publisher"], e["ip"], e["x"]) for e in result.events} == {
         (names[0], "p", "192.0.2.1", 2**70)
     }
@@ -192,7 +193,7 @@ def test_json_is_cleaned_as_a_table_is(read, flags):
 @MAPPED_OR_NOT
 def test_bad_text_costs_an_event_only_in_a_required_field(read, flags):
     text = ndjson(event(1, user_agent="bad?"), event(2, campaign="c ", title="cut \ud83d"), event(3, campaign="bad?"))
-    result = read(text.encode().replace(b"?", b"\xff"), *flags)
+    result = read(text.encode().replace(b"?", b"\xff"), *flags, "--clean")
     assert (values(result, "user_agent"), values(result, "title")) == (["bad\ufffd", None], [None, "cut \ufffd"])
     assert list(result.rejects) == [3] and "line 1 is the first with bytes that are not text" in result.message
 

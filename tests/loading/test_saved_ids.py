@@ -6,7 +6,7 @@ import random
 import pytest
 from msgspec import msgpack
 
-from kestrel.audit import savedids
+from kestrel.previous import savedids
 from kestrel.settings import END_OF_TIME, MINUTE_MS
 from tests.slowpath.world import MIDNIGHT, World, event
 
@@ -34,13 +34,3 @@ def test_its_pages_hold_just_the_asked_events_of_archives_and_the_tail(tmp_path,
     asked = [each for _, each in world.log if (each["advertiser"], each["time"] // MINUTE_MS) in places]
     fits = [each for each in asked if (each["id"].startswith(prefix) if prefix else each["id"] != each["id"].strip())]
     assert len(found) > 30 and found == [{**each, "user": None} for each in fits]
-
-
-@pytest.mark.parametrize("minutes", [{"a": [-1]}, {"a": [2**70]}, {"a": ["now"]}, ["a"]])
-def test_a_question_of_the_wrong_shape_is_refused(shared_cluster, minutes):
-    assert shared_cluster.post("/v1/saved-ids", {"minutes": minutes}).status == 422
-
-
-def test_minutes_and_names_that_no_event_can_have_hold_none(shared_cluster):
-    reply = shared_cluster.post("/v1/saved-ids", {"minutes": {"": [0], "x" * 500: [9 * 10**12], "a": []}})
-    assert reply.status == 200 and set(reply.body.splitlines()) == {b'{"events":[]}'}

@@ -7,7 +7,6 @@ from functools import partial
 
 from msgspec import Struct
 
-from kestrel.audit import lookalikes, savedids
 from kestrel.audit.comparison import Evidence, Findings, compare
 from kestrel.audit.sampling import Coverage
 from kestrel.counting.decode import partition_of
@@ -57,11 +56,8 @@ class AuditSlice(Struct, frozen=True):
 def install(node: Host) -> None:
     node.network.handle(PlanAudit, partial(_plan, node))
     node.network.handle(AuditSlice, partial(_audit_slice, node), stoppable=True)
-    node.network.handle(savedids.SearchIds, partial(savedids.search_ids, node), stoppable=True)
     if node.api is not None:
         node.api.route("POST", "/v1/audit", partial(_post, node), only_reads=True)
-        node.api.route("POST", "/v1/lookalikes", partial(lookalikes.post, node), only_reads=True)
-        node.api.route("POST", "/v1/saved-ids", partial(savedids.post, node), only_reads=True)
 
 
 async def _post(node: Host, request: Request) -> Response:

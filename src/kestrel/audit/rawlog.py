@@ -6,16 +6,14 @@ archiving, compaction, new rules or a takeover comes between them.
 
 from __future__ import annotations
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Coroutine
 from functools import partial
+from typing import Any
 
-import pyarrow as pa
-import pyarrow.compute as pc
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from kestrel.archive.minutes import Minutes
-from kestrel.audit.marks import marks_of, with_made_ids
 from kestrel.counting.decode import partition_of
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.schedule import between
@@ -53,7 +51,7 @@ class ReadPage(Struct, frozen=True):
     """The range in milliseconds, if it cuts a minute."""
     schedule: list[tuple[int, Epoch]] = []
     as_marks: bool = False
-    """In place of lines, the marks of the events that have made ids and are not duplicates, from the floor on."""
+    """Only for `previous/lookalikes.py`."""
 
 
 class Page(Struct, frozen=True):
@@ -61,8 +59,8 @@ class Page(Struct, frozen=True):
     following: ReadPage | None
 
 
-def install(node: Host) -> None:
-    node.network.handle(ReadPage, partial(_read_page, node), stoppable=True)
+def install(node: Host, read: Callable[[Host, ReadPage], Coroutine[Any, Any, Page]] | None = None) -> None:
+    node.network.handle(ReadPage, partial(read or read_page, node), stoppable=True)
     if node.api is not None:
         node.api.route("GET", "/v1/log", partial(_get, node))
 
@@ -87,12 +85,8 @@ async def pages(node: Host, request: ReadPage | None) -> AsyncIterator[bytes]:
         request = page.following
 
 
-async def _read_page(node: Host, request: ReadPage) -> Page:
+async def read_page(node: Host, request: ReadPage, write: Callable[..., Page] | None = None) -> Page:
     partition = await source.confirmed(node, request.partition)
-    if request.as_marks:
-        request = replace(request, start=max(request.start, partition.timeline.floor))
-        if request.start >= request.end:
-            return Page(b"", None)
     request = replace(
         request,
         through=request.through or partition.timeline.position,
@@ -107,7 +101,7 @@ async def _read_page(node: Host, request: ReadPage) -> Page:
         files = [file for file in timeline.archives_around(request.start, request.end) if file.first <= request.through]
         tail = partition.tail(archived) if request.through > archived else None
         # Pickling months of archives would take twenty times as long.
-        job = write_page, request, timeline.settings, msgpack.encode(files), tail
+        job = write or write_page, request, timeline.settings, msgpack.encode(files), tail
         try:
             return await read_files(node, partition, "log", files, *job)
         except Damaged as error:
@@ -124,10 +118,6 @@ def write_page(store: FileStore, request: ReadPage, settings: Settings, files: b
     history = History(store, settings, request.advertiser, msgpack.decode(files, type=list[FileRef]), tail)
     minutes, lines = Minutes(request.start, request.end), bytearray()
     records, following = read_records(history, minutes, request.after, request.through, PAGE_RECORDS)
-    if request.as_marks:
-        if len(made := with_made_ids(records).combine_chunks()):
-            made = made.filter(pc.not_equal(history.judge(made, request.schedule)[0].cast(pa.string()), "duplicate"))
-        return Page(marks_of(made).tobytes(), None if following is None else replace(request, after=following))
     first, end = request.within or (request.start * MINUTE_MS, request.end * MINUTE_MS)
     for row, (time, line) in enumerate(log_lines(history, records, request.schedule)):
         if len(lines) >= PAGE_BYTES:

@@ -5,26 +5,27 @@ import asyncio
 import re
 import shlex
 import sys
+import tempfile
 import time
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import AsyncExitStack
 from dataclasses import replace
 from pathlib import Path
 
 from kestrel.cli import options
 from kestrel.cli.output import note, plural, print_json, say
 from kestrel.cli.progress import Progress
-from kestrel.client import AsyncClient, Denied
+from kestrel.client import AsyncClient
 from kestrel.client.tasks import task_group
 from kestrel.errors import Invalid, KestrelError
+from kestrel.loading.claiming import Spool, source_names
 from kestrel.loading.cleaning import Spelling
 from kestrel.loading.duplicates import REMEMBERED_IDS, Duplicates
-from kestrel.loading.loader import BODY_BYTES, Loader, usable_parts
-from kestrel.loading.lookalikes import Survey
+from kestrel.loading.loader import BODY_BYTES, Loader
 from kestrel.loading.mapping import FIELDS, Mapping
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Events, column_key, shown
-from kestrel.loading.source import FORMATS, Layout, Source
+from kestrel.loading.source import FORMATS, Layout, Source, usable_parts
 from kestrel.loading.timeformat import TimeFormat
 from kestrel.times import format_duration, parse_duration
 
@@ -42,16 +43,14 @@ def add_arguments(parser: argparse.ArgumentParser, patience: str) -> None:
     add("--encoding", default="utf-8-sig", help="default: UTF-8")
     add("--replace-bad-bytes", action="store_true", help="read bytes that aren't text as U+FFFD even in ids and names")
 
-    add_mapping(parser, "for a file without ids: make them from the file and row")
+    add_mapping(parser, "for a file without ids: make them from the file and row; needs --source")
 
     add = parser.add_argument_group("made ids").add_argument
-    add("--id-salt", metavar="NAME", help="give this file ids of its own; use the same name each time")
+    add("--source", metavar="NAME", help="the name by which the cluster remembers this file; use the same each time")
     add(
-        "--lookalikes",
-        choices=("stop", "skip", "send"),
-        default="stop",
-        help="what to do at rows that look like ones imported before (default: stop); send doesn't look for them",
+        "--id-salt", metavar="NAME", help="this source has other events than one that it resembles; repeat it each time"
     )
+    add("--imported-before", action="store_true", help="0.4.0 or older imported this file, and it has at most grown")
 
     add = parser.add_argument_group("the run").add_argument
     add("--dry-run", action="store_true", help="print the events as NDJSON and send nothing")
@@ -79,8 +78,7 @@ def add_mapping(parser: argparse.ArgumentParser, made_ids: str) -> None:
 
 def run(args: argparse.Namespace, wait: bool) -> int:
     layout, mapping = _layout(args), replace(mapping_of(args), id_salt=args.id_salt)
-    if args.lookalikes != "stop" and not args.make_ids:
-        raise Invalid("--lookalikes needs --make-ids")
+    names = _source_names(args)
     sources = [Source(name, layout, mapping) for name in args.files]
     stem = "stdin" if args.files[0] == "-" else Path(args.files[0]).name
     path = Path(args.rejects or f"{stem}.rejects.ndjson")
@@ -92,12 +90,7 @@ def run(args: argparse.Namespace, wait: bool) -> int:
         if args.dry_run:
             _print_events(sources, args.from_line, rejects, duplicates)
         else:
-            with ExitStack() as stack:
-                for source in sources if _compares(args) else ():
-                    if source.size is None:
-                        note(f"Reading {source.name} to its end first. For an endless pipe, pass --lookalikes send.")
-                    stack.enter_context(source.kept())
-                asyncio.run(_load(args, sources, rejects, duplicates, wait))
+            asyncio.run(_load(args, sources, names, rejects, duplicates, wait))
     finally:
         rejects.close()
         if rejects.count:
@@ -113,20 +106,16 @@ def run(args: argparse.Namespace, wait: bool) -> int:
     return 1 if rejects.count else 0
 
 
-def _compares(args: argparse.Namespace) -> bool:
-    return bool(args.make_ids and args.lookalikes != "send")
-
-
-async def _compare(args: argparse.Namespace, loader: Loader, sources: Sequence[Source]) -> None:
-    survey = Survey(len(sources), is_salted=args.id_salt is not None, has_zone=args.tz is not None)
-    try:
-        await loader.look_for_lookalikes(sources, args.from_line, survey, args.lookalikes == "skip", note)
-    except Denied as error:
-        raise Denied(
-            f"{error}. Nothing was sent. --make-ids must compare the rows with earlier imports, or some might count "
-            "twice or not at all. Use an admin's token, or pass --lookalikes send if the file is new or has only "
-            "grown, and no other begins with the same row"
-        ) from error
+def _source_names(args: argparse.Namespace) -> list[str]:
+    """One for each file, if ids are made."""
+    if not args.make_ids and (args.source is not None or args.imported_before):
+        raise Invalid("--source and --imported-before need --make-ids; a file with ids needs neither")
+    if args.make_ids and args.source is None and not args.dry_run:
+        raise Invalid(
+            "--make-ids needs --source NAME. The cluster remembers the file by that name, so that no row counts "
+            "twice. Use the same name whenever you import this file"
+        )
+    return [] if args.source is None else source_names(args.source, args.files)
 
 
 def _explain_duplicates(duplicates: Duplicates) -> None:
@@ -211,26 +200,29 @@ def _print_events(sources: Sequence[Source], from_line: int, rejects: Rejects, d
 
 
 async def _load(
-    args: argparse.Namespace, sources: Sequence[Source], rejects: Rejects, duplicates: Duplicates, wait: bool
+    args: argparse.Namespace,
+    sources: Sequence[Source],
+    names: Sequence[str],
+    rejects: Rejects,
+    duplicates: Duplicates,
+    wait: bool,
 ) -> None:
     began = time.monotonic()
-    async with AsyncClient(options.access(args)) as client:
+    async with AsyncClient(options.access(args)) as client, AsyncExitStack() as cleanup:
         loader = Loader(client, rejects, duplicates, args.concurrency, parse_duration(args.timeout, "--timeout") / 1000)
         try:
             async with task_group() as tasks:
                 showing = tasks.create_task(_show_progress(loader, sources))
-                if _compares(args):
-                    await _compare(args, loader, sources)
+                if names:
+                    spool = Spool(cleanup.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
+                    named = dict(zip(names, sources, strict=True))
+                    await loader.claim(named, args.from_line, spool, args.imported_before)
                 await loader.load(sources, args.from_line, wait)
                 showing.cancel()
         except (KestrelError, OSError, asyncio.CancelledError):
-            _explain_stop(loader, sources, _compares(args))
+            _explain_stop(loader, sources)
             raise
-        finally:
-            await loader.end_turn()
     seconds = time.monotonic() - began
-    if loader.skipped:
-        note(f"{plural(loader.skipped, 'row')} left out, as imported before.")
     if args.json:
         summary = {
             "saved": loader.saved,
@@ -248,14 +240,13 @@ async def _load(
         note("Pending events came late. They are durable, and are counted shortly whether or not anyone waits.")
 
 
-def _explain_stop(loader: Loader, sources: Sequence[Source], compares: bool) -> None:
+def _explain_stop(loader: Loader, sources: Sequence[Source]) -> None:
     if not loader.sending:
         note("Everything was sent and is durable. The cluster counts what is pending whether or not anyone waits.")
     elif loader.saved or loader.pending:
         index, line = loader.resume_at
         first = "" if index == 0 else f"leave out the files before {shlex.quote(sources[index].name)} and "
-        # The rows of files that were left out would put equal rows of the others in doubt.
-        shortcut = "" if first and compares else f" To skip what was sent, {first}add --from-line {line}"
+        shortcut = f" To skip what was sent, {first}add --from-line {line}"
         note(f"Stopped after {plural(loader.saved + loader.pending, 'event')}. Running this again is safe.{shortcut}")
 
 

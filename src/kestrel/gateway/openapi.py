@@ -27,6 +27,7 @@ from kestrel.gateway.shapes import (
 )
 from kestrel.http.api import Access, Endpoint
 from kestrel.http.messages import EVENT_STREAM, JSON, NDJSON, PROBLEM
+from kestrel.previous import RETIRED
 
 
 @dataclass(frozen=True)
@@ -62,6 +63,7 @@ _PATH = {"epoch": COUNT, "partition": COUNT, "advertiser": NAME}
 _DRAINING = record(node=TEXT, draining=FLAG)
 _BINARY = "application/octet-stream"
 _PIECE = {"file": said(TEXT, "A file's description, as `kestrel backup` and `restore` send it."), "offset": COUNT}
+_FINGERPRINT = said(record(version=COUNT, rows=COUNT), "With digests, as `kestrel import` makes them.")
 
 OPERATIONS = {
     "POST /v1/events": Operation(
@@ -69,26 +71,18 @@ OPERATIONS = {
     ),
     "GET /v1/receipts/{receipt}": Operation("Ask whether pending events are saved", record(saved=FLAG)),
     "GET /v1/dedup-window": Operation("Ask how far apart duplicates may be", record(milliseconds=COUNT)),
-    "POST /v1/lookalikes": Operation(
-        "Ask which rows of an import are already counted",
-        said(TEXT, 'Lines of `{"marks": …}`, with the marks of each event that has one of those asked.'),
-        body=record(_RANGE, advertiser=NAME, marks=said(TEXT, "Hashes in base64, as `kestrel import` sends them.")),
-        media_type=NDJSON,
+    "GET /v1/sources": Operation(
+        "Read what is remembered of an imported file",
+        record(source=nullable(_FINGERPRINT), clock=COUNT, oldest=COUNT, newest=COUNT),
+        required={"name": NAME},
     ),
-    "POST /v1/saved-ids": Operation(
-        "Ask for events whose ids a loader would now write otherwise",
-        said(TEXT, 'Lines of `{"events": […]}`, each with its advertiser, type, id, time, campaign and user.'),
+    "POST /v1/sources": Operation(
+        "Record files that are about to be imported",
+        record(recorded=said(FLAG, "False if another import has changed one of them since it was read.")),
         body=record(
-            minutes=said(mapping(array(COUNT)), "For each advertiser, minutes in epoch milliseconds."),
-            prefix=said(TEXT, "Of the ids. If it is empty, they are those with spaces around them."),
+            sources=mapping(record(fingerprint=_FINGERPRINT, first=COUNT, last=COUNT, optional={"spans": TEXT})),
+            optional={"imported_before": FLAG},
         ),
-        media_type=NDJSON,
-    ),
-    "GET /v1/uncleaned-name": Operation(
-        "Ask whether a name with odd spaces or accents is known",
-        record(known=FLAG, campaigns=array(NAME)),
-        required={"advertiser": NAME},
-        optional={"campaigns": said(TEXT, "A JSON array of up to 8 such names, to ask of in the advertiser's place.")},
     ),
     "GET /v1/counts": Operation(
         "Read counts",
@@ -310,15 +304,16 @@ OPERATIONS = {
     "GET /admin": Operation("Open the page for admins", TEXT, media_type="text/html"),
     "GET /static/{folder}/{name}": Operation("Read a file of those pages", {}, media_type="*/*"),
 }
-QUERY_NAMES = {name: {*operation.required, *operation.optional} for name, operation in OPERATIONS.items()}
+QUERY_NAMES = {name: {*operation.required, *operation.optional} for name, operation in OPERATIONS.items()} | RETIRED
 """Any other query parameter is refused."""
 
 
 def describe(endpoints: Iterable[Endpoint]) -> Schema:
     paths: dict[str, Schema] = {}
     for endpoint in endpoints:
-        operation = OPERATIONS.get(f"{endpoint.method} {endpoint.path}", Operation("", {}))
-        paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = _operation(endpoint, operation)
+        if (name := f"{endpoint.method} {endpoint.path}") not in RETIRED:
+            operation = OPERATIONS.get(name, Operation("", {}))
+            paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = _operation(endpoint, operation)
     paths["/v1/counts"]["get"]["responses"]["200"]["content"]["text/csv"] = {"schema": TEXT}
     paths["/v1/counts"]["get"]["responses"]["304"] = {
         "description": "The windows of a poll still match `If-None-Match`."

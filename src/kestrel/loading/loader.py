@@ -1,65 +1,23 @@
 """Sends files to a cluster: one thread reads, others convert, and several requests are in flight."""
 
 import asyncio
-import threading
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future
-from contextlib import AsyncExitStack, closing
 
-from kestrel.audit.marks import Marks
 from kestrel.client import AsyncClient
 from kestrel.client.delivery import Parcel
 from kestrel.client.receipts import POLL_S, Receipts
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Request
-from kestrel.errors import Invalid
+from kestrel.errors import Conflict, Invalid
 from kestrel.limits import MIB
-from kestrel.loading import cleaning
+from kestrel.loading.claiming import Claimant, Spool
 from kestrel.loading.duplicates import Duplicates
-from kestrel.loading.lookalikes import Survey, leaving_out, refusal
 from kestrel.loading.rejects import Rejects
 from kestrel.loading.rows import Reject
-from kestrel.loading.source import Part, Source
-from kestrel.loading.turns import turn
+from kestrel.loading.source import Part, Source, read_next, usable_parts
 
 BODY_BYTES = 2 * MIB
 """Large enough to make a request's own cost nothing, and small enough not to delay live events behind it."""
-
-
-def usable_parts(source: Source, from_line: int = 1) -> Iterator[Part]:
-    """The parts that reach `from_line`. Stops at once if no row at the start of the file can be read.
-
-    That means wrong options rather than bad rows, and one message serves better than a million rejects.
-    """
-    with closing(source.parts()) as parts:
-        for index, part in enumerate(parts):
-            if part.last_line < from_line:
-                continue
-            if index == 0:
-                first = part.convert()
-                if not (len(first.lines) or any(cleaning.ADVICE in each.reason for each in first.rejects)):
-                    reject = first.rejects[0]
-                    raise Invalid(f"{source.name}, line {reject.line:,}: {reject.reason}")
-            yield part
-
-
-async def _read_next(parts: Iterator[Part]) -> Part | None:
-    """Reads on a thread that can be left behind: a pipe may stay silent for ever, and Ctrl-C must still work."""
-    future: Future[Part | None] = Future()
-    future.set_running_or_notify_cancel()
-
-    def read() -> None:
-        try:
-            future.set_result(next(parts, None))
-        except Exception as error:
-            future.set_exception(error)
-
-    thread = threading.Thread(target=read, name="kestrel-read", daemon=True)
-    thread.start()
-    try:
-        return await asyncio.wrap_future(future)
-    finally:
-        thread.join(timeout=1)
 
 
 class Loader:
@@ -75,8 +33,7 @@ class Loader:
         self._saved = 0
         self._unfinished: list[tuple[int, int]] = []
         self._next = (0, 1)
-        self._skipped: dict[Source, Marks] = {}
-        self._turn = AsyncExitStack()
+        self._parts_of: Callable[[Source, int], Iterator[Part]] = usable_parts
         self.rejects = rejects
         self.sending = True
 
@@ -93,27 +50,16 @@ class Loader:
         """The index of a source and a line in it. All before that is durable or among the rejects."""
         return min([*self._unfinished, self._next])
 
-    @property
-    def skipped(self) -> int:
-        return sum(map(len, self._skipped.values()))
-
-    async def look_for_lookalikes(
-        self, sources: Sequence[Source], from_line: int, survey: Survey, skip: bool, tell: Callable[[str], None]
-    ) -> None:
-        """Reads the sources once without sending. Raises if it finds any, unless they are to be skipped."""
-        for index, source in enumerate(sources):
-            parts = source.parts() if index == 0 and from_line > 1 else usable_parts(source)
-            while part := await _read_next(parts):
-                await self._learn_dedup_window()
-                await asyncio.to_thread(survey.add, index, await asyncio.to_thread(part.convert))
-        await self._turn.enter_async_context(turn(survey.subjects(), tell))
-        found = await survey.compare(self._client.transport, self._patience, self._duplicates.window_ms, from_line)
-        if not skip and (error := refusal(found, [source.name for source in sources])):
-            raise error
-        self._skipped = {source: ids for source, ids in zip(sources, found.ids, strict=True) if len(ids)}
-
-    async def end_turn(self) -> None:
-        await self._turn.aclose()
+    async def claim(self, sources: dict[str, Source], from_line: int, spool: Spool, imported_before: bool) -> None:
+        """For made ids: has the cluster record each source under its name. `load` then sends what was recorded."""
+        claimant = Claimant(self._client.transport, self._patience, spool, imported_before)
+        try:
+            await claimant.claim(sources, from_line)
+        except (Conflict, Invalid) as error:
+            raise type(error)(f"{error}. Nothing was sent") from error
+        self._parts_of = claimant.parts
+        for source in sources.values():
+            source.bytes_read = 0
 
     async def load(self, sources: Sequence[Source], from_line: int, wait: bool) -> None:
         self._next = (0, from_line)
@@ -121,7 +67,6 @@ class Loader:
             following = tasks.create_task(self._follow_receipts())
             await self._send_all(sources)
             self.sending = False
-            await self.end_turn()
             if not wait:
                 following.cancel()
 
@@ -136,8 +81,8 @@ class Loader:
         async with task_group() as tasks:
             for index, source in enumerate(sources):
                 self._next = max(self._next, (index, 1))
-                parts = usable_parts(source, self._next[1])
-                while part := await _read_next(parts):
+                parts = self._parts_of(source, self._next[1])
+                while part := await read_next(parts):
                     await self._learn_dedup_window()
                     await slots.acquire()
                     while self._receipts.full:
@@ -155,8 +100,6 @@ class Loader:
 
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
         events = (await asyncio.to_thread(part.convert)).since(start[1])
-        if source in self._skipped:
-            events = await asyncio.to_thread(leaving_out, events, self._skipped[source])
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):
             lines, decoded = batch.lines, await asyncio.to_thread(batch.decoded)

@@ -10,7 +10,6 @@ import pyarrow.compute as pc
 from kestrel.errors import Invalid
 from kestrel.loading import cleaning, jsontext, values
 from kestrel.loading.cleaning import Spelling
-from kestrel.loading.rowids import unhashed
 from kestrel.loading.rows import Events, Faults, Mask, Reject, Rows, column_key, mask_of, shown
 from kestrel.loading.timeformat import TimeFormat
 
@@ -90,6 +89,19 @@ class Mapping:
         needed = {key for name, keys in self.sources.items() if name in (*REQUIRED, *self.columns) for key in keys}
         return needed | ({column_key(self.click_column)} if self.click_column else set())
 
+    def flags(self) -> dict[str, object]:
+        """What each flag says, in a form that doesn't depend on how it was typed. Sources store digests of these."""
+        return {
+            "--map": {name: keys for name, keys in self.sources.items() if name not in FIELDS or keys != (name,)},
+            "--set": self.constants,
+            "--value": self.values,
+            "--null": sorted(set(self.nulls)),
+            "--click-column": self.click_column and column_key(self.click_column),
+            "--drop-unmapped": self.drop_unmapped,
+            "--verbatim": self.verbatim,
+            **self.time.flags(),
+        }
+
     def check_columns(self, names: Iterable[str], where: str) -> None:
         names = list(names)
         keys = [column_key(name) for name in names]
@@ -117,8 +129,6 @@ class Mapping:
                 if column_key(name) not in read:
                     is_text = pa.types.is_string(column.type)
                     members[self.kept_name(name)] = self._spelled("", column) if is_text else column
-        elif rows.ids is not None and (digest := unhashed(rows, self.read_keys)) is not None:
-            members["dropped_hash"] = digest  # Nothing else would tell the row from another file's.
         clicked = self._clicked(plain, faults) if self.click_column else None
         good = np.ones(len(rows.lines), np.bool_)
         good[list(faults.reasons)] = False

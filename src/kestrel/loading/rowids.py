@@ -1,50 +1,60 @@
 """Ids for a file that has none. They must never change, or importing a file again would count it twice.
 
 An id is a hash of the file's first row and of the row itself, and then the row's number. So a file keeps its ids when
-it is renamed, compressed, appended to or mended in place, and equal rows stay apart. What ids can't tell apart,
-`lookalikes.py` finds.
+it is renamed, compressed, appended to or mended in place, and equal rows stay apart. A file whose ids would change is
+refused by `fingerprints.py`.
 """
 
-from collections.abc import Collection
 from hashlib import sha256
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from numpy.typing import NDArray
 
 from kestrel.counting.text import Text, hash_keys, utf8
-from kestrel.loading.rows import Events, Rows, column_key
+from kestrel.loading.rows import Events, Integers, Rows
 from kestrel.loading.values import each, plain
 
 
 class RowIds:
-    def __init__(self, salt: str | None) -> None:
+    def __init__(self, salt: str | None, seed: bytes = b"") -> None:
         self._salt = [] if salt is None else [sha256(utf8(salt)).hexdigest()[:16]]
-        self._file = ""
-        self._rows = 0
+        self.first_row = b""
+        """The digest of the first row that could be parsed."""
+        self.seed = seed
+        """The same, as it was when the source was first imported."""
+        self.rows = 0
 
     def next(self, batch: Rows | Events) -> pa.Array:
         """A rejected row keeps its number, so that mending it moves no other."""
         count, rejected = len(batch.lines), [reject.line for reject in batch.rejects]
-        numbers = self._rows + 1 + np.arange(count) + np.searchsorted(rejected, batch.lines)
-        self._rows += count + len(rejected)
+        numbers = self.rows + 1 + np.arange(count) + np.searchsorted(rejected, batch.lines)
+        self.rows += count + len(rejected)
         if not count:
             return pa.array([], pa.string())
         contents = _contents(batch) if isinstance(batch, Rows) else _bytes(batch.json)
-        self._file = self._file or sha256(contents[0].as_py()).hexdigest()
-        keys = hash_keys(Text.from_arrow(pa.repeat(self._file, count)), Text.from_arrow(contents))
+        self.first_row = self.first_row or sha256(contents[0].as_py()).digest()
+        self.seed = self.seed or self.first_row
+        keys = hash_keys(Text.from_arrow(pa.repeat(self.seed.hex(), count)), Text.from_arrow(contents))
         digits = np.frombuffer(keys.astype("<u8").tobytes().hex().encode(), "S32")
         parts = pa.array(digits).cast(pa.string()), pa.array(numbers).cast(pa.string())
         return pc.binary_join_element_wise(*parts, *self._salt, "-")
 
 
-def unhashed(rows: Rows, read: Collection[str]) -> pa.Array | None:
-    """A hash of the columns that neither the ids cover nor a field reads, if there are any."""
+def numbers_in(ids: pa.Array) -> Integers:
+    """Of their rows, from 1."""
+    numbers: Integers = pc.list_element(pc.split_pattern(ids, "-"), 1).cast(pa.int64()).to_numpy()
+    return numbers
+
+
+def unhashed(rows: Rows) -> NDArray[np.uint64] | None:
+    """For each row, a hash of the columns that its id doesn't cover. Only Parquet has any."""
     others = _divided(rows)[1]
-    if _all_count(others) or not (left := [each for name, each in others.items() if column_key(name) not in read]):
+    if not others or _all_count(others):
         return None
-    keys = hash_keys(Text.from_arrow(_joined([*map(_spelled, left)], len(rows.lines))))
-    return pa.array(keys[:, 0]).cast(pa.string())
+    contents = _joined([*map(_spelled, others.values())], len(rows.lines))
+    return hash_keys(Text.from_arrow(pa.array(rows.lines)), Text.from_arrow(contents))[:, 0]
 
 
 def _contents(rows: Rows) -> pa.Array:

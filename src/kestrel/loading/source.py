@@ -1,5 +1,6 @@
 """Opens one input file, unpacks it, and hands it to the reader for its format."""
 
+import asyncio
 import bz2
 import gzip
 import io
@@ -9,10 +10,12 @@ import shutil
 import stat
 import sys
 import tempfile
+import threading
 import zipfile
 import zlib
 from collections.abc import Callable, Generator, Iterator
-from contextlib import ExitStack, contextmanager, nullcontext
+from concurrent.futures import Future
+from contextlib import ExitStack, closing
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -20,10 +23,11 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
-from kestrel.loading import w3c
+from kestrel.loading import cleaning, w3c
 from kestrel.loading.cleaning import Spelling
 from kestrel.loading.cut import LastColumn
 from kestrel.loading.delimited import read_delimited
@@ -31,7 +35,7 @@ from kestrel.loading.jsonfile import read_json, read_ndjson, wrapped_array
 from kestrel.loading.jsonrows import garbled, mapped, with_needed_keys
 from kestrel.loading.mapping import NAMES, Mapping
 from kestrel.loading.parquet import Parquet
-from kestrel.loading.rowids import RowIds
+from kestrel.loading.rowids import RowIds, unhashed
 from kestrel.loading.rows import Events, Rows
 from kestrel.loading.streams import Blocking, Concatenated
 from kestrel.loading.text import Text, misencoded
@@ -70,15 +74,20 @@ class Part:
 
     last_line: int
     convert: Callable[[], Events]
+    unhashed: NDArray[np.uint64] | None = None
+    """See `rowids.unhashed`."""
 
 
 class Source:
     """A file, or standard input if `name` is `-`."""
 
     def __init__(self, name: str, layout: Layout, mapping: Mapping) -> None:
-        self.name = self._path = name
+        self.name = name
         self._layout = layout
-        self._mapping = mapping
+        self.mapping = mapping
+        self.id_seed = b""
+        """`RowIds.seed`, if the cluster knows this source."""
+        self.row_ids = RowIds(mapping.id_salt)
         self._parquet: Parquet | None = None
         self._text: Text | None = None
         self.is_empty = True
@@ -102,24 +111,14 @@ class Source:
         reader = self._parquet or self._text
         return reader.bad_line if reader and not self._layout.replace_bad_bytes else None
 
-    @contextmanager
-    def kept(self) -> Iterator[None]:
-        """Meanwhile it can be read again and again. A pipe is first copied to its end."""
-        with tempfile.NamedTemporaryFile() if self.size is None else nullcontext() as copy:
-            if copy:
-                with self._open() as pipe:
-                    shutil.copyfileobj(pipe, copy)
-                copy.flush()
-                self._path = copy.name
-            yield
-
     def _open(self) -> io.BufferedReader:
-        is_stdin = self._path == "-"
-        return io.BufferedReader(Blocking(sys.stdin.fileno() if is_stdin else self._path, closefd=not is_stdin))
+        is_stdin = self.name == "-"
+        return io.BufferedReader(Blocking(sys.stdin.fileno() if is_stdin else self.name, closefd=not is_stdin))
 
     def parts(self) -> Generator[Part]:
-        row_ids = RowIds(self._mapping.id_salt) if self._mapping.make_ids else None
-        column = LastColumn(self._mapping)
+        self.row_ids = RowIds(self.mapping.id_salt, self.id_seed)
+        row_ids = self.row_ids if self.mapping.make_ids else None
+        column = LastColumn(self.mapping)
         with self._open() as file, ExitStack() as stack:
             try:
                 for batch in self._batches(file, stack):
@@ -133,7 +132,8 @@ class Source:
                     lines = [*batch.lines[-1:].tolist(), *(reject.line for reject in batch.rejects[-1:])]
                     if lines:
                         self.is_empty = False
-                        yield Part(max(lines), partial(self._convert, batch, doubt))
+                        others = unhashed(batch) if row_ids and isinstance(batch, Rows) else None
+                        yield Part(max(lines), partial(self._convert, batch, doubt), others)
             except Invalid as error:
                 is_garbled = self._text and self._bad_line and "\ufffd" in str(error)
                 cause = misencoded(self._bad_line or 0, self._layout.encoding) if is_garbled else error
@@ -149,12 +149,12 @@ class Source:
         return column.doubt() if batch.lines[-1:].tolist() == [self._text.unended_line] else ""
 
     def _convert(self, batch: Rows | Events, doubt: str) -> Events:
-        events = self._mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, self._mapping)
+        events = self.mapping.convert(batch) if isinstance(batch, Rows) else mapped(batch, self.mapping)
         if isinstance(batch, Rows) and self._text and self._text.unended_line:
             unended = np.flatnonzero(events.lines == self._text.unended_line).tolist()
             if batch.ids is not None:
                 events = events.without(dict.fromkeys(unended, _UNENDED))
-            elif unended and self.size is not None and is_being_written(self._path, self.size):
+            elif unended and self.size is not None and is_being_written(self.name, self.size):
                 events = events.without(dict.fromkeys(unended, _GROWING))
             elif doubt:
                 events = events.without(dict.fromkeys(unended, f"has no line end, and {doubt}; {_IF_WHOLE}"))
@@ -178,23 +178,23 @@ class Source:
             if stream is not file or self.size is None:  # Parquet is read from its end.
                 stream = _copy_of(stream, stack)
             self._parquet = Parquet(stream)
-            return self._parquet.read(self._mapping)
+            return self._parquet.read(self.mapping)
         is_pipe = stream is file and self.size is None
         text = self._text = Text(stream, layout.encoding, layout.replace_bad_bytes, is_pipe)
         kind = layout.format or self._format_of(text)
-        if kind not in ("ndjson", "json") and not self._mapping.verbatim:  # The API takes no tables as they are.
-            self._mapping = replace(self._mapping, spelling=Spelling.CLEAN)
+        if kind not in ("ndjson", "json") and not self.mapping.verbatim:  # The API takes no tables as they are.
+            self.mapping = replace(self.mapping, spelling=Spelling.CLEAN)
         match kind:
             case "ndjson":
                 batches = read_ndjson(text)
             case "json":
-                batches = read_json(text, self._mapping.needed_keys)
+                batches = read_json(text, self.mapping.needed_keys)
             case "w3c":
-                return w3c.read_w3c(text, self._mapping)
+                return w3c.read_w3c(text, self.mapping)
             case other:
                 delimiter = layout.delimiter or ("\t" if other == "tsv" else None)
-                return read_delimited(text, self._mapping, delimiter, layout.has_header)
-        return batches if self._mapping.is_identity else with_needed_keys(batches, self._mapping)
+                return read_delimited(text, self.mapping, delimiter, layout.has_header)
+        return batches if self.mapping.is_identity else with_needed_keys(batches, self.mapping)
 
     def _checked(self, file: Any, unpack: Callable[[Any], Any], stack: ExitStack) -> Any:
         """Raises if the file is damaged. A flipped bit often unpacks into rows that look right."""
@@ -213,11 +213,47 @@ class Source:
         suffixes = {suffix.lower() for suffix in Path(self.name).suffixes[-2:]}
         says_lines = suffixes & {".ndjson", ".jsonl"}
         if first_line.startswith("{"):
-            is_document = not first_line.endswith("}") or wrapped_array(head, self._mapping.needed_keys)
+            is_document = not first_line.endswith("}") or wrapped_array(head, self.mapping.needed_keys)
             return "json" if first_line == "{" or (is_document and not says_lines) else "ndjson"
         if ".json" in suffixes or (first_line.startswith("[") and not suffixes & {".csv", ".tsv"}):
             return "json"
         return "ndjson" if says_lines else "csv"
+
+
+def usable_parts(source: Source, from_line: int = 1) -> Iterator[Part]:
+    """The parts that reach `from_line`. Stops at once if no row at the start of the file can be read.
+
+    That means wrong options rather than bad rows, and one message serves better than a million rejects.
+    """
+    with closing(source.parts()) as parts:
+        for index, part in enumerate(parts):
+            if part.last_line < from_line:
+                continue
+            if index == 0:
+                first = part.convert()
+                if not (len(first.lines) or any(cleaning.ADVICE in each.reason for each in first.rejects)):
+                    reject = first.rejects[0]
+                    raise Invalid(f"{source.name}, line {reject.line:,}: {reject.reason}")
+            yield part
+
+
+async def read_next(parts: Iterator[Part]) -> Part | None:
+    """Reads on a thread that can be left behind: a pipe may stay silent for ever, and Ctrl-C must still work."""
+    future: Future[Part | None] = Future()
+    future.set_running_or_notify_cancel()
+
+    def read() -> None:
+        try:
+            future.set_result(next(parts, None))
+        except Exception as error:
+            future.set_exception(error)
+
+    thread = threading.Thread(target=read, name="kestrel-read", daemon=True)
+    thread.start()
+    try:
+        return await asyncio.wrap_future(future)
+    finally:
+        thread.join(timeout=1)
 
 
 def _copy_of(stream: Any, stack: ExitStack) -> Any:

@@ -60,6 +60,9 @@ class TimeFormat:
         if pattern is not None:
             self._regexes = () if pattern in (*NANOSECONDS_IN, "excel") else (_regex_for(pattern),)
 
+    def flags(self) -> dict[str, object]:
+        return {"--time-format": self._pattern, "--tz": self._zone and str(self._zone), "--shift": self._shift_ms}
+
     def read(self, column: pa.Array, faults: Faults) -> Integers:
         """`column` holds text or timestamps. The result is meaningless for rows with a fault."""
         times, is_local, is_read = self._parse(column)

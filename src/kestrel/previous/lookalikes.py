@@ -6,15 +6,26 @@ import asyncio
 from collections.abc import AsyncIterator
 
 import numpy as np
-from msgspec import Struct, json
+import pyarrow as pa
+import pyarrow.compute as pc
+from msgspec import Struct, json, msgpack
+from msgspec.structs import replace
 
-from kestrel.audit.marks import MARK, Mark, Marks
-from kestrel.audit.rawlog import ReadPage, pages
+from kestrel.archive.minutes import Minutes
+from kestrel.audit import rawlog
+from kestrel.audit.rawlog import PAGE_RECORDS, Page, ReadPage, pages
 from kestrel.errors import Invalid
 from kestrel.http.messages import Download, Request
 from kestrel.names import partition_of
+from kestrel.previous.marks import MARK, Mark, Marks, marks_of, with_made_ids
 from kestrel.serving.calendar import check_range
 from kestrel.serving.host import Host
+from kestrel.settings import Settings
+from kestrel.slowpath.raw import read_records
+from kestrel.slowpath.verdicts import History
+from kestrel.storage.store import FileStore
+from kestrel.storage.wal import Located
+from kestrel.timeline.files import FileRef
 from kestrel.times import parse_minute
 
 
@@ -48,3 +59,20 @@ def _line(page: bytes, asked: Marks) -> bytes:
     found = shown.any(axis=1)
     shown[:, Mark.ID] = True
     return json.encode({"marks": (marks * shown)[found].tobytes()}) + b"\n"
+
+
+async def read_page(node: Host, request: ReadPage) -> Page:
+    if not request.as_marks:
+        return await rawlog.read_page(node, request)
+    request = replace(request, start=max(request.start, node.leading(request.partition).timeline.floor))
+    return await rawlog.read_page(node, request, write_marks) if request.start < request.end else Page(b"", None)
+
+
+def write_marks(store: FileStore, request: ReadPage, settings: Settings, files: bytes, tail: Located | None) -> Page:
+    """Of the events that have made ids and are not duplicates. Runs in a worker."""
+    history = History(store, settings, request.advertiser, msgpack.decode(files, type=list[FileRef]), tail)
+    minutes = Minutes(request.start, request.end)
+    records, following = read_records(history, minutes, request.after, request.through, PAGE_RECORDS)
+    if len(made := with_made_ids(records).combine_chunks()):
+        made = made.filter(pc.not_equal(history.judge(made, request.schedule)[0].cast(pa.string()), "duplicate"))
+    return Page(marks_of(made).tobytes(), None if following is None else replace(request, after=following))

@@ -61,8 +61,12 @@ class FoundIds(Struct, frozen=True):
     """The position after which the next page begins, if there is one."""
 
 
+async def question_in(request: Request) -> Question:
+    return await asyncio.to_thread(request.json, Question)
+
+
 async def post(node: Host, request: Request) -> Download:
-    question = await asyncio.to_thread(request.json, Question)
+    question = await question_in(request)
     return Download(_lines(node, await asyncio.to_thread(_searches, question, node.view.settings.partitions)))
 
 

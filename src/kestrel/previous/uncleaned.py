@@ -5,8 +5,6 @@ An ingest token may ask, so this says nothing of a name that an import would lea
 
 from __future__ import annotations
 
-from functools import partial
-
 import numpy as np
 from msgspec import Struct
 
@@ -18,10 +16,9 @@ from kestrel.billing.leader import lane_of
 from kestrel.billing.money import RATES_KEY
 from kestrel.billing.tariff import read_tariff
 from kestrel.errors import Invalid, KestrelError
-from kestrel.http.api import Access
 from kestrel.http.messages import Request, Response, decode_json, json_response
 from kestrel.http.tokens import check_name
-from kestrel.names import CAMPAIGNS_IN_QUESTION, is_odd, partition_of
+from kestrel.names import clean_name, partition_of
 from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
 from kestrel.serving.host import Host
@@ -30,6 +27,8 @@ from kestrel.settings import END_OF_TIME, MINUTE_MS
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import FileRef
 from kestrel.topics import topic
+
+CAMPAIGNS_IN_QUESTION = 8
 
 
 @topic(0x0637C175)
@@ -43,13 +42,7 @@ class Campaigns(Struct, frozen=True):
     known: list[str]
 
 
-def install(node: Host) -> None:
-    node.network.handle(FindCampaigns, partial(_find, node), stoppable=True)
-    if node.api is not None:
-        node.api.route("GET", "/v1/uncleaned-name", partial(_get, node), Access.INGEST)
-
-
-async def _get(node: Host, request: Request) -> Response:
+async def get(node: Host, request: Request) -> Response:
     advertiser = request.required("advertiser")
     number = partition_of(advertiser, node.view.settings.partitions)
     if "campaigns" not in request.query:
@@ -71,11 +64,11 @@ async def _get(node: Host, request: Request) -> Response:
 
 
 def _check_odd(name: str) -> None:
-    if not is_odd(name):
+    if clean_name(name) == name:
         raise Invalid("this name has no odd spaces or accents")
 
 
-async def _find(node: Host, request: FindCampaigns) -> Campaigns:
+async def find(node: Host, request: FindCampaigns) -> Campaigns:
     async def attempt() -> set[str]:
         partition = await source.confirmed(node, request.partition)
         timeline, fold = partition.timeline, source.fold_of(partition)

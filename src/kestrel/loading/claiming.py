@@ -1,0 +1,153 @@
+"""Has the cluster record the files of `--make-ids` as named sources, before any of their events is sent.
+
+Each file is read once. Its events wait in a temporary file, so what is sent is exactly what was recorded, even if the
+file changes meanwhile.
+"""
+
+import asyncio
+import os
+import pickle
+import threading
+from collections import Counter, deque
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from tempfile import gettempdir
+from typing import IO
+
+import msgspec
+import pyarrow as pa
+from msgspec.structs import replace
+
+from kestrel.client.transport import Reply, Request, Transport
+from kestrel.errors import Conflict, Invalid, NotFound
+from kestrel.limits import MIB
+from kestrel.loading import cleaning
+from kestrel.loading.fingerprints import Comparison, Hashed, hashed
+from kestrel.loading.rows import Events, Reject
+from kestrel.loading.source import Part, Source, read_next, usable_parts
+from kestrel.sources import wire
+from kestrel.sources.wire import SOURCES_IN_COMMAND, Answer, Claim, check_name
+
+PARTS_AT_ONCE = 4
+SPANS_BYTES = 4 * MIB
+"""In one claim. Past that, a source has one span for all its advertisers."""
+
+
+def source_names(name: str, files: Sequence[str]) -> list[str]:
+    """Of several files, each is `NAME/FILE`. FILE has its folder only if two files have one name."""
+    if len(files) > SOURCES_IN_COMMAND:
+        raise Invalid(f"--make-ids takes up to {SOURCES_IN_COMMAND:,} files in one command")
+    check_name(name)
+    paths = [Path(file.encode(errors="backslashreplace").decode()) for file in files]
+    uses = Counter(path.name for path in paths)
+    names = [check_name(f"{name}/{path.name if uses[path.name] == 1 else path}") for path in paths if len(paths) > 1]
+    if twice := [path for path, count in Counter(paths).items() if count > 1]:
+        raise Invalid(f"{twice[0]} is named twice; name each file once")
+    return names or [name]
+
+
+class Spool:
+    """Events in a temporary file. Any thread may use it."""
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file, self._writing = file, threading.Lock()
+
+    def add(self, last_line: int, events: Events) -> Part:
+        raw = pickle.dumps((events.lines, events.json, events.rejects))
+        packed = pa.compress(raw, "zstd")
+        with self._writing:
+            offset = self._file.tell()
+            try:
+                self._file.write(packed)
+                self._file.flush()
+            except OSError as error:
+                with suppress(OSError):  # Closing it later would try to write the rest again.
+                    self._file.close()
+                raise Invalid(f"can't keep the events in {gettempdir()}: {error.strerror}; set TMPDIR") from error
+        return Part(last_line, partial(self._read, offset, len(packed), len(raw)))
+
+    def _read(self, offset: int, size: int, raw_size: int) -> Events:
+        return Events(*pickle.loads(pa.decompress(os.pread(self._file.fileno(), size, offset), raw_size, "zstd")))
+
+
+class Claimant:
+    def __init__(self, transport: Transport, patience: float, spool: Spool, imported_before: bool) -> None:
+        self._transport, self._patience = transport, patience
+        self._spool, self._imported_before = spool, imported_before
+        self._parts: dict[Source, list[Part]] = {}
+
+    async def claim(self, sources: dict[str, Source], from_line: int) -> None:
+        """Raises unless the cluster has recorded them all, each under its name."""
+        while True:
+            claimed, room = {}, SPANS_BYTES
+            for index, (name, source) in enumerate(sources.items()):
+                parts = source.parts() if index == 0 and from_line > 1 else usable_parts(source)
+                if found := await self._read(name, source, parts):
+                    claimed[name] = found if len(found.spans) <= room else replace(found, spans=b"")
+                    room -= len(claimed[name].spans)
+            body = msgspec.json.encode(Claim(claimed, self._imported_before))
+            if (await self._call(Request("POST", "/v1/sources", body=body))).json()["recorded"]:
+                return
+            if any(source.size is None for source in sources.values()):
+                raise Conflict("another import has just changed this source, and a pipe can't be read again")
+
+    def parts(self, source: Source, from_line: int) -> Iterator[Part]:
+        """Those that were recorded, and that reach `from_line`."""
+        for number, part in enumerate(parts := self._parts[source], 1):
+            source.bytes_read = (source.size or 0) * number // len(parts)
+            if part.last_line >= from_line:
+                yield part
+
+    async def _read(self, name: str, source: Source, parts: Iterator[Part]) -> wire.Source | None:
+        answer = msgspec.convert((await self._call(Request("GET", "/v1/sources", {"name": name}))).json(), Answer)
+        source.id_seed = answer.source.first_rows[0] if answer.source else b""
+        try:
+            comparison = Comparison(answer.source, source.mapping)
+            self._parts[source] = await self._spool_all(source, parts, answer, comparison)
+            return comparison.finish(source.row_ids)
+        except Conflict as error:
+            raise Conflict(
+                f"{source.name} can't be taken as the source {name!r}: {error}. A source may only grow, or have "
+                "rejected rows mended. Import other events as another --source"
+            ) from None
+
+    async def _spool_all(
+        self, source: Source, parts: Iterator[Part], answer: Answer, comparison: Comparison
+    ) -> list[Part]:
+        def convert(part: Part) -> tuple[Part, Hashed, list[Reject]]:
+            events, hashes = hashed(part, answer)
+            return self._spool.add(part.last_line, events), hashes, events.rejects
+
+        spooled: list[Part] = []
+        converting: deque[asyncio.Future[tuple[Part, Hashed, list[Reject]]]] = deque()
+        try:
+            while (part := await read_next(parts)) or converting:
+                if part:
+                    converting.append(asyncio.ensure_future(asyncio.to_thread(convert, part)))
+                if not part or len(converting) >= PARTS_AT_ONCE:
+                    kept, hashes, rejects = await converting.popleft()
+                    if self._imported_before and answer.source is None:
+                        _refuse_uncleaned(source, rejects)
+                    comparison.add(hashes, rejects)
+                    spooled.append(kept)
+        finally:
+            await asyncio.gather(*converting, return_exceptions=True)
+        return spooled
+
+    async def _call(self, request: Request) -> Reply:
+        try:
+            return await self._transport.call(request, self._patience)
+        except NotFound as error:
+            raise Conflict(
+                "--make-ids needs /v1/sources, which this gateway lacks. Upgrade the cluster and run "
+                "`kestrel cluster finish-upgrade`, or let your proxy pass that path on"
+            ) from error
+
+
+def _refuse_uncleaned(source: Source, rejects: list[Reject]) -> None:
+    """Earlier releases cleaned and sent such rows. If they were now mended as rejects, they would count again."""
+    for reject in rejects:
+        if cleaning.ADVICE in reject.reason:
+            raise Invalid(f"{source.name}, line {reject.line:,}: {reject.reason}. Earlier releases cleaned it")

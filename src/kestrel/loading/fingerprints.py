@@ -1,0 +1,181 @@
+"""Compares a file with what the cluster remembers of its source, and makes the source's next fingerprint.
+
+A row is *taken* once an import has recorded that it will send it. A taken row may never change. Every other row has
+never been sent, so it may be mended. The hashes here are stored, so they must be the same in every release.
+"""
+
+import zlib
+from hashlib import sha256
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from kestrel.counting.text import Text, hash_keys
+from kestrel.errors import Conflict
+from kestrel.loading.mapping import Mapping
+from kestrel.loading.rowids import RowIds, numbers_in
+from kestrel.loading.rows import Events, Integers, Mask, Reject
+from kestrel.loading.source import Part
+from kestrel.sources import wire
+from kestrel.sources.wire import BLOCKS, REJECTED_BYTES, SPAN, Answer, Fingerprint
+from kestrel.times import format_time
+
+Hashes = NDArray[np.uint64]
+
+_FIXED_FLAGS = ("--set", "--tz", "--shift")
+"""Other flags may change, as long as the events of the taken rows don't. That is one way to mend rejected rows."""
+
+
+class Hashed(NamedTuple):
+    """Columns with an entry for each valid event of a part."""
+
+    lines: Integers
+    indexes: Integers
+    """Of its row among the file's, from 0."""
+    rows: Hashes
+    events: Hashes
+    advertisers: Hashes
+    times: Integers
+    is_timely: Mask
+    """Whether the cluster would take its time."""
+
+
+def hashed(part: Part, answer: Answer) -> tuple[Events, Hashed]:
+    """Also returns the events to send. It rejects those that the cluster would, so that their rows aren't taken."""
+    events = part.convert()
+    columns, valid, reasons = events.decoded()
+    placed = columns.to_arrow(("id", "type", "advertiser", "campaign", "time"))
+    numbers = numbers_in(placed["id"].combine_chunks())
+    rows = hash_keys(*(Text.from_arrow(each.combine_chunks()) for each in placed.columns))[:, 0]
+    if part.unhashed is not None:
+        rows = rows + part.unhashed[numbers - part.last_line - 1]
+    clock, is_old, is_new = format_time(answer.clock), columns.time < answer.oldest, columns.time > answer.newest
+    too_old = dict.fromkeys(valid[is_old].tolist(), f"time is older than retention, by the cluster's clock, {clock}")
+    too_new = dict.fromkeys(valid[is_new].tolist(), f"time is in the future, by the cluster's clock, {clock}")
+    whole, advertisers = hash_keys(Text.from_arrow(events.json))[valid, 0], hash_keys(columns.text("advertiser"))[:, 0]
+    return (
+        events.without(reasons | too_old | too_new),
+        Hashed(events.lines[valid], numbers - 1, rows, whole, advertisers, columns.time, ~(is_old | is_new)),
+    )
+
+
+class _Digest:
+    """Sums of hashes. Each hash covers its row's number, so the sums depend on the order of the rows."""
+
+    def __init__(self, rows: int = 0) -> None:
+        self.block_rows = 1
+        self.blocks = np.zeros(BLOCKS, "<u8")
+        self.events = np.zeros(1, "<u8")
+        self.cover(rows)
+
+    def cover(self, rows: int) -> None:
+        while BLOCKS * self.block_rows < rows:
+            self.blocks = np.append(self.blocks[::2] + self.blocks[1::2], np.zeros(BLOCKS // 2, "<u8"))
+            self.block_rows *= 2
+
+    def add(self, part: Hashed, which: Mask) -> None:
+        indexes = part.indexes[which]
+        self.cover(int(indexes.max(initial=0)) + 1)
+        np.add.at(self.blocks, indexes // self.block_rows, part.rows[which])
+        self.events += part.events[which].sum()
+
+
+class Comparison:
+    """Of one file, whose parts are added in order. It raises `Conflict` if the file differs from its source."""
+
+    def __init__(self, known: Fingerprint | None, mapping: Mapping) -> None:
+        self._known = known
+        self._salt = b"" if mapping.id_salt is None else _digest_of(mapping.id_salt)
+        self._flags = {flag: _digest_of(value) for flag, value in mapping.flags().items() if value}
+        before = known.flags if known else self._flags
+        self._other_flags = sorted({flag for flag, _ in before.items() ^ self._flags.items()})
+        if known and known.salt != self._salt:
+            raise Conflict(f"it was imported with {'another' if known.salt else 'no'} --id-salt")
+        for flag in _FIXED_FLAGS:
+            if flag in self._other_flags:
+                raise Conflict(f"it was imported with {'another' if flag in before else 'no'} {flag}")
+        self._was_taken = _taken_by(known)
+        self._taken = bytearray()
+        """A byte for each row."""
+        self._old, self._new = _Digest(len(self._was_taken)), _Digest()
+        self._block_lines = np.zeros(BLOCKS, np.int64)
+        """The line of each block's first row, if that was taken."""
+        self._spans = np.zeros(0, SPAN)
+        self._last_reject: Reject | None = None
+
+    def add(self, part: Hashed, rejects: list[Reject]) -> None:
+        was_taken = part.indexes < len(self._was_taken)
+        was_taken[was_taken] = self._was_taken[part.indexes[was_taken]]
+        is_taken = was_taken | part.is_timely
+        self._old.add(part, was_taken)
+        self._new.add(part, is_taken)
+        blocks, places = np.divmod(part.indexes, self._old.block_rows)
+        is_first = was_taken & (places == 0)
+        self._block_lines[blocks[is_first]] = part.lines[is_first]
+        self._taken_among(int(part.indexes.max(initial=-1)) + 1)[part.indexes[is_taken]] = True
+        self._spans = _widened(self._spans, part.advertisers[is_taken], part.times[is_taken].astype(np.uint64))
+        self._last_reject = rejects[-1] if rejects else self._last_reject
+
+    def finish(self, ids: RowIds) -> wire.Source | None:
+        """What the cluster must record before the file is sent. None if it is a new source with nothing to send."""
+        known, taken = self._known, self._taken_among(ids.rows)
+        if known:
+            self._compare(known, taken)
+        if not taken.any():
+            return None
+        if len(rejected := zlib.compress(np.packbits(~taken).tobytes())) > REJECTED_BYTES:
+            raise Conflict(f"{np.count_nonzero(~taken):,} rows are rejected, which are too many to remember")
+        self._new.cover(ids.rows)
+        first_rows = tuple(dict.fromkeys([ids.seed, ids.first_row]))
+        digests = self._new.blocks.tobytes(), self._new.events.tobytes()
+        fingerprint = Fingerprint(1, first_rows, self._salt, self._flags, ids.rows, rejected, *digests)
+        if known:
+            is_same = np.array_equal(taken, self._was_taken)
+            fingerprint = known if is_same else replace(fingerprint, version=known.version + 1)
+        first, last = int(self._spans["first"].min()), int(self._spans["last"].max())
+        return wire.Source(fingerprint, first, last, self._spans.tobytes())
+
+    def _taken_among(self, rows: int) -> Mask:
+        self._taken.extend(bytes(max(0, rows - len(self._taken))))
+        return np.frombuffer(self._taken, np.bool_)
+
+    def _compare(self, known: Fingerprint, taken: Mask) -> None:
+        if len(taken) < known.rows:
+            raise Conflict(f"it is shorter, with {len(taken):,} rows where the source has {known.rows:,}")
+        if self._last_reject and len(taken) == known.rows and self._was_taken[-1] and not taken[-1]:
+            line, reason = self._last_reject.line, self._last_reject.reason  # An editor may have cut the last line end.
+            raise Conflict(f"line {line:,} was imported, and is now rejected: {reason}")
+        flags = " or ".join(self._other_flags)
+        if len(blocks := np.flatnonzero(self._old.blocks != np.frombuffer(known.blocks, "<u8"))):
+            cause = f", or is changed by another {flags}" if flags else ""
+            raise Conflict(f"{self._place_of(int(blocks[0]))} was imported, and has been edited or moved since{cause}")
+        if flags and self._old.events.tobytes() != known.events:
+            raise Conflict(f"another {flags} changes the events of rows that were imported")
+
+    def _place_of(self, block: int) -> str:
+        size, line = self._old.block_rows, self._block_lines[block]
+        first, last = block * size + 1, min((block + 1) * size, len(self._was_taken))
+        place = f"row {first:,}" + (f" (line {line:,})" if line else "")
+        return place if first == last else f"{place} or another up to row {last:,}"
+
+
+def _digest_of(value: object) -> bytes:
+    return sha256(msgspec.json.encode(value, order="sorted")).digest()[:8]
+
+
+def _taken_by(known: Fingerprint | None) -> Mask:
+    if known is None:
+        return np.zeros(0, np.bool_)
+    taken: Mask = np.unpackbits(np.frombuffer(zlib.decompress(known.rejected), np.uint8))[: known.rows] == 0
+    return taken
+
+
+def _widened(spans: NDArray[np.void], advertisers: Hashes, times: NDArray[np.uint64]) -> NDArray[np.void]:
+    columns = zip(("advertiser", "first", "last"), (advertisers, times, times), strict=True)
+    table = pa.table({name: np.append(spans[name], added) for name, added in columns})
+    table = table.group_by("advertiser", use_threads=False).aggregate([("first", "min"), ("last", "max")])
+    return np.stack([table[name] for name in ("advertiser", "first_min", "last_max")], axis=1).view(SPAN).ravel()

@@ -1,0 +1,95 @@
+"""`/v1/sources`, at a gateway and at the leader of the partition that holds the sources."""
+
+from __future__ import annotations
+
+import asyncio
+from typing import TYPE_CHECKING
+
+from msgspec import Struct, msgpack
+
+from kestrel import levels
+from kestrel.errors import Unavailable
+from kestrel.http.api import Access
+from kestrel.http.messages import Request, Response, json_response
+from kestrel.serving import source as serving
+from kestrel.serving.host import Host
+from kestrel.settings import MINUTE_MS
+from kestrel.sources import registry
+from kestrel.sources.wire import PARTITION, Answer, Claim, check_name
+from kestrel.timeline.records import Sources
+from kestrel.timeline.timeline import Timeline
+from kestrel.topics import topic
+
+if TYPE_CHECKING:
+    from kestrel.partition.partition import Partition
+
+
+@levels.new
+@topic(0x5D1C83A7)
+class ReadSource(Struct, frozen=True):
+    name: str
+
+
+@levels.new
+@topic(0xB2E9406F)
+class RecordSources(Struct, frozen=True):
+    claim: bytes
+    """A `Claim`. It may be large, so it is decoded off the loop."""
+
+
+def install(node: Host) -> None:
+    keeper = Keeper(node)
+    node.network.handle(ReadSource, keeper.read, stoppable=True)
+    node.network.handle(RecordSources, keeper.record, stoppable=True)
+    if node.api is not None:
+        node.api.route("GET", "/v1/sources", keeper.get, Access.INGEST)
+        node.api.route("POST", "/v1/sources", keeper.post, Access.INGEST)
+
+
+class Keeper:
+    def __init__(self, node: Host) -> None:
+        self._node = node
+        self._turn = asyncio.Lock()
+
+    async def get(self, request: Request) -> Response:
+        levels.require(self._node.view.level, "a named source")
+        question = ReadSource(check_name(request.required("name")))
+        return json_response(await serving.ask_leader(self._node, PARTITION, question, Answer))
+
+    async def post(self, request: Request) -> Response:
+        def read_claim() -> RecordSources:
+            for name in (claim := request.json(Claim)).sources:
+                check_name(name)
+            return RecordSources(msgpack.encode(claim))
+
+        levels.require(self._node.view.level, "a named source")
+        order = await asyncio.to_thread(read_claim)
+        return json_response({"recorded": await serving.ask_leader(self._node, PARTITION, order, bool)})
+
+    async def read(self, request: ReadSource) -> Answer:
+        timeline = (await self._confirmed()).timeline
+        stored = timeline.sources.get(request.name)
+        fingerprint = registry.decode(stored).fingerprint if stored else None
+        return Answer(fingerprint, timeline.time, _oldest(timeline), timeline.time + timeline.settings.ahead_ms)
+
+    async def record(self, request: RecordSources) -> bool:
+        """Safe to repeat. False if another import has changed one of the sources since the loader read it."""
+        async with self._turn:
+            claim = await asyncio.to_thread(msgpack.Decoder(Claim).decode, request.claim)
+            while True:
+                timeline = (await self._confirmed()).timeline
+                seen, basis = timeline.sources_changed, (dict(timeline.sources), timeline.upgraded, _oldest(timeline))
+                if not (values := await asyncio.to_thread(registry.changes_for, claim, *basis)):
+                    return values is not None
+                if await self._node.leading(PARTITION).propose(Sources(seen, values)):
+                    return True
+
+    async def _confirmed(self) -> Partition:
+        partition = await serving.confirmed(self._node, PARTITION)
+        if partition.timeline.level < levels.NEWEST:
+            raise Unavailable(f"partition {PARTITION} has not yet logged the end of the upgrade; try again")
+        return partition
+
+
+def _oldest(timeline: Timeline) -> int:
+    return max(timeline.time - timeline.settings.retention_ms, timeline.floor * MINUTE_MS)
