@@ -63,7 +63,7 @@ def _is_blank(partition: Partition) -> bool:
     timeline = partition.timeline
     archived = any(file.kind != "incoming" for file in timeline.files.values())
     unarchived = partition.state.unarchived_events or partition.intake.bytes
-    ordered = timeline.books or timeline.change or timeline.last_epoch > 1
+    ordered = timeline.books or timeline.sources or timeline.change or timeline.last_epoch > 1
     return not (archived or unarchived or ordered or timeline.restored)
 
 

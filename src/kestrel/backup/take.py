@@ -20,6 +20,7 @@ from kestrel.epochs.orders import Order
 from kestrel.errors import Conflict, Damaged, KestrelError, NotFound, Overloaded, Unavailable
 from kestrel.files.drafts import is_draft
 from kestrel.log.entry import Snapshot
+from kestrel.sources import wire as sources
 from kestrel.storage.store import Checksum, new_name
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.timeline import Timeline
@@ -90,7 +91,10 @@ class Backup:
         """Returns a later outline, so that there is an order for every epoch that any of the timelines has begun."""
         known = outline
         while True:
-            await for_each(enumerate(outline.positions), lambda each: self._copy_partition(*each), PARTITIONS_AT_ONCE)
+            others = (each for each in enumerate(outline.positions) if each[0] != sources.PARTITION)
+            await for_each(others, lambda each: self._copy_partition(*each), PARTITIONS_AT_ONCE)
+            # This one comes last, so that the backup knows the source of every imported event that it holds.
+            await self._copy_partition(sources.PARTITION, outline.positions[sources.PARTITION])
             latest = await self._outline()
             if not any(order.names_files for order in latest.shared.orders[len(known.shared.orders) :]):
                 return latest

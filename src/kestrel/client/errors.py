@@ -16,10 +16,6 @@ class DeniedByProxy(Denied):
     """No gateway said so, and the token may be good."""
 
 
-class UnavailableAtProxy(Unavailable):
-    """It is no gateway's answer, and may mean only that a proxy passes no such request on."""
-
-
 def may_pass(error: BaseException) -> bool:
     """Whether a sender should try again. Only a gateway's own refusal of the token is final."""
     return isinstance(error, KestrelError | OSError) and type(error) is not Denied
@@ -69,7 +65,7 @@ def error_for(status: int, body: bytes, gateway: str) -> KestrelError:
     except msgspec.DecodeError:
         problem = _Problem()
     if not (problem.detail or problem.title):
-        kind = DeniedByProxy if kind is Denied else UnavailableAtProxy if kind is Unavailable else kind
+        kind = DeniedByProxy if kind is Denied else kind
     if status == Outdated.status and problem.version is not None:
         return Outdated(problem.detail, problem.version)
     if problem.type.endswith("/cursor-ahead-of-the-log"):

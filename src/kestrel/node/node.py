@@ -14,10 +14,9 @@ import numpy.ma  # noqa: F401  # Arrow would import it while applying an entry, 
 from kestrel import dashboard, levels, limits, resources
 from kestrel.archive.lists import read_list
 from kestrel.audit import endpoint as audit
-from kestrel.audit import rawlog
 from kestrel.audit.spotcheck import SpotChecks
 from kestrel.backup import service as backup
-from kestrel.billing import advertisers, filing, uncleaned
+from kestrel.billing import advertisers, filing
 from kestrel.billing import endpoints as invoices
 from kestrel.billing import leader as books
 from kestrel.breakdown import endpoint as breakdown
@@ -59,9 +58,11 @@ from kestrel.overload import Overload
 from kestrel.partition.partition import Partition
 from kestrel.partition.replication import Replication
 from kestrel.partition.scrub import scrub_logs
+from kestrel.previous import endpoints as previous
 from kestrel.python import Threads
 from kestrel.serving import direct, publish, source
 from kestrel.slowpath import loss_api
+from kestrel.sources import endpoint as sources
 from kestrel.storage.wal import Wal
 from kestrel.times import until_tick
 from kestrel.troubles import Troubles
@@ -123,7 +124,7 @@ class Node:
             self.network, self.api, self.leaders, view.settings.partitions, self.leading, self.files.search
         )
         self._spot_checks = SpotChecks(self.name, self.partitions, partial(self.workers.run, "audit"))
-        for area in source, direct, publish, rawlog, audit, advertisers, uncleaned, books, configure, configuring:
+        for area in source, direct, publish, previous, audit, advertisers, sources, books, configure, configuring:
             area.install(self)
         if self.api is not None:
             invoices.install(self, self.api)

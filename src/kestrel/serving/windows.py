@@ -106,6 +106,7 @@ def outline(timeline: Timeline, start: int, end: int) -> Timeline:
         runs=[],
         absent=dict(timeline.absent),
         books={},
+        sources={},
         advertisers={},
         revisions=[],
     )

@@ -134,6 +134,10 @@ class Prefix(Struct):
     """What an `Exempt` record, if that is the last entry, says about the next one."""
     upgraded: Annotated[int, levels.NEW] = 0
     """The log time at which a history that began at an earlier level reached the newest. Otherwise 0."""
+    sources: Annotated[dict[str, bytes], levels.NEW] = {}
+    """By name, what is remembered of the files whose ids an import has made. Only one partition has any."""
+    sources_changed: Annotated[int, levels.NEW] = 0
+    """The position of their last change."""
 
     @property
     def table(self) -> FileTable:

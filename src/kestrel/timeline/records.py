@@ -295,6 +295,14 @@ class Filed(Rewrite, frozen=True):
     """The position that it was computed at. None in the logs of earlier releases, which kept no uninvoiced counts."""
 
 
+@levels.new
+class Sources(_Record, frozen=True):
+    """Sets what is remembered of imported files, if none has changed since `seen`. An empty value forgets one."""
+
+    seen: int
+    values: dict[str, bytes]
+
+
 class Exported(_Record, frozen=True):
     """A backup was given this log's timeline. A log that holds the record also holds all that the backup does."""
 
@@ -335,6 +343,7 @@ Record = (
     | _RetentionRecord
     | Book
     | Filed
+    | Sources
 )
 
 encode_record = msgspec.msgpack.Encoder().encode

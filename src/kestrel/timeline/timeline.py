@@ -17,6 +17,7 @@ from kestrel.timeline.effects import (
     replays,
     retention,
     rules,
+    sources,
     upgrades,
 )
 from kestrel.timeline.prefix import Closing, Prefix
@@ -53,6 +54,7 @@ EFFECTS: dict[type, Callable[[Prefix, Any], bool]] = {
     records.Expire: retention.expire,
     records.Book: books.book,
     records.Filed: books.file_entries,
+    records.Sources: sources.store,
     records.Exported: backups.note_export,
     records.Receive: backups.receive,
     records.Restore: backups.restore,
