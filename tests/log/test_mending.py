@@ -28,6 +28,12 @@ class Log(Image):
     def read(self, position, max_bytes):
         return [entry for entry in self.entries if entry.position >= position]
 
+    def remember(self, progress, keep):
+        pass
+
+    def remembered(self):
+        return ()
+
     def clear_damage(self):
         self.damaged, self.mending = False, self.stuck
 

@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from kestrel.cluster.rebuild import rebuild, versions_of
 from kestrel.cluster.records import ROUTES
-from kestrel.log.candidate import covers
 from kestrel.log.messages import Fenced
-from kestrel.log.places import place_of
+from kestrel.log.places import after_recovery, place_of
 from kestrel.log.route import Route, Voter
+from kestrel.log.vouching import covers, rests_on_crashed_runs
 from kestrel.meta import codec
 from kestrel.meta.store import Item
 
@@ -107,6 +107,40 @@ def test_a_rebuilt_route_still_tells_copies_of_crashed_folders(states, covered):
         values, _ = rebuild(versions_of([Item(key, codec.encode(route), 1)], 0), {node: {0: 1} for node in "abc"})
         route = codec.decode(values[key], Route, key)
         assert covers(route, replies_from_folders(states)) == covered
+
+
+@pytest.mark.parametrize(
+    ("restarted", "covered"),
+    [
+        ({}, True),
+        ({"acknowledged": 0}, True),
+        ({"torn": True}, True),
+        ({"acknowledged": None}, False),
+        ({"acknowledged": 11}, False),
+        ({"last": 9}, False),
+        ({"held": 11}, False),
+        ({"intact": False}, False),
+        ({"incarnation": place_of(2) + "next"}, False),
+    ],
+    ids=str,
+)
+def test_beside_a_dead_machine_a_crashed_replica_counts_only_with_its_whole_proof(restarted, covered):
+    replies = replies_from_folders("restarted restarted running")
+    replies = {"b": replace(replies["b"], **{"acknowledged": 10} | restarted), "c": replies["c"]}
+    assert covers(PLACED, replies) == covered
+    assert rests_on_crashed_runs(PLACED, replies)
+
+
+def test_a_crashed_leaders_proof_does_not_cover_what_two_copied_followers_committed():
+    replies = replies_from_folders("restarted copied copied")
+    assert not covers(PLACED, replies | {"a": replace(replies["a"], acknowledged=10)})
+
+
+def test_a_rebuilt_route_takes_no_proof_from_a_machines_memory():
+    voters = tuple(replace(voter, incarnation=after_recovery(voter.incarnation)) for voter in PLACED.voters)
+    replies = replies_from_folders("restarted restarted restarted")
+    replies = {node: replace(replies[node], acknowledged=10) for node in "bc"}
+    assert covers(PLACED, replies) and not covers(replace(PLACED, voters=voters), replies)
 
 
 def replies_from_folders(states):

@@ -17,7 +17,7 @@ async def test_a_repeated_order_awaits_only_the_replicas_that_run(start_cluster)
     save(cluster, "kept")
     cluster.wait_healthy()
     term = cluster.status()["partitions"][0]["term"]
-    cluster.kill(0, 1, 2)
+    cluster.cut_power(0, 1, 2)
     async with contextlib.AsyncExitStack() as cleanup:
         cleanup.push_async_callback((store := SqliteStore(cluster.dir / "meta.sqlite")).close)
         plan = codec.decode((await store.get(key)).value, Plan, key)

@@ -26,7 +26,7 @@ def test_copies_from_an_outage_of_etcd_wait(start_cluster, tmp_path, originals_r
         etcd.kill(0)
         copy_disks(cluster, tmp_path / "copies")
         save(cluster, "second")
-        cluster.kill(0, 1, 2)
+        cluster.cut_power(0, 1, 2)
         exchange(cluster, tmp_path / "copies", tmp_path / "originals")
         etcd.start(0)
         for _ in range(2):
@@ -49,6 +49,7 @@ def test_old_copies_wait_also_when_etcd_is_rebuilt_from_them(start_cluster, tmp_
         cluster.wait_healthy()
         copy_disks(cluster, tmp_path / "copies")
         save(cluster, "second")
+        cluster.cut_power(0, 1, 2)
         cluster.stop()
         exchange(cluster, tmp_path / "copies", tmp_path / "originals")
         etcd.call(0, "kv/deleterange", {"key": base64.b64encode(b"/").decode(), "range_end": "AA=="})
@@ -69,7 +70,7 @@ def test_a_clean_move_and_a_power_cut_with_new_modes_end_by_themselves(start_clu
         cluster.start()
         save(cluster, "second")
         cluster.wait_healthy()
-        cluster.kill(0, 1, 2)
+        cluster.cut_power(0, 1, 2)
         for node in range(3):
             (cluster.node_dir(node) / "identity").chmod(0o640)
         cluster.restart(0, 1, 2)

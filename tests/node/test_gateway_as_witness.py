@@ -22,7 +22,7 @@ def copy_disks(cluster, folder):
 
 def put_back(cluster, copies):
     """As from snapshots of the disks, which keep the time of birth by which a copy is told."""
-    cluster.kill(0, 1, 2)
+    cluster.cut_power(0, 1, 2)
     for node in range(3):
         copy, mark = copies / str(node), cluster.node_dir(node) / "log" / "synced"
         mark.write_bytes((copy / "log" / "synced").read_bytes())

@@ -44,7 +44,7 @@ def advice(cluster, words):
 
 
 def put_back(cluster, copies):
-    cluster.kill(0, 1, 2)
+    cluster.cut_power(0, 1, 2)
     for node in range(3):
         shutil.rmtree(cluster.node_dir(node))
         shutil.copytree(copies / str(node), cluster.node_dir(node))
@@ -91,7 +91,7 @@ def test_a_flipped_bit_in_two_logs_is_repaired_from_the_third(start_cluster):
     _, cursor = read(cluster)
     whole = cluster.index(cluster.leader(0))
     wait_until(lambda: read(cluster)[1] > cursor + 1, "more of the log to follow the event")
-    cluster.kill(0, 1, 2)
+    cluster.cut_power(0, 1, 2)
     for node in {0, 1, 2} - {whole}:
         [path] = (path for path in cluster.node_dir(node).glob("log/*.wal") if b"flip-here" in path.read_bytes())
         flip(path, path.read_bytes().index(b"flip-here"))

@@ -38,7 +38,7 @@ def log_files(cluster, node):
 @pytest.mark.parametrize("way_out", ["repair", "trust-disks"])
 def test_the_newest_file_is_waited_for_since_another_disk_may_have_gone_back(cluster, tmp_path, way_out):
     save(cluster, "second")
-    cluster.kill(0, 1, 2)
+    cluster.cut_power(0, 1, 2)
     spoil(path := log_files(cluster, 2)[-1], tmp_path / "kept")
     cluster.restart(0, 1, 2)
     wait_until(lambda: "may hold the last copy" in cluster.logs(), "the node to say why it waits")
@@ -58,7 +58,7 @@ def test_an_older_file_is_set_aside_once_another_log_reaches_past_it(cluster, tm
     cluster.restart(2)
     cluster.wait_healthy()
     save(cluster, "second")
-    cluster.kill(0, 1, 2)
+    cluster.cut_power(0, 1, 2)
     spoil(log_files(cluster, 2)[-2], tmp_path / "kept")
     cluster.restart(0, 1, 2)
     cluster.wait_healthy()

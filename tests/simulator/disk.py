@@ -3,6 +3,7 @@
 import asyncio
 
 from kestrel.log.entry import Snapshot
+from kestrel.storage.wal.format import Head
 from tests.simulator.oracle import Broken
 
 
@@ -59,8 +60,8 @@ class Image:
             if entry.position == self.last + 1:
                 self.append(entry)
 
-    def mark_damaged(self):
-        self.damaged, self.held = True, None
+    def mark_damaged(self, held=None):
+        Head.damage(self, held)
 
     def note_ended(self, incarnations):
         self.ended = incarnations
@@ -85,6 +86,10 @@ class Disk:
     def __init__(self, calls):
         self.images, self.calls = {}, calls
         self.slow = self.hung = False
+        self.notes = {}
+        """In its machine's memory: each run's progress, by partition and incarnation. No backup has them."""
+        self.reboots = lambda: True
+        """Whether the machine has restarted too, when its process starts again."""
 
     def image(self, partition):
         return self.images.setdefault(partition, Image())
@@ -144,8 +149,16 @@ class Log:
     def set_aside(self, intact):
         self.change("set_aside", intact)
 
-    def mark_damaged(self):
-        self.change("mark_damaged")
+    def mark_damaged(self, held=None):
+        self.change("mark_damaged", held)
+
+    def remember(self, progress, keep):
+        if self.wal.process.alive:
+            kept = {note.incarnation: note for note in self.remembered() if note.incarnation == keep}
+            self.wal.disk.notes[self.partition] = kept | {progress.incarnation: progress}
+
+    def remembered(self):
+        return tuple(self.wal.disk.notes.get(self.partition, {}).values())
 
     def note_ended(self, incarnations):
         self.change("note_ended", incarnations)
@@ -185,6 +198,8 @@ class Wal:
         self._logs = {}
         self._syncing = False
         self._persisted = 0
+        if disk.reboots():
+            disk.notes = {}
 
     @property
     def unsynced_bytes(self):
@@ -201,6 +216,7 @@ class Wal:
 
     def drop(self, partition):
         self.log(partition).change("drop")
+        self.disk.notes.pop(partition, None)
 
     def flush(self):
         if self.unsynced and not self._syncing:

@@ -67,12 +67,12 @@ def test_a_power_cut_that_tears_all_three_logs_ends_by_itself(start_cluster):
     for turn in range(2):
         save(cluster, f"before cut {turn}")
         cluster.wait_healthy()
-        cluster.kill(0, 1, 2)
+        cluster.cut_power(0, 1, 2)
         for node in 0, 1, 2:
             tear(cluster, node)
         cluster.restart(0, 1, 2)
     cluster.wait_healthy()
-    cluster.kill(0, 1, 2)
+    cluster.cut_power(0, 1, 2)
     cluster.wipe(0)  # The doubt has ended with each replica's return.
     cluster.restart(0, 1, 2)
     assert read(cluster)[0] == 2
@@ -82,14 +82,14 @@ def test_a_log_that_was_cut_does_not_vouch_alone_beside_an_emptied_disk(start_cl
     cluster = start_cluster("--partitions", "1")
     save(cluster, "first")
     cluster.wait_healthy()
-    cluster.kill(0, 1, 2)
+    cluster.cut_power(0, 1, 2)
     tear(cluster, 0)
     shutil.copytree(cluster.node_dir(1), tmp_path / "true")
     cluster.wipe(1)
     for _ in range(2):
         cluster.restart(0, 1, 2)
         advice(cluster, "too few replicas can vouch")
-        cluster.kill(0, 1, 2)
+        cluster.cut_power(0, 1, 2)
     shutil.rmtree(cluster.node_dir(1))
     shutil.copytree(tmp_path / "true", cluster.node_dir(1))
     cluster.restart(0, 1, 2)

@@ -1,15 +1,15 @@
 """Taking a partition over: fence the old term, gather its log onto two disks, and open the next term with one swap."""
 
 from enum import Enum
-from itertools import combinations
 from typing import TYPE_CHECKING
 
 from kestrel.log import timing
 from kestrel.log.messages import Ack, Agree, Append, Fence, Fenced, PreVote, Probe, Pull, SwapRoute
 from kestrel.log.peer import Peer
-from kestrel.log.places import before_recovery, is_on_copy
 from kestrel.log.route import Loss, Route, Voter, Witness
 from kestrel.log.timing import Now
+from kestrel.log.vouching import covers, end_of, rests_on_copies, rests_on_crashed_runs
+from kestrel.times import format_time
 
 if TYPE_CHECKING:
     from kestrel.log.replica import Replica
@@ -23,9 +23,7 @@ LEAST_SKIP, LONGEST_SKIP = 2**32, 2**44
 class Phase(Enum):
     PRE_VOTE = "the leader is silent, and no second replica confirms it; bring back another replica"
     READ = "the metadata store does not answer, or takes no writes; a takeover needs it"
-    FENCE = (
-        "too few replicas can vouch for the log: it takes two that have not crashed, or all three and two sound disks"
-    )
+    FENCE = "too few replicas can vouch for the log"
     PULL = "fetching the end of the log from another replica"
     SPREAD = "copying the log to a second replica"
     SWAP = "the metadata store has not confirmed the new term"
@@ -39,56 +37,6 @@ class Obstacle(Enum):
 
 
 _OBSTACLES = {Phase.READ: Obstacle.STORE, Phase.FENCE: Obstacle.COPIES, Phase.SWAP: Obstacle.STORE}
-
-
-def covers(route: Route, replies: dict[str, Fenced]) -> bool:
-    """Whether the replies end the term and hold all that it committed.
-
-    Any two voters may have committed a record. A replica that has not crashed vouches for what it lacks as well as for
-    what it has. A crashed one may have lost its disk, so it takes both of the pair, one of them on a sound disk.
-    A disk that can't be read has not answered for what lies on it: the other one may only look sound. Nor has one
-    whose records beyond a hole have yet to be joined up.
-    One whose last write was cut off counts as sound only if the other does too, as after any power cut.
-    Two copies of folders may both be older than the crash, and then only the leader's own run can speak for them.
-    """
-    end = max(reply.last for reply in replies.values())
-    for pair in _doubtful_pairs(route, replies):
-        answered = [replies[voter.node] for voter in pair if voter.node in replies]
-        longer_once = [reply for reply in answered if reply.held > end]
-        if any(reply.may_grow_back or (reply.has_remnant and reply.last < end) for reply in longer_once):
-            return False
-        sound = [reply for reply in answered if reply.intact and reply.held <= end]
-        if len(answered) < 2 or (len(sound) < 2 and all(reply.torn for reply in sound)):
-            return False
-    return not _rests_on_copies(route, replies)
-
-
-def _rests_on_copies(route: Route, replies: dict[str, Fenced]) -> bool:
-    end = max(reply.last for reply in replies.values())
-    pairs = _doubtful_pairs(route, replies)
-    if route.leader and all(voter.node != route.leader for pair in pairs for voter in pair):
-        return False
-    sound = {node: reply for node, reply in replies.items() if reply.intact and reply.held <= end}
-    for pair in pairs:
-        copies = [_is_copy_of_crashed(sound[voter.node], voter) for voter in pair if voter.node in sound]
-        if copies and all(copies):
-            return True
-    return False
-
-
-def _is_copy_of_crashed(reply: Fenced, voter: Voter) -> bool:
-    return is_on_copy(reply.incarnation, voter.incarnation) and before_recovery(voter.incarnation) not in reply.ended
-
-
-def _doubtful_pairs(route: Route, replies: dict[str, Fenced]) -> list[tuple[Voter, Voter]]:
-    """The pairs of voters for which only disks can speak: neither run has answered, or left proof of a clean stop."""
-    end = max(reply.last for reply in replies.values())
-
-    def unbroken(voter: Voter) -> bool:
-        reply = replies.get(voter.node)
-        return reply is not None and voter.incarnation in (reply.incarnation, *reply.ended) and reply.held <= end
-
-    return list(combinations([voter for voter in route.voters if voter.incarnation and not unbroken(voter)], 2))
 
 
 class Candidate:
@@ -108,15 +56,12 @@ class Candidate:
         if self.phase is Phase.FENCE and (awaited := self._awaited()):
             return f"a loss was accepted, but not of what {' and '.join(awaited)} held, and no answer comes from there"
         if self._is_outdated():
-            return (
-                f"the disks are outdated: their log ends at position {self._longest()[1].last}, "
-                f"and the metadata store has witnessed {self._witness.least_end(self.replica.route)}"
-            )
+            return f"the disks are outdated: {self._at_stake()}"
         if self._awaits_originals():
-            return "its folders are copies of crashed or running ones, and may lack saved events"
+            return f"its folders are copies of crashed or running ones: {self._at_stake()}"
         if self.phase is Phase.SPREAD and self.log.synced != self.log.last:
             return "its disk has yet to sync the log"
-        return self.phase.value
+        return self.phase.value + (f": {self._at_stake()}" if self.phase is Phase.FENCE else "")
 
     def obstacle(self, now: Now) -> Obstacle | None:
         stuck = now.monotonic - self._progress > timing.SILENCE or self._is_outdated() or self._awaits_originals()
@@ -183,7 +128,7 @@ class Candidate:
         return self._suffice(self._replies)
 
     def _suffice(self, replies: dict[str, Fenced]) -> bool:
-        route, end = self.replica.route, max(reply.last for reply in replies.values())
+        route, end = self.replica.route, end_of(replies)
         return covers(route, replies) and end >= self._witness.least_end(route)
 
     def _is_outdated(self) -> bool:
@@ -192,13 +137,29 @@ class Candidate:
             return False
         # A disk from before its replica's last promotion vouches for nothing, so such replies never cover the term.
         ever_held = max(max(reply.last, reply.held) for reply in replies.values())
-        all_short = replies.keys() >= set(route.nodes) and ever_held < self._witness.least_end(route)
+        end, unharmed = end_of(replies), [reply for reply in replies.values() if not reply.has_remnant]
+        went_back = any((reply.acknowledged or 0) > end for reply in unharmed)
+        all_short = replies.keys() >= set(route.nodes) and (went_back or ever_held < self._witness.least_end(route))
         return all_short or covers(route, replies)
+
+    def _at_stake(self) -> str:
+        """What trusting the disks that have answered could lose."""
+        longest, witness = self._longest()[1], self._witness
+        if not longest.last:
+            return "the replicas that answer hold nothing, so all events are at stake"
+        # A replica of 0.4.0 doesn't say when its log ends. This one's own end is no later.
+        ends_at = format_time(max(longest.last_time, self.log.last_time))
+        stake = f"events that were saved after {ends_at} may be missing"
+        if longest.last >= witness.least_end(self.replica.route):
+            return f"{stake}, but the metadata store knows of none"
+        if longest.last >= witness.position:
+            return f"{stake}, and the metadata store shows that the log went on"
+        return f"{stake}, and the metadata store has witnessed records until {format_time(witness.time)}"
 
     def _awaits_originals(self) -> bool:
         route = self.replica.route
         have_all_answered = self.phase is Phase.FENCE and self._replies.keys() >= set(route.nodes)
-        return have_all_answered and _rests_on_copies(route, self._replies)
+        return have_all_answered and rests_on_copies(route, self._replies)
 
     def _may_seal(self, now: Now) -> bool:
         if self._is_whole():
@@ -256,7 +217,7 @@ class Candidate:
         voters = self._voters(whole)
         if log.synced == log.last and sum(bool(voter.incarnation) for voter in voters) >= 2:
             old = replica.route
-            loss = self._loss(not whole) if not whole or _doubtful_pairs(old, self._replies) else old.loss
+            loss = self._loss(not whole) if not whole or rests_on_crashed_runs(old, self._replies) else old.loss
             self._next = Route(old.partition, voters, old.term + 1, replica.node, log.last + 1, old.change + 1, loss)
             self._enter(Phase.SWAP, now)
             self._ask(now)

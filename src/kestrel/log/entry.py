@@ -36,6 +36,14 @@ class Snapshot(Struct, frozen=True, array_like=True):
     reach: int = 0
 
 
+class Progress(Struct, frozen=True, gc=False):
+    """A run has acknowledged nothing in a later term than this, and in this term nothing beyond `synced`."""
+
+    incarnation: str
+    term: int
+    synced: int
+
+
 class Log(Protocol):
     """One replica's copy. Changes show at once, and become durable later, in the order they were made."""
 
@@ -94,8 +102,17 @@ class Log(Protocol):
     def salvage(self) -> None:
         """Append some of the entries that damage has set aside, if they now follow `last` and can be read."""
 
-    def mark_damaged(self) -> None:
-        """Remember across restarts that an unknown number of records may be missing."""
+    def mark_damaged(self, held: int | None = None) -> None:
+        """Remember across restarts that records may be missing: up to the position `held`, if that is known."""
+
+    def remember(self, progress: Progress, keep: str) -> None:
+        """Note this at once, in memory that outlives the process and doesn't go back with the disk.
+
+        Of the other runs' notes, only that of the incarnation `keep` has to stay.
+        """
+
+    def remembered(self) -> tuple[Progress, ...]:
+        """The last notes of some runs. Those of other processes are given only if these have ended."""
 
     def note_ended(self, incarnations: tuple[str, ...]) -> None:
         """These runs will acknowledge nothing more."""

@@ -1,9 +1,11 @@
 """What replicas say to each other, and ask of the metadata store."""
 
 from enum import IntEnum
+from typing import Annotated
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.log.logtime import Face
 from kestrel.log.route import Route
@@ -94,6 +96,11 @@ class Fenced(_Message, frozen=True):
     """Its last write was cut off. That was most likely never synced, but damage after a power cut looks the same."""
     has_remnant: bool = False
     """Records lie beyond a hole in its log. Whether they join up is known only once the hole has been filled."""
+    # The last two are sent at any level. Release 0.4.0 ignores them, and so waits in more cases.
+    acknowledged: Annotated[int | None, levels.NEW] = None
+    """Its machine remembers that the voter's run has ended, and acknowledged no more than this in the route's term."""
+    last_time: Annotated[int, levels.NEW] = 0
+    """The log time at `last`, for status."""
 
 
 class Pull(_Message, frozen=True):

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from kestrel.log import timing
 from kestrel.log.candidate import Candidate, Obstacle, Phase
-from kestrel.log.entry import Log
+from kestrel.log.entry import Log, Progress
 from kestrel.log.leader import NEVER, Leader
 from kestrel.log.logtime import Watch
 from kestrel.log.messages import (
@@ -84,7 +84,13 @@ class Replica:
         self._leader_commit: int | None = None
         self._seen_synced, self._saved = 0, now.monotonic
         """How far the leader has seen this replica sync, and when that last moved or was all."""
+        self._earlier_runs = {progress.incarnation: progress for progress in log.remembered()}
+        self._noted = (0, 0)
+        """The term and position of this run's last `Progress`."""
         self._adopt()
+        if (acknowledged := self._acknowledged_earlier() or 0) > log.last:
+            # The disk has gone back. It gets a mark, since the machine's memory won't outlast a reboot.
+            log.mark_damaged(acknowledged)
 
     @property
     def voting(self) -> bool:
@@ -205,6 +211,7 @@ class Replica:
                 self.candidate = Candidate(self, now, Phase.READ)
 
     def poll(self, now: Now) -> None:
+        self._note_progress()
         if self.leader:
             self._note_seen(self.log.synced, now)
             self.leader.poll(now)
@@ -231,7 +238,17 @@ class Replica:
         log.salvage()
         ended = log.ended if intact else ()
         doubts = log.may_grow_back, log.torn, log.has_remnant
-        return Fenced(self.route, self.incarnation, log.last, intact, log.held or 0, ended, *doubts)
+        return Fenced(
+            self.route,
+            self.incarnation,
+            log.last,
+            intact,
+            log.held or 0,
+            ended,
+            *doubts,
+            self._acknowledged_earlier(),
+            log.last_time,
+        )
 
     def fill_hole_from(self, node: str) -> None:
         """What lies beyond the damage in this log may be on no other disk, so a takeover may need it joined up."""
@@ -242,6 +259,23 @@ class Replica:
         if self.log.damaged:
             self.log.clear_damage()
             self._found = (self.log.term, self.log.last)
+
+    def _note_progress(self) -> None:
+        """Only `poll` acknowledges, or counts this disk towards a commit, and it comes here first."""
+        if (reached := (self.log.term, self.log.synced)) > self._noted and not self._ended:
+            self._noted = reached
+            self.log.remember(Progress(self.incarnation, *reached), keep=self._voting_run())
+
+    def _voting_run(self) -> str:
+        """The incarnation that the route names on this node, if any."""
+        return next((before_recovery(voter.incarnation) for voter in self.route.voters if voter.node == self.node), "")
+
+    def _acknowledged_earlier(self) -> int | None:
+        """How far the earlier run that the route names acknowledged this term's log, if the machine remembers."""
+        progress = self._earlier_runs.get(self._voting_run())
+        if progress is None or progress.term > self.route.term:
+            return None
+        return progress.synced if progress.term == self.route.term else 0
 
     def _intact(self) -> bool:
         if self._found is None:

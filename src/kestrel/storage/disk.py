@@ -67,17 +67,23 @@ def lock(folder: Path) -> int | None:
     Children don't inherit a POSIX lock, so an orphaned worker can't keep its node from restarting.
     """
     descriptor = os.open(folder / "lock", os.O_RDWR | os.O_CREAT, 0o600)
-    deadline = time.monotonic() + LOCK_WAIT_S
+    if take_lock(descriptor):
+        return descriptor
+    os.close(descriptor)
+    return None
+
+
+def take_lock(descriptor: int, wait_s: float | None = None) -> bool:
+    deadline = time.monotonic() + (LOCK_WAIT_S if wait_s is None else wait_s)
     while True:
         try:
             fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except (BlockingIOError, PermissionError):
             if time.monotonic() > deadline:
-                os.close(descriptor)
-                return None
+                return False
             time.sleep(0.05)
         else:
-            return descriptor
+            return True
 
 
 def uncache(descriptor: int, offset: int = 0, length: int = 0) -> None:

@@ -9,11 +9,12 @@ from operator import attrgetter
 from pathlib import Path
 
 from kestrel.errors import Damaged, Unreadable
-from kestrel.log.entry import Entry, Snapshot
+from kestrel.log.entry import Entry, Progress, Snapshot
 from kestrel.log.route import Route
 from kestrel.storage import disk
 from kestrel.storage.wal.format import HEADER_BYTES, Head, Segment, Slot
 from kestrel.storage.wal.located import Extent, Located, read_located
+from kestrel.storage.wal.memory import Memory
 from kestrel.storage.wal.tail import Tail
 
 _position = attrgetter("position")
@@ -31,7 +32,14 @@ class PartitionLog:
     """
 
     def __init__(
-        self, partition: int, directory: Path, tail: Tail, head: Head, slots: list[Slot], remnant: Sequence[Slot] = ()
+        self,
+        partition: int,
+        directory: Path,
+        tail: Tail,
+        memory: Memory,
+        head: Head,
+        slots: list[Slot],
+        remnant: Sequence[Slot] = (),
     ) -> None:
         self.partition = partition
         self.head = head
@@ -40,6 +48,7 @@ class PartitionLog:
         """The size of the entries after the snapshot."""
         self._directory = directory
         self._tail = tail
+        self._memory = memory
         self._slots = slots
         self._synced = head.last
         self._remnant: dict[int, list[Slot]] = {}
@@ -196,9 +205,15 @@ class PartitionLog:
                 self.append(entry)
                 room -= HEADER_BYTES + len(entry.payload)
 
-    def mark_damaged(self) -> None:
-        self.head.damage(None)
+    def mark_damaged(self, held: int | None = None) -> None:
+        self.head.damage(held)
         self.write_head()
+
+    def remember(self, progress: Progress, keep: str) -> None:
+        self._memory.write(self.partition, progress, keep)
+
+    def remembered(self) -> tuple[Progress, ...]:
+        return self._memory.read(self.partition)
 
     def note_ended(self, incarnations: tuple[str, ...]) -> None:
         self.head.ended = incarnations

@@ -12,6 +12,7 @@ from kestrel.limits import MIB
 from kestrel.storage import disk
 from kestrel.storage.wal.format import TORN_NAME, Head, Manifest, Segment
 from kestrel.storage.wal.log import PartitionLog
+from kestrel.storage.wal.memory import Memory
 from kestrel.storage.wal.recovery import recover
 from kestrel.storage.wal.space import Space, make_room
 from kestrel.storage.wal.tail import GroupCommit, Tail
@@ -51,8 +52,9 @@ class Wal:
         self.found_damage = recovered.damaged
         self._found_torn = recovered.torn
         self._tail = Tail(Segment.new(recovered.next_number))
+        self._memory = Memory(self.directory)
         self._logs = {
-            partition: PartitionLog(partition, self.directory, self._tail, head, slots, remnant)
+            partition: PartitionLog(partition, self.directory, self._tail, self._memory, head, slots, remnant)
             for partition, (head, slots, remnant) in recovered.logs.items()
         }
         self._writer = Writer(self.directory, self._space, file_bytes, self._wake_loop)
@@ -92,7 +94,7 @@ class Wal:
         """The partition's log. It is blank if the node had none, or if damage has wiped out every trace of it."""
         if partition not in self._logs:
             head = Head.blank(damaged=self.found_damage)
-            self._logs[partition] = PartitionLog(partition, self.directory, self._tail, head, [])
+            self._logs[partition] = PartitionLog(partition, self.directory, self._tail, self._memory, head, [])
         elif self._logs[partition].head.dropped:
             self._logs[partition].reset(dropped=False)
         return self._logs[partition]
@@ -101,6 +103,7 @@ class Wal:
         """A blank head stays behind, to hide the partition's frames in files that others still need."""
         if partition in self._logs:
             self._logs[partition].reset(dropped=True)
+            self._memory.forget(partition)
             self._emptied = not self.partitions()
 
     def delete_remains(self) -> None:
@@ -128,6 +131,7 @@ class Wal:
             self._writer.submit(self._take_batch())
         self._writer.close()
         self._space.close()
+        self._memory.close()
         os.close(self._lock)
 
     def _has_remains(self) -> bool:
