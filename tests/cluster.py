@@ -33,6 +33,7 @@ import psutil
 
 from kestrel.http.tokens import Kind, Tokens
 from kestrel.node.supervisor import LIFELINE
+from kestrel.storage.wal import memory
 
 T = TypeVar("T")
 KESTREL = [sys.executable, "-m", "kestrel"]
@@ -194,6 +195,12 @@ class Cluster:
         for node in nodes:
             os.killpg(self.pid(node), signal.SIGKILL)
         wait_until(lambda: not any(map(self.running, nodes)), "killed nodes to end")
+
+    def cut_power(self, *nodes: int | str) -> None:
+        """As a crash that also clears each machine's memory of how far its log had come."""
+        self.kill(*filter(self.running, nodes))
+        for node in nodes:
+            memory.path_for(self.node_dir(node) / "log").unlink(missing_ok=True)
 
     def terminate(self, node: int | str) -> None:
         """As an operator: SIGTERM, so that the node hands its partitions over."""

@@ -56,7 +56,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     for action in drain, wait:
         action.add_argument("--timeout", default="24h", metavar="TIME", help="give up waiting (default 24h)")
     trust = actions.add_parser("trust-disks", help="let a waiting partition go on with the replicas that are left")
-    trust.add_argument("partitions", nargs="+", type=int, metavar="PARTITION")
+    trust.add_argument("partitions", nargs="*", type=int, metavar="PARTITION")
+    trust.add_argument("--all", action="store_true", help="every partition that is unavailable")
     trust.add_argument("--accept-loss", action="store_true", help="confirm that saved events may be lost")
     trust.add_argument("--timeout", default="1m", metavar="TIME", help="give up waiting for a leader (default 1m)")
     accept = actions.add_parser("accept-loss", help="give up files of which no copy is left; this can't be undone")
@@ -184,12 +185,18 @@ def _first(obstacles: Sequence[str]) -> str:
 
 
 def _trust_disks(client: Client, args: argparse.Namespace) -> None:
+    if args.all == bool(args.partitions):
+        raise Invalid("give either the partitions' numbers or --all")
     if not args.accept_loss:
         raise Invalid(
             "events that only the missing replicas hold would be lost for good. "
             "Bring a replica back if you can; otherwise add --accept-loss"
         )
     timeout_ms = parse_duration(args.timeout, "--timeout")
+    if args.all:
+        args.partitions = [each.partition for each in _status(client).partitions if each.state == "unavailable"]
+        if not args.partitions:
+            raise Conflict("no partition is unavailable, so there is no need to risk any events")
     for partition in args.partitions:
         client.call("POST", f"/v1/partitions/{partition}/trust-disks")
 

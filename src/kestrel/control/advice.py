@@ -200,7 +200,7 @@ def _remedy(partition: PartitionStatus, obstacles: Collection[Obstacle | None], 
     return (
         f"{start if silent else 'Put back the newest disk of one of its replicas.'} If that can't be done, "
         f"`kestrel cluster trust-disks {partition.partition} --accept-loss` goes on with the copies that are left, "
-        "and may lose saved events."
+        "and may lose saved events. With `--all` in place of the number, it covers every unavailable partition."
     )
 
 
