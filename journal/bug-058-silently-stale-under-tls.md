@@ -19,6 +19,8 @@ one before began, which bounds the wait, also across a pause. If that bound is o
 (`http/delays.py`), and ends the connection if a fresh one has passed 3 s. A gzipped answer has its stamp in a stored block. An
 answer without an age, such as CSV, spend or a 304, is taken to be 2 s old.
 
+[The relay is now part of the node](tls-in-the-node.md), and reads no stamps. The serving process states each answer's deadline instead.
+
 ## Test
 
 `tests/gateway/test_slow_relay.py`. It makes each of the relay's writes take 50 ms. The tester's script held in three runs of three.

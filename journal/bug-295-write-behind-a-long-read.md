@@ -19,14 +19,15 @@ A handover carries the wait and, apart from it, how much of that a process stood
 stall. The receiver adds its own stalls during the wait, since the read may have been waiting for it. A process now remembers its
 last six stalls, where it knew one. A client that has left is still judged by the whole wait.
 
-**Given up under TLS.** The fix above was tried there, and let an abandoned price undo a confirmed one
-([bug 343](bug-343-write-behind-a-read-and-a-stalled-relay.md)), which is worse than a 503 that changes nothing. A write that names its version is not refused.
+Under TLS that fix first let an abandoned price undo a confirmed one ([bug 343](bug-343-write-behind-a-read-and-a-stalled-relay.md)), since a
+relay process hid the client's close. So such writes stayed refused in 0.4.0. Now [the node ends TLS itself](tls-in-the-node.md), and takes a
+connection out of its relay before it parses a write. The same rules then hold with and without TLS.
 
 ## Test
 
 `tests/gateway/test_pipelined_writes.py`: the write is carried out, but not if its client leaves or either process is paused.
 It reads the price back. The tests of bugs 239 and 246 are unchanged.
-`tests/known_bugs/test_295_write_behind_a_read_under_tls.py` is expected to fail.
+Its last test does the same under TLS.
 
 ## Options and wrong guesses
 

@@ -19,6 +19,8 @@ nothing of a relay's stall, and a relay that stands still passes no close on.
 Behind a relay, a write without `If-Version` that the gateway has had in hand for 0.5 s gets 503, as if its client had left. The tester's
 script then kept the correction in three trials of three.
 
+That rule and its cost went with the relay processes: [the node now sees the client's own socket](tls-in-the-node.md).
+
 ## Test
 
 The TLS test of `tests/gateway/test_pipelined_writes.py`. That file's older test failed now and then, because a node that finds itself cut

@@ -21,7 +21,7 @@ from .crowd import CROWD
 from .disasters import DISASTERS, ETCD_DISASTERS, RULE_DISASTERS, THREE_NODE_DISASTERS
 from .faults import ETCD_FAULTS, NODE_FAULTS, ZONE_FAULTS
 from .local import PORTS, Local
-from .parts import BUCKET_FAULTS, PART_FAULTS, RELAY_FAULTS
+from .parts import BUCKET_FAULTS, PART_FAULTS
 from .record import Record
 from .run import Plan, run, say
 from .senders import REQUESTS_PER_S
@@ -57,7 +57,7 @@ def _arguments() -> argparse.Namespace:
     add("--partitions", type=int, help="default: as for `kestrel up`")
     add("--etcd", action="store_true", help="start and fail a real etcd")
     add("--bucket", action="store_true", help="start and fail a bucket, and two spare history nodes")
-    add("--tls", action="store_true", help="give the nodes certificates, so that clients go through relays")
+    add("--tls", action="store_true", help="give the nodes certificates, for clients and peers")
     add("--port", type=int, default=14000, help=f"the first of {PORTS} (default 14000)")
     add("--keep", action="store_true", help="keep the cluster's folder, also if the run passes")
     add("--python", default=sys.executable, help="an interpreter that has the Kestrel to be checked")
@@ -68,18 +68,18 @@ def _arguments() -> argparse.Namespace:
         help="begin with this interpreter's Kestrel, and upgrade under the load",
     )
     add("--finishing", choices=["kill", "kill-all"], help="what happens at each step of finishing that upgrade")
-    names = NODE_FAULTS + PART_FAULTS + ZONE_FAULTS + ETCD_FAULTS + BUCKET_FAULTS + RELAY_FAULTS
+    names = NODE_FAULTS + PART_FAULTS + ZONE_FAULTS + ETCD_FAULTS + BUCKET_FAULTS
     names += STRAINS + DISASTERS + THREE_NODE_DISASTERS + ETCD_DISASTERS
     add(
         "--faults",
-        help=f"'none', 'all', 'parts', 'relays', 'bucket', 'strains', 'disasters', or some of {', '.join(names)}",
+        help=f"'none', 'all', 'parts', 'bucket', 'strains', 'disasters', or some of {', '.join(names)}",
     )
     options = parser.parse_args()
     possible = NODE_FAULTS + PART_FAULTS + ZONE_FAULTS * (options.zones >= 3) + ETCD_FAULTS * options.etcd
-    possible += BUCKET_FAULTS * options.bucket + RELAY_FAULTS * options.tls
+    possible += BUCKET_FAULTS * options.bucket
     disasters = DISASTERS + THREE_NODE_DISASTERS * (options.nodes == 3) + ETCD_DISASTERS * options.etcd
     groups = {"": possible, "none": [], "parts": PART_FAULTS, "bucket": BUCKET_FAULTS, "disasters": disasters}
-    groups |= {"relays": RELAY_FAULTS, "strains": STRAINS, "all": possible + STRAINS}
+    groups |= {"strains": STRAINS, "all": possible + STRAINS}
     options.faults = [kind for word in (options.faults or "").split(",") for kind in groups.get(word, [word])]
     if unknown := set(options.faults) - {*possible, *STRAINS, *disasters}:
         parser.error(

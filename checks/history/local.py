@@ -21,7 +21,6 @@ WORKERS = (
     *("books", "spend"),
 )
 SERVING = "kestrel.gateway.serving_process"
-RELAY = "kestrel.gateway.relay_process"
 COUNTING = ["--lateness", "3s", "--ahead", "2s", "--dedup-window", "2m"]
 
 
@@ -61,7 +60,7 @@ class Node(Process):
         for pid in self._child_pids():
             with contextlib.suppress(OSError):
                 words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-                for kind in {*WORKERS, SERVING, RELAY}.intersection(words):
+                for kind in {*WORKERS, SERVING}.intersection(words):
                     found[pid] = kind
         return found
 

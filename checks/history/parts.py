@@ -13,7 +13,7 @@ from .disasters import Disasters
 from .events import random_rules
 from .faults import empty_folder
 from .gateways import BROKEN, Gateways
-from .local import RELAY, SERVING, Node
+from .local import SERVING, Node
 from .operators import FINISHED
 from .record import MINUTE, now
 
@@ -22,7 +22,6 @@ PART_FAULTS = [
     *("revoke-reader", "kill-replay", "urgent-rules", "kill-one-serving", "pause-one-serving", "late-pause"),
     "rush",
 ]
-RELAY_FAULTS = ["kill-relay", "pause-relay", "hang-relay"]
 BUCKET_FAULTS = [
     *("bucket-down", "bucket-paused", "bucket-throttling", "bucket-cutting", "bucket-garbling", "bucket-and-kill"),
     *("bucket-and-empty", "kill-history", "destroy-history"),
@@ -55,11 +54,11 @@ def _paused(pids: list[int]) -> Iterator[None]:
 class Parts(Disasters):
     # Serving processes
 
-    async def _serving(self, count: int, kind: str = SERVING) -> list[tuple[Node, int]]:
-        """All the processes of that kind, on so many nodes."""
+    async def _serving(self, count: int) -> list[tuple[Node, int]]:
+        """All the serving processes on so many nodes."""
         found = []
         for node in self._nodes(count):
-            while not (pids := node.pids(kind)):
+            while not (pids := node.pids(SERVING)):
                 await asyncio.sleep(0.1)
             found += [(node, pid) for pid in pids]
             self._cluster.most_serving = max(self._cluster.most_serving, len(node.pids(SERVING)))
@@ -81,41 +80,34 @@ class Parts(Disasters):
                 await self.pause()
             await asyncio.sleep(2)
 
-    async def kill_relay(self) -> None:
-        await self.kill_serving(RELAY)
-
-    async def pause_relay(self) -> None:
-        await self.pause_serving(RELAY)
-
-    async def hang_relay(self) -> None:
-        await self.hang_serving(RELAY)
-
-    async def kill_serving(self, kind: str = SERVING) -> None:
+    async def kill_serving(self) -> None:
         """For 10 s, so that some die while they start."""
         nodes, draw = self._nodes(self._draw.choice([1, 3])), random.Random(self._draw.random())
         async with self._ordeal(live=True, mendable=True):
             until = now() + 10_000
             while now() < until:
-                draw.choice(nodes).signal_workers([kind], signal.SIGKILL)
+                draw.choice(nodes).signal_workers([SERVING], signal.SIGKILL)
                 await asyncio.sleep(draw.uniform(0.05, 2))
             await self._expect_answers()
 
-    async def pause_serving(self, kind: str = SERVING) -> None:
+    async def pause_serving(self) -> None:
         """They wake with old caches, and with requests that waited."""
         for _ in range(3):
-            with _paused([pid for _, pid in await self._serving(self._draw.choice([1, 3]), kind)]):
+            with _paused([pid for _, pid in await self._serving(self._draw.choice([1, 3]))]):
                 await asyncio.sleep(self._draw.choice([0.4, 1.2, 2.5, 3.5]))
             await asyncio.sleep(1.5)
 
-    async def hang_serving(self, kind: str = SERVING) -> None:
-        stopped = await self._serving(self._draw.choice([1, 3]), kind)
+    async def hang_serving(self) -> None:
+        stopped = await self._serving(self._draw.choice([1, 3]))
         async with self._ordeal(live=True, mendable=True):
             with _paused([pid for _, pid in stopped]):
                 await self._expect_answers()
                 until = now() + _REPLACED_S * 1000
-                while kept := [node.name for node, pid in stopped if pid in node.pids(kind) or not node.pids(kind)]:
+                while kept := [
+                    node.name for node, pid in stopped if pid in node.pids(SERVING) or not node.pids(SERVING)
+                ]:
                     if now() > until:
-                        self._record.troubles.append(("recovery", f"{kept} got no new {kind}"))
+                        self._record.troubles.append(("recovery", f"{kept} got no new {SERVING}"))
                         break
                     await asyncio.sleep(0.2)
 

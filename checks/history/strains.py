@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from .events import random_rules
 from .flood import Order
-from .local import RELAY, SERVING, Node
+from .local import SERVING, Node
 from .parts import Parts
 from .record import MINUTE, NO_ANSWER, NOT_SENT, Flood, Outcomes, Shot, now
 
@@ -124,7 +124,7 @@ class Strains(Parts):
     async def _harmless(self) -> AsyncIterator[None]:
         """Whatever clients do meanwhile, no process ends, saving goes on, and leaders don't keep changing."""
         before = await self._terms()
-        with self._surviving([SERVING, RELAY]):
+        with self._surviving([SERVING]):
             async with self._ordeal(live=True, mendable=True):
                 yield
                 await self._expect_answers()

@@ -1,4 +1,5 @@
 import asyncio
+import ssl
 from collections.abc import AsyncIterator, Iterator
 
 import pytest
@@ -14,9 +15,9 @@ from tests.gateway.harness import Running, running
 class Site:
     """Endpoints of every kind, with nothing behind them."""
 
-    def __init__(self) -> None:
+    def __init__(self, tls: ssl.SSLContext | None = None) -> None:
         self.api = Api()
-        self.server = server.Server(self.api)
+        self.server = server.Server(self.api, tls)
         self.batch = SocketBatch(self.server)
         self.revoked: set[str] = set()
         self.feeds: list[Feed] = []

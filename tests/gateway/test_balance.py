@@ -1,6 +1,6 @@
 import pytest
 
-from kestrel.gateway.balance import FUTILE_ROUNDS, REST_ROUNDS, Shedding
+from kestrel.gateway.balance import FUTILE_ROUNDS, LASTING_ROUNDS, MOST_UNDER_TLS, REST_ROUNDS, Shedding
 from tests.gateway.harness import request
 from tests.gateway.stage import Stage, event, ndjson
 
@@ -9,20 +9,34 @@ from tests.gateway.stage import Stage, event, ndjson
     ("own", "peers"), [(0.45, [0.1] * 5), (0.99, [0.95] * 5), (0.9, [0.1]), (0.7, [0.1, 0.7, 0.8])]
 )
 def test_a_node_keeps_its_senders_unless_it_is_busy_and_stands_out(own, peers):
-    assert Shedding().review(1000, own, peers) == 0
+    shedding = Shedding(has_tls=False)
+    assert not any(shedding.review(1000, own, peers) for _ in range(10))
+
+
+def test_a_busy_moment_moves_nobody():
+    shedding = Shedding(has_tls=False)
+    assert not any(shedding.review(1000, own, [0.6] * 5) for own in [0.9, 0.95, 0.6] * 10)
+
+
+def test_under_tls_few_move_at_a_time_until_the_node_is_like_its_peers():
+    shedding, senders = Shedding(has_tls=True), 1000
+    for _ in range(60):
+        senders -= (moved := shedding.review(senders, 0.5 + senders / 2000, [0.6] * 5))
+        assert moved <= MOST_UNDER_TLS
+    assert 200 < senders < 400
 
 
 def test_the_busiest_node_sheds_until_it_is_like_its_peers():
-    shedding, senders = Shedding(), 1000
+    shedding, senders = Shedding(has_tls=False), 1000
     for _ in range(20):
         senders -= shedding.review(senders, 0.5 + senders / 2000, [0.6] * 5)
     assert 200 < senders < 400
 
 
 def test_it_rests_when_senders_have_nowhere_else_to_go():
-    shedding = Shedding()
-    rounds = [shedding.review(1000, 0.9, [0.2] * 5) for _ in range(FUTILE_ROUNDS + REST_ROUNDS + 1)]
-    assert rounds == [300] * FUTILE_ROUNDS + [0] * REST_ROUNDS + [300]
+    shedding = Shedding(has_tls=False)
+    rounds = [shedding.review(1000, 0.9, [0.2] * 5) for _ in range(FUTILE_ROUNDS + REST_ROUNDS + LASTING_ROUNDS)]
+    assert rounds[LASTING_ROUNDS - 1 :] == [300] * FUTILE_ROUNDS + [0] * REST_ROUNDS + [300]
 
 
 @pytest.mark.parametrize("earlier", [1, 3])

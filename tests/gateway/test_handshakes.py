@@ -1,85 +1,56 @@
-"""How many new TLS connections a node passes on to its relays, and which."""
+"""How much of its time a node gives to TLS handshakes, and to which."""
 
 import asyncio
 import contextlib
 import socket
+import ssl
+import time
 
 import pytest
 
-from kestrel.http.handshakes import Handshakes, Pace
+from kestrel.http.handshakes import Handshakes
 
 
-def begun_in_a_second(waiting_share, is_overloaded):
-    """Of a flood that has lasted for five."""
-    now, begun = 0.0, 0
-    pace = Pace(lambda: now * waiting_share, lambda: is_overloaded, now)
-    for step in range(600):
-        now = step / 100
-        while pace.allows(now):
-            pace.spend()
-            begun += step >= 500
-    return begun
+@contextlib.contextmanager
+def crowd(monkeypatch, shake_hands, sources, is_overloaded, leaves=lambda number: False):
+    """A connection from each source waits for its handshake, in whose place `shake_hands` gets the address."""
 
+    def advance(self, handshake):
+        shake_hands(handshake.client.getpeername()[0])
+        self._drop(handshake)
 
-def test_a_starved_node_lets_only_a_trickle_through():
-    assert 50 <= begun_in_a_second(0.7, True) <= 70
-
-
-@pytest.mark.parametrize(("waiting_share", "is_overloaded"), [(0.1, True), (0.7, False)])
-def test_a_node_that_has_a_core_or_keeps_up_holds_little_back(waiting_share, is_overloaded):
-    assert begun_in_a_second(waiting_share, is_overloaded) > 2000
-
-
-async def test_a_light_address_passes_a_flood_and_those_who_left_cost_no_handshake(monkeypatch):
-    begun, is_open = [], False
-    monkeypatch.setattr(Pace, "allows", lambda *_: is_open)
+    monkeypatch.setattr(Handshakes, "_advance", advance)
+    monkeypatch.setattr("kestrel.http.arrivals._HALVING_S", 600)
     with contextlib.ExitStack() as cleanup:
         listening = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
-        handshakes = Handshakes(lambda client: begun.append(client.getpeername()[0]), lambda: True)
-        cleanup.callback(handshakes.close)
-        for number in range(201):
-            source = "127.0.0.1" if number else "127.0.0.2", 0
-            client = cleanup.enter_context(socket.create_connection(listening.getsockname(), 30, source))
+        handshakes = Handshakes(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), print, lambda: is_overloaded)
+        for number, source in enumerate(sources):
+            client = cleanup.enter_context(socket.create_connection(listening.getsockname(), 30, (source, 0)))
             accepted = cleanup.enter_context(listening.accept()[0])
-            if number % 2:
+            if leaves(number):
                 client.close()
                 assert accepted.recv(1) == b""
             handshakes.add(accepted)
-        assert not begun
-        is_open = True
-        async with asyncio.timeout(30):
-            while len(handshakes):
-                await asyncio.sleep(0.01)
+        yield cleanup.enter_context(contextlib.closing(handshakes))
+
+
+async def served(handshakes):
+    async with asyncio.timeout(60):
+        while len(handshakes):
+            await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize(("is_overloaded", "share"), [(False, 0.5), (True, 0.1)])
+async def test_a_flood_gets_only_its_share_of_the_time(monkeypatch, is_overloaded, share):
+    """A slice has at most three of these handshakes, and no rest follows the last."""
+    with crowd(monkeypatch, lambda _: time.sleep(0.005), ["127.0.0.1"] * 33, is_overloaded) as handshakes:
+        began = time.monotonic()
+        await served(handshakes)
+    assert time.monotonic() - began > 0.95 * 30 * 0.005 / share
+
+
+async def test_a_light_address_passes_a_flood_and_those_who_left_cost_no_handshake(monkeypatch):
+    begun, sources = [], ["127.0.0.2", *["127.0.0.1"] * 200]
+    with crowd(monkeypatch, begun.append, sources, True, leaves=lambda number: number % 2) as handshakes:
+        await served(handshakes)
     assert begun[0] == "127.0.0.2" and len(begun) == 101
-
-
-def test_a_node_with_a_tenth_of_a_core_lets_even_fewer_through():
-    assert 15 <= begun_in_a_second(0.9, True) <= 25
-
-
-def test_a_long_calm_earns_a_flood_no_head_start():
-    pace, begun = Pace(lambda: 0.0, lambda: False, 0.0), 0
-    for now in range(1, 101):
-        assert pace.allows(now)
-        pace.spend()
-    while pace.allows(101):
-        pace.spend()
-        begun += 1
-    assert begun <= 60
-
-
-@pytest.mark.parametrize("is_swamped", [False, True])
-async def test_only_a_swamped_node_turns_away_newcomers_and_only_of_a_flooding_address(monkeypatch, is_swamped):
-    monkeypatch.setattr(Pace, "allows", lambda *_: False)
-    monkeypatch.setattr("kestrel.http.arrivals._HALVING_S", 600)
-    monkeypatch.setattr("kestrel.http.handshakes._SWAMPED_FOR_S", 600)
-    with contextlib.ExitStack() as cleanup:
-        listening, accepted = cleanup.enter_context(socket.create_server(("127.0.0.1", 0))), []
-        handshakes = Handshakes(print, lambda: True, lambda: is_swamped)
-        cleanup.callback(handshakes.close)
-        for source in "127.0.0.2", *100 * ["127.0.0.1"]:
-            cleanup.enter_context(socket.create_connection(listening.getsockname(), 30, (source, 0)))
-            accepted.append(cleanup.enter_context(listening.accept()[0]))
-            handshakes.add(accepted[-1])
-        await asyncio.sleep(0.1)
-        assert [handshakes.turns_away(each) for each in accepted[:2]] == [False, is_swamped]

@@ -11,7 +11,7 @@ from contextlib import ExitStack, closing, suppress
 import pytest
 
 from kestrel import limits
-from kestrel.http import arrivals, listener
+from kestrel.http import arrivals, listener, sockets
 from tests.gateway.harness import Client, eventually, request
 
 HELLO = request("GET", "/open", token=None)
@@ -90,7 +90,7 @@ def test_a_client_that_says_nothing_at_first_is_still_served(web):
 
 
 def test_clients_leave_the_node_a_reserve_of_descriptors(web, monkeypatch):
-    monkeypatch.setattr(listener.resource, "getrlimit", lambda _: (4, 0))
+    monkeypatch.setattr(sockets.resource, "getrlimit", lambda _: (4, 0))
     refusal = web.connect().send(HELLO).read()
     assert refusal.status == 429 and b"descriptor" in refusal.body and not web.server.connections
 
@@ -141,10 +141,3 @@ def test_in_overload_the_kernel_keeps_silent_connections_longer(web):
         return listening.getsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT)
 
     assert web.do(lambda: [deferred_s(each) for each in (False, True, False)]) == [1, 3, 1]
-
-
-def test_a_newcomer_that_is_turned_away_is_served_when_it_asks_again(web, monkeypatch):
-    monkeypatch.setattr(web.server.handshakes, "turns_away", lambda _: True)
-    client, write = web.connect(), request("POST", "/v1/echo", b"{}")
-    assert [client.send(write).read().status for _ in range(2)] == [429, 200]
-    assert web.connect().send(HELLO).read().status == 200

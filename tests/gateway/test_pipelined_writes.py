@@ -76,18 +76,31 @@ def test_only_stalls_count_of_a_wait_elsewhere_but_all_of_them():
     assert clock.stalls.add_to(Delay(2, 2)) == (2, 2)
 
 
-@pytest.mark.parametrize("names_version", [False, True])
-def test_under_tls_it_needs_a_version_since_a_relay_may_hide_that_its_client_has_left(
-    start_cluster, tmp_path, names_version
-):
+@pytest.mark.parametrize("leaves", [False, True])
+def test_under_tls_too_it_is_carried_out_unless_its_client_has_left(start_cluster, tmp_path, leaves):
     cluster, minute = start_cluster("--partitions", "1"), now_ms() // 60_000 * 60_000
-    context, headers = secure(cluster, tmp_path), {"If_Version": "?"} if names_version else {}
+    context = secure(cluster, tmp_path)
     poll = request("GET", f"/v1/counts?advertiser=a1&from={minute}&to={minute + 60_000}", token=cluster.admin_token)
-    price = request("PUT", RATES, json.dumps(DOLLARS).encode(), cluster.admin_token, **headers)
+    price = request("PUT", RATES, json.dumps(DOLLARS).encode(), cluster.admin_token)
+    nodes = [psutil.Process(cluster.pid(node)) for node in range(3)]
     with contextlib.closing(Client(cluster.port, context)) as client:
         wait_until(lambda: client.send(poll).read().status == 200, "a poll")
-        with paused([psutil.Process(cluster.pid(node)) for node in (1, 2)]):
+        with paused(nodes[1:]):
             client.send(poll + price)
-            time.sleep(2 * ABANDONED_S)
-        client.read()
-        assert (b"stalled node" in client.read().body) != names_version
+            time.sleep(ABANDONED_S)
+            with paused(nodes[:1]) if leaves else contextlib.nullcontext():  # Its relay passes no close on.
+                if leaves:
+                    client.close()
+                time.sleep(ABANDONED_S)
+        if leaves:
+            time.sleep(3)  # Nothing shows that a write without a client has been dropped.
+        else:
+            client.read()
+            assert b"stalled node" not in client.read().body
+
+    def rates():
+        with contextlib.closing(Client(cluster.port, context)) as client:
+            reply = client.call("GET", RATES, token=cluster.admin_token)
+            return reply.status in (200, 404) and reply
+
+    assert wait_until(rates, "the rates").json.get("cpc") == (None if leaves else DOLLARS["cpc"])

@@ -1,115 +1,225 @@
-"""A relay between TLS clients and a plain server, with every buffer on the way filled."""
+"""TLS connections that the node serves itself, and those that it relays to a second server, with full buffers."""
 
+import asyncio
 import contextlib
 import os
+import random
 import socket
 import ssl
-import threading
+import time
 from functools import partial
+from itertools import pairwise
 
 import pytest
 
 from kestrel import limits
 from kestrel.cluster.config import TlsFiles
-from kestrel.http import arrivals, relay
-from kestrel.http.listener import Listener
-from kestrel.http.relay import Relay, address_of
-from tests.gateway.harness import Client, eventually, request, running
-from tests.launch.certificates import make_certificates
+from kestrel.http import frames, handover, server
+from kestrel.http.handover import Handover
+from kestrel.http.messages import Response
+from kestrel.http.shared import Mover
+from kestrel.http.tls import Session
+from kestrel.net.certificates import Certificates
+from kestrel.times import uptime
+from tests.gateway.conftest import Site
+from tests.gateway.harness import TOKENS, eventually, request, running
+from tests.launch.certificates import issue, make_certificates
 
 
-class Relayed:
+class Pair:
+    """A node with TLS, which leaves each GET to a serving process. Both run on one loop."""
+
     def __init__(self, files):
-        self.files, self.peers, self.ready = files, [], threading.Event()
+        self.certificates = Certificates(files, "127.0.0.1")
+        self.node, self.serving = Site(self.certificates.server_context()), Site()
+        self.trust = ssl.create_default_context(cafile=files.ca)
+        self.serving.api.tokens, self.serving.server.is_relayed = TOKENS, True
 
-    async def run(self):
-        def deliver(inner):
-            self.peers.append(address_of(inner))
-            self.web.server.adopt(inner.dup())
-            return True
-
-        self.relay = Relay(self.files.server_context(), deliver)
-        with contextlib.closing(
-            Listener(self.relay.add, str.encode, arrivals.arrivals_on_running_loop(), bool)
-        ) as listener:
-            self.port = await listener.listen("127.0.0.1", 0)
-            self.ready.set()
-            await self.relay.run()
+    async def link(self):
+        node, serving, (near, far) = self.node.server, self.serving.server, handover.pair()
+        with (
+            contextlib.closing(Handover(near, node.adopt)) as out,
+            contextlib.closing(Handover(far, serving.adopt)) as back,
+        ):
+            serving.mover = Mover(lambda data: not data.startswith(b"GET "), back.send, only_reads=True)
+            node.mover = Mover(lambda data: data.startswith(b"GET "), out.send, only_reads=False)
+            await asyncio.Event().wait()
 
     def connect(self):
-        self.web.clients.append(Client(self.port, ssl.create_default_context(cafile=self.files.ca)))
-        return self.web.clients[-1]
+        return self.web.connect(self.trust)
+
+    def holds(self):
+        """Connections in the node, its relay and the serving process."""
+        return len(self.node.server.connections), len(self.node.server.relay), len(self.serving.server.connections)
 
 
-@pytest.fixture(params=["at once", "in batches"])
-def relayed(site, tmp_path, monkeypatch, request):
-    if request.param == "in batches":
-        monkeypatch.setattr(relay, "_CROWD", 0)
-        monkeypatch.setattr(relay, "_BUSY_PER_S", -2)
-    monkeypatch.setattr(relay, "_SWEEP_S", 0.02)
-    front = Relayed(TlsFiles(**make_certificates(tmp_path)))
-    with running(site.api, front.run) as front.web:
-        front.web.server.half_closes = False
-        front.ready.wait()
-        yield front
+@pytest.fixture
+def pair(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "_SWEEP_S", 0.02)
+    pair = Pair(TlsFiles(**make_certificates(tmp_path)))
+    jobs = pair.link, pair.node.read_batch, pair.serving.server.run
+    with running(pair.node.api, *jobs, server=pair.node.server) as pair.web:
+        eventually(lambda: pair.node.server.mover)
+        yield pair
 
 
-def test_bodies_of_any_size_pass_both_ways_under_the_clients_address(relayed):
-    client = relayed.connect()
-    for size in 0, 1, 16_384, 32_768, 5_000_000, 7:
+@pytest.mark.parametrize("path", ["/v1/echo", "/v1/direct"])
+def test_bodies_of_any_size_pass_both_ways(pair, path):
+    client = pair.connect()
+    for size in 0, 1, 2, 3, 16_384, 32_768, 60_000, 131_072, 5_000_000, 7:
         body = os.urandom(size)
-        assert client.call("POST", "/v1/echo", body).body == body
+        assert client.call("POST", path, body).body == body
+    assert pair.holds() == (1, 0, 0)
     assert len(client.call("GET", "/v1/download?chunks=300", Connection="close").body) == 300 * 65_536
+    client.socket.suppress_ragged_eofs = False
     assert client.is_ended()
-    assert relayed.peers == ["127.0.0.1"]
     client.close()
-    eventually(lambda: not relayed.relay.connections and not relayed.web.server.connections)
+    eventually(lambda: pair.holds() == (0, 0, 0))
 
 
-def test_a_client_that_does_not_read_holds_up_nobody_and_loses_nothing(relayed, site):
-    slow = relayed.connect().send(request("GET", "/v1/download?chunks=1000"))
-    eventually(lambda: any(connection.out.congested for connection in list(relayed.web.server.connections)))
-    assert relayed.connect().call("GET", "/open").body == b"hello"
-    assert site.pulled < 1000
+def test_a_sender_is_read_in_the_native_pass(pair):
+    client = pair.connect()
+    for number in range(5):
+        assert client.call("POST", "/v1/direct", b"%d" % number).body == b"%d" % number
+    assert len(pair.node.batch.sockets) == 1
+
+
+def test_the_serving_process_knows_the_clients_address(pair):
+    async def address(request):
+        return Response(request.caller.address.encode())
+
+    pair.serving.api.route("GET", "/v1/address", address)
+    assert pair.connect().call("GET", "/v1/address").body == b"127.0.0.1"
+
+
+def test_a_connection_that_comes_back_needs_no_relay_and_keeps_its_order(pair):
+    client = pair.connect()
+    for size in 1, 100_000, 3_000_000:
+        body = os.urandom(size)
+        assert client.call("GET", "/open").body == b"hello"
+        eventually(lambda: pair.holds() == (0, 1, 1))
+        client.send(request("GET", "/v1/download?chunks=1") + request("POST", "/v1/echo", body))
+        assert len(client.read().body) == 65_536 and client.read().body == body
+        eventually(lambda: pair.holds() == (1, 0, 0))
+
+
+def test_a_write_waits_until_the_read_before_it_has_been_delivered(pair):
+    client = pair.connect().send(request("GET", "/v1/download?chunks=100") + request("POST", "/v1/echo", b"last"))
+    assert client.read_head().status == 200
+    for _ in range(100):
+        assert client.read_chunk() == b"x" * 65_536
+        time.sleep(0.002)
+    assert client.read_chunk() == b"" and client.read().body == b"last"
+
+
+def test_a_client_that_does_not_read_holds_up_nobody_and_loses_nothing(pair):
+    slow = pair.connect().send(request("GET", "/v1/download?chunks=1000"))
+    eventually(lambda: any(connection.out.congested for connection in list(pair.serving.server.connections)))
+    assert pair.connect().call("GET", "/open").body == b"hello"
+    assert pair.serving.pulled < 1000
     assert len(slow.read().body) == 1000 * 65_536
 
 
-def test_a_refusal_reaches_a_client_that_is_still_sending(relayed):
-    client = relayed.connect().send(request("POST", "/v1/echo", bytes(limits.BODY_BYTES + 1)))
+def test_a_reader_that_has_stopped_is_dropped(pair, monkeypatch):
+    monkeypatch.setattr(limits, "STALLED_READER_S", 0.1)
+    pair.connect().send(request("GET", "/v1/download?chunks=1000"))
+    eventually(lambda: pair.serving.pulled and pair.holds() == (0, 0, 0))
+
+
+def test_a_refusal_reaches_a_client_that_is_still_sending(pair):
+    client = pair.connect().send(request("POST", "/v1/echo", bytes(limits.BODY_BYTES + 1)))
     assert client.read().status == 413
 
 
-def test_a_client_that_leaves_ends_its_stream(relayed, site):
-    client = relayed.connect().send(request("GET", "/v1/feed?advertiser=a"))
-    assert client.read_head().status == 200
-    client.close()
-    eventually(lambda: site.feeds[0].closed and not relayed.relay.connections)
+@pytest.mark.parametrize("first", [request("GET", "/open"), request("POST", "/v1/echo", b"")])
+def test_a_connection_too_many_gets_429_from_either_process(pair, monkeypatch, first):
+    assert pair.connect().send(first).read().status == 200
+    monkeypatch.setattr(limits, "CONNECTIONS", 1)
+    assert "as many connections" in pair.connect().send(first).read().detail
+
+
+@pytest.mark.parametrize("only_alert", [False, True])
+def test_a_client_that_leaves_ends_its_stream(pair, only_alert):
+    client = pair.connect().send(request("GET", "/v1/feed?advertiser=a"))
+    assert client.read_head().status == 200 and client.read_chunk() == b"first"
+    with contextlib.suppress(OSError):
+        client.socket.unwrap() if only_alert else client.close()
+    eventually(lambda: pair.serving.feeds[0].closed and pair.holds() == (0, 0, 0))
+
+
+@pytest.mark.parametrize(("fresh_for_s", "arrives"), [(0.1, False), (600, True)])
+def test_a_message_that_went_stale_while_the_node_stood_still_is_not_sent(pair, fresh_for_s, arrives):
+    client = pair.connect().send(request("GET", "/v1/feed?advertiser=a"))
+    assert client.read_head().status == 200 and client.read_chunk() == b"first"
+
+    def write_and_stall():
+        pair.serving.feeds[0].send(b"fresh", fresh_until=uptime() + fresh_for_s)
+        time.sleep(2 * limits.TRANSIT_S)
+
+    pair.web.do(write_and_stall)
+    assert client.read_chunk() == b"fresh" if arrives else client.is_ended()
+
+
+def test_a_client_that_is_slow_itself_still_gets_its_messages(pair, monkeypatch):
+    client = pair.connect().send(request("GET", "/v1/feed?advertiser=a"))
+    assert client.read_head().status == 200 and client.read_chunk() == b"first"
+    pair.web.do(lambda: pair.serving.feeds[0].send(bytes(7 << 20)))
+    pair.web.do(lambda: pair.serving.feeds[0].send(b"next", fresh_until=uptime()))
+    time.sleep(2 * limits.TRANSIT_S)
+    monkeypatch.setattr(limits, "TRANSIT_S", 600)  # From here on, the relay may be as slow as this machine.
+    assert len(client.read_chunk()) == 7 << 20 and client.read_chunk() == b"next"
+
+
+def test_frames_may_be_cut_anywhere():
+    draw = random.Random(1)
+    for _ in range(300):
+        contents = [draw.randbytes(draw.choice([0, 1, 15, 16, 40])) for _ in range(8)]
+        data, reader = b"".join(map(frames.undated, contents)), frames.FrameReader()
+        cuts = [0, *sorted(draw.sample(range(1, len(data)), 20)), len(data)]
+        assert b"".join(reader.content(data[a:b], 0.0) for a, b in pairwise(cuts)) == b"".join(contents)
+
+
+def test_a_damaged_record_ends_only_its_connection(pair):
+    sound, client = pair.connect(), pair.connect()
+    assert client.call("POST", "/v1/echo", b"1").body == b"1"
+    os.write(client.socket.fileno(), b"\x17\x03\x03\x00\x20" + bytes(32))
+    assert client.is_ended() and sound.call("POST", "/v1/echo", b"2").body == b"2"
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_a_session_is_resumed_also_after_a_renewal(pair, tmp_path, version):
+    pair.trust.maximum_version = version
+    first = pair.connect()
+    assert first.call("GET", "/open").body == b"hello"
+    issue(tmp_path)
+    pair.certificates.reload()
+    raw = socket.create_connection(("127.0.0.1", pair.web.port), 30)
+    with pair.trust.wrap_socket(raw, server_hostname="127.0.0.1", session=first.socket.session) as again:
+        again.sendall(request("GET", "/open"))
+        assert again.recv(100).startswith(b"HTTP/1.1 200") and again.session_reused
 
 
 @pytest.mark.parametrize("greeting", [b"", b"\x16\x03", b"GET / HTTP/1.1\r\n\r\n"])
-def test_a_handshake_that_fails_or_never_ends_is_dropped(relayed, monkeypatch, greeting):
+def test_a_handshake_that_fails_or_never_ends_is_dropped(pair, monkeypatch, greeting):
     monkeypatch.setattr(limits, "SLOW_REQUEST_S", 0.05)
-    with socket.create_connection(("127.0.0.1", relayed.port), 30) as client, client.makefile("rb") as answer:
+    with socket.create_connection(("127.0.0.1", pair.web.port), 30) as client, client.makefile("rb") as answer:
         client.sendall(greeting)
         with contextlib.suppress(ConnectionResetError):
             assert b"HTTP" not in answer.read()
-    eventually(lambda: not relayed.relay.connections)
-    assert not relayed.peers
+    assert pair.holds() == (0, 0, 0)
 
 
-def test_handshakes_of_clients_that_have_left_hold_up_no_later_one(relayed, monkeypatch):
-    monkeypatch.setattr(arrivals, "REFUSE_AFTER_S", -1.0)
-    monkeypatch.setattr(arrivals, "_LONGEST_SLICE_S", 0.001)
-    hello, greeted, greet = ssl.MemoryBIO(), [], Relay._greet
+def test_handshakes_of_clients_that_have_left_hold_up_no_later_one(pair, monkeypatch):
+    hello, greeted, greet = ssl.MemoryBIO(), [], Session.shake_hands
     with contextlib.suppress(ssl.SSLWantReadError):
         ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), hello, server_hostname="localhost").do_handshake()
-    monkeypatch.setattr(Relay, "_greet", lambda self, session: greeted.append(session) or greet(self, session))
+    monkeypatch.setattr(Session, "shake_hands", lambda self, data: greeted.append(self) or greet(self, data))
 
     def come_and_go(greeting):
         for _ in range(400):
-            with socket.create_connection(("127.0.0.1", relayed.port)) as client:
+            with socket.create_connection(("127.0.0.1", pair.web.port)) as client:
                 client.sendall(greeting)
 
-    relayed.web.do(partial(come_and_go, hello.read()))
-    assert relayed.connect().call("GET", "/open").body == b"hello"
+    pair.web.do(partial(come_and_go, hello.read()))
+    assert pair.connect().call("GET", "/open").body == b"hello"
     assert len(set(greeted)) < 300

@@ -1,4 +1,4 @@
-"""What has waited in a TLS relay is neither called fresh nor taken for a new write."""
+"""What has waited in a node with TLS, or in its serving process, is neither called fresh nor taken for a new write."""
 
 import contextlib
 import json
@@ -10,7 +10,6 @@ import time
 import psutil
 import pytest
 
-from kestrel.http import delays
 from kestrel.http.preconditions import STALLED_S
 from kestrel.times import now_ms, parse_time
 from tests.cluster import event, wait_until
@@ -19,16 +18,14 @@ from tests.known_bugs.clusters import children, paused, secure, with_startup_cod
 
 RATES = "/v1/advertisers/a1/rates"
 SLOW_RELAY = """
-import os, ssl, sys, time
-def send(*arguments, real=ssl.SSLSocket.send):
-    if os.path.exists(os.environ["OVERLOADED"]):
-        end = time.monotonic() + 0.002
-        while time.monotonic() < end:  # A relay that doesn't compute is replaced as hung.
-            pass
-        time.sleep(0.05)
-    return real(*arguments)
-if "relay_process" in " ".join(sys.orig_argv):
-    ssl.SSLSocket.send = send
+import os, sys, time
+if "node" in sys.orig_argv:
+    from kestrel.http.relay import _ClientEnd
+    def write(*arguments, real=_ClientEnd.write):
+        if os.path.exists(os.environ["OVERLOADED"]):
+            time.sleep(0.052)
+        return real(*arguments)
+    _ClientEnd.write = write
 """
 
 
@@ -66,33 +63,43 @@ def test_messages_that_waited_in_the_relay_are_not_called_fresh(start_cluster, t
     assert not old
 
 
-def test_a_price_that_waited_in_a_relay_does_not_undo_its_correction(start_cluster, tmp_path):
+def test_a_price_that_waited_for_a_paused_node_does_not_undo_its_correction(start_cluster, tmp_path):
     cluster = start_cluster("--partitions", "1")
     context, token = secure(cluster, tmp_path), cluster.admin_token
 
     def price(cpc):
         return request("PUT", RATES, token=token, body=json.dumps({"currency": "USD", "cpc": cpc}).encode())
 
+    minute = now_ms() // 60_000 * 60_000
+    poll = request("GET", f"/v1/counts?advertiser=a1&from={minute}&to={minute + 60_000}", token=token)
     events = request("POST", "/v1/events", json.dumps([event("e1", "a1")]).encode(), token)
     with contextlib.ExitStack() as cleanup:
-        ports = [cluster.port] + 4 * [cluster.port + 20]
+        ports = [cluster.port] + 6 * [cluster.port + 20]
         clients = [cleanup.enter_context(contextlib.closing(Client(port, context))) for port in ports]
-        sound, whole, begun, behind_events, sender = clients
+        sound, whole, begun, behind_events, relayed, behind_poll, sender = clients
         for client in clients:
             wait_until(lambda client=client: client.send(price("1.00")).read().status == 200, "the first price")
+        for client in relayed, behind_poll:
+            wait_until(lambda client=client: client.send(poll).read().status == 200, "a poll")
         begun.send(price("45.00")[:-1])
-        wait_until(lambda: sender.send(events).read().status == 200, "the relay to read on")
-        with paused(children(cluster, 2, "relay")):
+        wait_until(lambda: sender.send(events).read().status == 200, "the node to read on")
+        with paused([psutil.Process(cluster.pid(2))]):
             whole.send(price("45.00"))
             begun.send(b"}")
             behind_events.send(events).send(price("45.00"))
+            relayed.send(price("45.00"))
+            behind_poll.send(poll + price("45.00"))
             sender.send(events)
             time.sleep(STALLED_S + 1)
             wait_until(lambda: sound.send(price("0.45")).read().status == 200, "the correction")
         assert sender.read().status in (200, 429, 503)
-        for client in whole, begun, behind_events:
+        for client in behind_events, behind_poll:
             with contextlib.suppress(OSError):
-                assert not client.input.read()
+                if client.input.peek(1):
+                    client.read()
+        for client in whole, begun, behind_events, relayed, behind_poll:
+            with contextlib.suppress(OSError):
+                assert client.input.read(12) in (b"HTTP/1.1 503", b"")
         cpc = wait_until(lambda: json.loads(sound.send(request("GET", RATES, token=token)).read().body).get("cpc"))
     assert cpc == "0.45"
 
@@ -102,7 +109,8 @@ def test_a_price_that_waited_in_a_relay_does_not_undo_its_correction(start_clust
     [
         ("serving", 1.2, 0, True),
         ("serving", 2.4, 0, False),
-        ("relay", 1.2, 60_000, False),
+        ("node", 1.2, 60_000, True),
+        ("node", 2.4, 60_000, False),
     ],
 )
 def test_a_price_that_waited_in_any_process_does_not_undo_its_correction(
@@ -125,9 +133,8 @@ def test_a_price_that_waited_in_any_process_does_not_undo_its_correction(
         late = [cleanup.enter_context(contextlib.closing(Client(cluster.port + 10 * node, context))) for _ in range(6)]
         for client in late:
             client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 21)
-            first = poll if kind == "serving" else request("GET", RATES, token=token)
-            wait_until(lambda client=client, first=first: client.send(first).read().status == 200, "a read")
-        with paused(children(cluster, node, kind)):
+            wait_until(lambda client=client: client.send(poll).read().status == 200, "a read")
+        with paused([psutil.Process(cluster.pid(node))] if kind == "node" else children(cluster, node, kind)):
             until = time.monotonic() + pause_s
             for client in late:
                 client.socket.settimeout(0.1)
@@ -155,21 +162,3 @@ def test_a_connection_that_moves_to_and_fro_forgets_an_old_wait(start_cluster):
             time.sleep(STALLED_S + 0.2)
         assert client.read().status == 503
         wait_until(lambda: client.send(poll).read() and client.send(price).read().status == 200, "the price")
-
-
-@pytest.mark.parametrize(
-    ("output", "is_dated", "lasts_s"),
-    [
-        (b'data: {"stale":false,"age_ms":100,"cursor":1}', True, 2.9),
-        (b'{"stale":false,"age_ms":100}{"stale":false,"age_ms":2500}', False, 0.5),
-        (b'HTTP/1.1 200 OK\r\n\r\n{"as_of":"","stale":false,"advertisers"', True, 1),
-        (b"HTTP/1.1 304 Not Modified\r\n\r\n", True, 1),
-        (b"HTTP/1.1 200 OK\r\n\r\n0,2027-01-07T11:00:00.000Z,false", True, 1),
-        (b'HTTP/1.1 200 OK\r\n\r\n{"stale":true,"age_ms":4000}', True, 1000),
-        (b'HTTP/1.1 200 OK\r\n\r\n{"saved":1}', False, 1000),
-        (b"HTTP/1.1 429 Too Many Requests\r\n\r\n", True, 1000),
-    ],
-)
-def test_an_answer_lasts_while_what_it_says_is_true(output, is_dated, lasts_s):
-    assert not delays.has_gone_stale(output, lasts_s - 0.01, is_dated)
-    assert delays.has_gone_stale(output, lasts_s + 0.01, is_dated) == (lasts_s < 1000)

@@ -12,7 +12,7 @@ from kestrel.http.responder import Phase, Responder
 def test_a_reader_whose_steps_were_slow_has_longer_for_the_next(steps, patience):
     assert limits.STALLED_READER_S == 15
     socket = SimpleNamespace(unsent_bytes=100, untaken_bytes=lambda: socket.unsent_bytes, close=lambda: None)
-    responder, now = Responder(SimpleNamespace(now=0), socket), 0
+    responder, now = Responder(SimpleNamespace(now=0, is_relayed=False), socket), 0
     responder.set_congested(True)
     for seconds in steps:
         responder.check_time(now + seconds - 0.5)

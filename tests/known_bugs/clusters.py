@@ -43,7 +43,7 @@ def order(cluster, state="active", **body):
 
 
 def children(cluster, node, kind):
-    """A node's `serving` or `relay` processes."""
+    """A node's child processes of one kind, such as `serving`."""
     found = []
     for child in psutil.Process(cluster.pid(node)).children(recursive=True):
         with contextlib.suppress(psutil.NoSuchProcess):

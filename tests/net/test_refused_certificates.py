@@ -12,8 +12,8 @@ from tests.launch.certificates import issue, make_certificates
 from tests.serving.reading import MINUTE, this_minute
 
 
-@pytest.mark.parametrize("kind", ["relay", "serving"])
-def test_a_new_process_keeps_the_certificate_that_the_node_kept(start_cluster, tmp_path, kind):
+@pytest.mark.parametrize("mistake", ["name", "authority"])
+def test_a_new_process_keeps_the_certificate_that_the_node_kept(start_cluster, tmp_path, mistake):
     cluster = start_cluster("--partitions", "1")
     context = secure(cluster, tmp_path)
 
@@ -24,17 +24,17 @@ def test_a_new_process_keeps_the_certificate_that_the_node_kept(start_cluster, t
     def is_refused():
         return any("machine.pem" in each["what"] for each in get("/v1/status").json["problems"])
 
-    if kind == "relay":
+    if mistake == "name":
         issue(tmp_path, names="DNS:typo.example")
     else:
         (other := tmp_path / "other").mkdir()
         shutil.copy(make_certificates(other)["ca"], tmp_path)
     wait_until(is_refused, "status to name the certificate")
-    old = children(cluster, 0, kind)
+    old = children(cluster, 0, "serving")
     assert old
     for process in old:
         process.kill()
-    new, *_ = wait_until(lambda: set(children(cluster, 0, kind)) - set(old), "a new process")
+    new, *_ = wait_until(lambda: set(children(cluster, 0, "serving")) - set(old), "a new process")
 
     def is_served_by_it():
         """Until it is ready, the node stands in."""

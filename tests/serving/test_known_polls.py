@@ -17,9 +17,9 @@ from hypothesis import strategies as st
 from kestrel import times
 from kestrel.gateway.openapi import QUERY_NAMES
 from kestrel.http.api import Api
-from kestrel.http.connection import Mover
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.http.server import Server
+from kestrel.http.shared import Mover
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Kind, Tokens
 from kestrel.keyring import Keyring

@@ -1,4 +1,4 @@
-"""Real gateways with several serving processes, and with relays for TLS."""
+"""Real gateways with several serving processes, and with TLS."""
 
 import contextlib
 import json
@@ -73,7 +73,7 @@ def secured(tmp_path_factory):
 
 
 @pytest.mark.parametrize("fault", [None, signal.SIGKILL, signal.SIGSTOP])
-def test_with_tls_a_serving_process_answers_whatever_befalls_the_relay(secured, fault):
+def test_with_tls_reads_are_answered_whatever_befalls_the_serving_process(secured, fault):
     (pid, ask), now, name = secured, this_minute(), f"a{fault and int(fault)}"
 
     def saved(identity):
@@ -85,13 +85,13 @@ def test_with_tls_a_serving_process_answers_whatever_befalls_the_relay(secured, 
         return status == 200 and impressions(answer["windows"][0])
 
     wait_until(lambda: saved("before"), "the cluster to take events", 120)
-    (relay,) = wait_until(lambda: children(pid, "relay"), "the relay")
+    (first,) = wait_until(lambda: children(pid, "serving"), "the serving process")
     if fault:
-        relay.send_signal(fault)
+        first.send_signal(fault)
     wait_until(lambda: saved("after"), "another event")
     assert wait_until(count, "an answer") == 2
+    if fault:
+        wait_until(lambda: children(pid, "serving") not in ([], [first]), "the serving process to be replaced")
+        assert wait_until(count, "an answer") == 2
     (serving,) = children(pid, "serving")
     wait_until(lambda: count() and serving.net_connections("tcp"), "the serving process to fetch from a leader")
-    if fault:
-        wait_until(lambda: children(pid, "relay") not in ([], [relay]), "the relay to be replaced")
-        assert wait_until(count, "an answer") == 2

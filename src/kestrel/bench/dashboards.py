@@ -16,7 +16,7 @@ import numpy as np
 
 from kestrel.bench.api import Answer, Api, Counts, Window, decode_answer, decode_campaigns
 from kestrel.bench.events import Zipf, advertiser_name
-from kestrel.bench.lane import CONNECT_S, note_cpu
+from kestrel.bench.lane import connect_s, note_cpu
 from kestrel.bench.ledger import Ledger
 from kestrel.bench.markers import marker_tag
 from kestrel.bench.measures import Histogram, Measures
@@ -231,12 +231,12 @@ async def poll_lane(plan: Plan, lane: Lane, access: Access) -> tuple[Measures, l
     polls = Polls(plan, plan.load.polls / lane.total)
     async with Api(access, lane.number) as api:
         dashboards = await _open(polls, lane, access, api)
-        await sleep_until(plan.begin - CONNECT_S)
+        await sleep_until(plan.begin - connect_s(plan.load, access))
         async with asyncio.TaskGroup() as tasks:
             running = [tasks.create_task(note_cpu(plan, polls.measures))]
             for number, dashboard in enumerate(dashboards, 1):
                 running.append(tasks.create_task(dashboard.run()))
-                await sleep_until(plan.begin - CONNECT_S * (1 - number / len(dashboards)))
+                await sleep_until(plan.begin - connect_s(plan.load, access) * (1 - number / len(dashboards)))
             gc.freeze()
             gc.set_threshold(20_000, 20, 1000)
             await _keep_schedule(plan, dashboards, lane, polls.measures)

@@ -9,7 +9,7 @@ import random
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import wraps
 from pathlib import Path
 from typing import Any
@@ -111,9 +111,9 @@ class _Impaired:
         return slowed
 
 
-def _joining(_: Callable[..., None]) -> Callable[[Socket, Sequence[bytes]], None]:
+def _joining(_: Callable[..., None]) -> Callable[..., None]:
     """Large pieces would otherwise pass the delay."""
-    return lambda socket, pieces: socket.write(b"".join(pieces))
+    return lambda socket, pieces, *rest: socket.write(b"".join(pieces), *rest)
 
 
 def install() -> None:

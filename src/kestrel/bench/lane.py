@@ -10,14 +10,22 @@ import numpy as np
 from kestrel.bench.api import Api
 from kestrel.bench.ledger import Ledger
 from kestrel.bench.measures import Measures
-from kestrel.bench.plan import Access, Lane, Plan, sleep_until
+from kestrel.bench.plan import Access, Lane, Load, Plan, sleep_until
 from kestrel.bench.readers import Queries, Stream
 from kestrel.bench.receipts import Receipts
 from kestrel.bench.traffic import Traffic
 from kestrel.bench.wire import Gateway
 
-CONNECT_S = 3.0
-"""Connections open this long before the load begins."""
+_CONNECT_S = 3.0
+_HANDSHAKES_PER_S = 100
+"""For each gateway."""
+
+
+def connect_s(load: Load, access: Access) -> float:
+    """Connections open this long before the load begins. Under TLS their handshakes need longer."""
+    if not access.gateways[0].startswith("https:"):
+        return _CONNECT_S
+    return max(_CONNECT_S, (load.senders + load.streams + load.dashboards) / len(access.gateways) / _HANDSHAKES_PER_S)
 
 
 async def run_lane(plan: Plan, lane: Lane, access: Access) -> tuple[Measures, list[Ledger]]:
@@ -29,10 +37,10 @@ async def run_lane(plan: Plan, lane: Lane, access: Access) -> tuple[Measures, li
         # A full collection over thousands of connections would show up in every latency.
         gc.freeze()
         gc.set_threshold(20_000, 20, 1000)
-        await sleep_until(plan.begin - CONNECT_S)
+        await sleep_until(plan.begin - (lead_s := connect_s(plan.load, access)))
         rng = np.random.default_rng([plan.seed, lane.number, 1])
         queries = tasks.create_task(Queries(plan, api, measures).run(plan.load.queries / lane.total, rng))
-        jobs = (traffic.sender.run(), receipts.run(), _open(streams, access), note_cpu(plan, measures))
+        jobs = (traffic.sender.run(), receipts.run(), _open(streams, access, lead_s), note_cpu(plan, measures))
         background = [queries, *map(tasks.create_task, jobs)]
         await traffic.run()
         with suppress(TimeoutError):
@@ -51,12 +59,12 @@ async def run_lane(plan: Plan, lane: Lane, access: Access) -> tuple[Measures, li
     return measures, [traffic.tally.finish()]
 
 
-async def _open(streams: list[Stream], access: Access) -> None:
+async def _open(streams: list[Stream], access: Access, within_s: float) -> None:
     gateways = [Gateway(url, access.token) for url in access.gateways]
     async with asyncio.TaskGroup() as tasks:
         for stream in streams:
             tasks.create_task(stream.run(gateways))
-            await asyncio.sleep(CONNECT_S / len(streams))
+            await asyncio.sleep(within_s / len(streams))
 
 
 async def note_cpu(plan: Plan, measures: Measures) -> None:

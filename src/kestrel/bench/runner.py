@@ -15,7 +15,7 @@ from kestrel.bench.dashboards import poll_lane
 from kestrel.bench.faults import apply_faults
 from kestrel.bench.floods import flood_lane
 from kestrel.bench.history import History, seed_lane
-from kestrel.bench.lane import CONNECT_S, run_lane
+from kestrel.bench.lane import connect_s, run_lane
 from kestrel.bench.ledger import Ledger, PackedLedger, Span
 from kestrel.bench.measures import Measures
 from kestrel.bench.plan import Access, Lane, Load, Plan, sleep_until
@@ -135,7 +135,7 @@ class Run:
 
     def _choose_start(self, ruled_from: float) -> float:
         start_at = self._options.start_at
-        earliest = time.time() + _SPAWN_S + CONNECT_S + self._options.load.warm_up
+        earliest = time.time() + _SPAWN_S + connect_s(self._options.load, self._access) + self._options.load.warm_up
         if not start_at:
             earliest += self._options.load.dashboards / _TOKENS_PER_S
         if start_at is None:

@@ -7,6 +7,7 @@ from functools import cache
 from pathlib import Path
 
 from kestrel.errors import Invalid, Unavailable
+from kestrel.net.tls import trusting
 
 CA_VARIABLE = "KESTREL_CA_FILE"
 
@@ -16,7 +17,7 @@ def client_context() -> ssl.SSLContext:
     """Trusts the authority in KESTREL_CA_FILE, or else the system's."""
     path = os.environ.get(CA_VARIABLE) or None
     try:
-        return ssl.create_default_context(cafile=path)
+        return trusting(path)
     except OSError as error:
         raise Invalid(f"can't load {path}, which {CA_VARIABLE} names: {error}") from None
 

@@ -1,12 +1,15 @@
 """A gateway that is busier than its peers sends some of its senders away, so that roles divide themselves.
 
 The leader of the largest advertiser has several times the others' work, and nearly every request waits for it.
+A sender that moves must connect anew, which is dear under TLS. So only a lasting difference moves any, and few at a
+time. See `journal/tls-in-the-node.md`.
 """
 
 import asyncio
 import math
 import random
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from statistics import median_low
 
@@ -24,7 +27,10 @@ BUSY = 0.5
 MARGIN = 0.08
 MOST_SHARE = 0.3
 """Of its senders, in one round."""
+MOST_UNDER_TLS = 20
+"""In one round. Their handshakes take a few percent of a core."""
 ROUND_S = 1.0
+LASTING_ROUNDS = 3
 FUTILE_ROUNDS = 3
 REST_ROUNDS = 60
 _PEERS = 5
@@ -42,18 +48,21 @@ class Shedding:
     Senders that know no other gateway come straight back. Then it rests, since reconnecting costs this node too.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, has_tls: bool) -> None:
+        self._most = MOST_UNDER_TLS if has_tls else math.inf
         self._expected = math.inf
         self._futile = self._resting = 0
+        self._excesses = deque([0.0] * LASTING_ROUNDS, LASTING_ROUNDS)
 
     def review(self, senders: int, own: float, peers: Sequence[float]) -> int:
         self._futile = self._futile + 1 if senders > self._expected else 0
         self._expected, self._resting = math.inf, max(0, self._resting - 1)
         if self._futile >= FUTILE_ROUNDS:
             self._resting = REST_ROUNDS
-        if self._resting or own < BUSY or len(peers) < 2 or (excess := own - median_low(peers)) < MARGIN:
+        self._excesses.append(own - median_low(peers) if own >= BUSY and len(peers) >= 2 else 0.0)
+        if self._resting or (excess := min(self._excesses)) < MARGIN:
             return 0
-        surplus = int(senders * min(MOST_SHARE, excess))
+        surplus = int(min(self._most, senders * min(MOST_SHARE, excess)))
         self._expected = senders - surplus / 4
         return surplus
 
@@ -66,7 +75,7 @@ class Balance:
         network.listen(Load, self._hear)
 
     async def run(self) -> None:
-        shedding, server, steal = Shedding(), self._server, Steal()
+        shedding, server, steal = Shedding(self._server.relay is not None), self._server, Steal()
         while True:
             began, before = time.monotonic(), resources.runnable_s()
             await asyncio.sleep(until_tick(ROUND_S))

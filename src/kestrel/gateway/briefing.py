@@ -1,4 +1,4 @@
-"""What a node and each of its serving and relay processes tell each other."""
+"""What a node and each of its serving processes tell each other."""
 
 import asyncio
 import socket

@@ -1,6 +1,6 @@
-"""A gateway's child processes: those that answer reads of counts, and with TLS those that decrypt connections.
+"""A gateway's serving processes, which answer reads of counts.
 
-While none of a kind is working, the same code runs on the node's own loop.
+While none is working, the same code runs on the node's own loop.
 """
 
 from __future__ import annotations
@@ -18,16 +18,15 @@ from kestrel.gateway.briefing import Briefing, Report, Setup
 from kestrel.gateway.host import Host
 from kestrel.gateway.pools import Pool
 from kestrel.gateway.supervisor import Supervisor
-from kestrel.http.connection import Mover
 from kestrel.http.core_wait import CoreWait
-from kestrel.http.listener import usable_descriptors
-from kestrel.http.preconditions import NO_DELAY, Delay
+from kestrel.http.preconditions import Delay
 from kestrel.http.server import Server
-from kestrel.http.sockets import SocketBatch
+from kestrel.http.shared import Mover
+from kestrel.http.sockets import SocketBatch, usable_descriptors
 from kestrel.serving.known import POLLS, STREAMS, KnownPolls
 from kestrel.serving.reads import Reads
 
-STREAMS_EACH = SESSIONS_EACH = 700
+STREAMS_EACH = 700
 """A process writes to all its streams at the same moment, so their number sets the last one's delay."""
 POLLERS_EACH = 3000
 SHARED_CONNECTIONS = 500
@@ -46,18 +45,14 @@ class Readers:
         self._reads = Reads(node, _CACHE_BYTES, _SHEDDING_PER_S)
         self._reads.install(server.api)
         server.polls = KnownPolls(self._reads, SocketBatch(server))
-        server.mover = Mover(lambda data: data.startswith((POLLS, STREAMS)), self._send, only_reads=False)
+        server.mover = Mover(lambda data: data.startswith((POLLS, STREAMS)), self._send, False, endless=(STREAMS,))
         core = CoreWait(resources.waited_s, time.monotonic())
         server.arrivals.is_starved = lambda: core.is_starved(time.monotonic())
         self._tasks: dict[Supervisor, asyncio.Task[None]] = {}
         cores = resources.cores() - (Role.STORE in node.config.roles)
-        serving, self._polls_may_part = partial(self._start, "serving"), cores > 1
-        self._streaming = Pool(partial(serving, STREAMS_NICENESS), self._stop, STREAMS_EACH, cores - 1, least=1)
-        self._polling = Pool(partial(serving, POLLS_NICENESS), self._stop, POLLERS_EACH, cores - 1, least=0)
-        self._relays: Pool[Supervisor] | None = None
-        if server.relay is not None:
-            self._relays = Pool(partial(self._start, "relay"), self._stop, SESSIONS_EACH, cores, least=1)
-            server.relay_elsewhere = partial(_hand_over, self._relays)
+        self._polls_may_part = cores > 1
+        self._streaming = Pool(partial(self._start, STREAMS_NICENESS), self._stop, STREAMS_EACH, cores - 1, least=1)
+        self._polling = Pool(partial(self._start, POLLS_NICENESS), self._stop, POLLERS_EACH, cores - 1, least=0)
         for source in node.view, node.keyring, node.overload:
             source.on_change(self.brief)
 
@@ -81,7 +76,7 @@ class Readers:
         try:
             while True:
                 await asyncio.sleep(_REVIEW_S)
-                for pool in filter(None, (self._streaming, self._polling, self._relays)):
+                for pool in self._streaming, self._polling:
                     pool.stop_unused(time.monotonic())
                 self.brief()
         finally:
@@ -96,9 +91,9 @@ class Readers:
     async def gather_metrics(self) -> None:
         await asyncio.gather(*(process.gather_metrics() for process in self._serving))
 
-    def _start(self, kind: str, niceness: int = 0) -> Supervisor:
+    def _start(self, niceness: int) -> Supervisor:
         config, taken = self._node.config, {process.name for process in self._tasks}
-        names = (f"{config.name}/{kind}{number or ''}" for number in itertools.count())
+        names = (f"{config.name}/serving{number or ''}" for number in itertools.count())
         name = next(name for name in names if name not in taken)
         query_names = {operation: set(each) for operation, each in self._server.api.query_names.items()}
         origin = self._node.view.membership.origin
@@ -107,8 +102,7 @@ class Readers:
             level, pem = logging.getLogger().level, self._node.certificates.content if self._node.certificates else None
             return Setup(name, level, query_names, config.tls, config.advertise, niceness, origin, pem)
 
-        briefing = self._briefing if kind == "serving" else self._blank_briefing
-        process = Supervisor(f"kestrel.gateway.{kind}_process", setup, briefing, self._server.adopt)
+        process = Supervisor("kestrel.gateway.serving_process", setup, self._briefing, self._server.adopt)
         self._tasks[process] = self._node.spawn(process.run())
         return process
 
@@ -124,25 +118,12 @@ class Readers:
         routes, is_stale = list(view.routes.values()), self._node.keyring.is_stale()
         return Briefing(view.settings, routes, addresses, secrets, view.revoked, *advice, has_old_secrets=is_stale)
 
-    def _blank_briefing(self, _: Supervisor) -> Briefing:
-        return Briefing(self._node.view.settings, [], {}, [], None)
-
     def _send(self, connection: socket.socket, request: bytes, delay: Delay) -> bool:
         first = self._streaming.processes[0]
         is_shared = not self._polling.processes and (first.connections < SHARED_CONNECTIONS or not self._polls_may_part)
         pool = self._streaming if is_shared or request.startswith(STREAMS) else self._polling
-        return _hand_over(pool, connection, request, delay, self._server.arrivals.paces_readers())
-
-
-def _hand_over(
-    pool: Pool[Supervisor],
-    connection: socket.socket,
-    data: bytes = b"",
-    delay: Delay = NO_DELAY,
-    lacks_cores: bool = False,
-) -> bool:
-    try:
-        process = pool.choose(lacks_cores)
-    except OSError:
-        return False
-    return process.connections < usable_descriptors() and process.send(connection, data, delay)
+        try:
+            process = pool.choose(self._server.arrivals.paces_readers())
+        except OSError:
+            return False
+        return process.connections < usable_descriptors() and process.send(connection, request, delay)

@@ -73,14 +73,8 @@ class Front:
         receipts = Receipts(node.keyring, node.leaders, view.cluster.id, node.restore_lock.source)
         notes, server = (self._acknowledged.note, self._stated_clocks.note), self.server
         context = Context(view.settings, receipts.issue, node.rejections, *notes)
-        self._ingest = Ingest(
-            node,
-            context,
-            SocketBatch(server),
-            lambda: len(server.connections) - server.streams,
-            is_relayed=bool(server.relay),
-        )
-        server.is_backed_up, server.saves_slowly = self._ingest.is_backed_up, self._ingest.saves_slowly
+        self._ingest = Ingest(node, context, SocketBatch(server), lambda: len(server.connections) - server.streams)
+        server.is_backed_up = self._ingest.is_backed_up
         server.arrivals.is_swamped, server.arrivals.has_room = self._ingest.is_swamped, self._ingest.has_room
         api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
         api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)

@@ -16,9 +16,9 @@ from kestrel.gateway.briefing import TRUSTED_S, Briefing, Report, Setup
 from kestrel.gateway.grants import GRANTS
 from kestrel.gateway.serving_metrics import running_totals
 from kestrel.http.api import Api
-from kestrel.http.connection import Mover
 from kestrel.http.handover import Handover
 from kestrel.http.server import Server
+from kestrel.http.shared import Mover
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Tokens
 from kestrel.keyring import Keyring
@@ -85,7 +85,7 @@ class ServingProcess:
         self._polls = KnownPolls(self._reads, SocketBatch(self._server))
         self._answered = POLLS, STREAMS
         server = self._server
-        server.polls, server.half_closes = self._polls, setup.tls is None
+        server.polls, server.is_relayed = self._polls, setup.tls is not None
         server.mover = Mover(lambda data: not data.startswith(self._answered), self._handover.send, only_reads=True)
         self.view.keyring.on_change(server.review_tokens)
         if certificates:

@@ -2,10 +2,14 @@
 
 from typing import Any
 
+from kestrel.http.tls import Session
+
 class Socket:
     before: bytes | None
     after: bytes | None
     """The template: the head that the client repeats, around the digits of its Content-Length."""
+    tls: Session | None
+    """`read_requests` and `write_answers` pass everything through it. `send` does not."""
     descriptor: int
     waiting: bool
     """Its last input is still in hand. Nothing more is read until this is cleared."""
@@ -32,5 +36,8 @@ def read_requests(
     There, None stands for an error.
     """
 
-def write_answers(exchanges: list[Any], answers: list[bytes], /) -> list[tuple[int, int]]:
-    """Sends to each `Socket`. Returns the index of each answer that was not wholly sent, with the bytes that were."""
+def write_answers(exchanges: list[Any], answers: list[bytes], /) -> list[tuple[int, bytes | None]]:
+    """Sends to each `Socket`. Returns the index of each answer that was not wholly sent, with the bytes that are left.
+
+    None in their place says that the answer was not tried.
+    """

@@ -6,17 +6,14 @@ import math
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass
 from enum import Enum
-from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 from urllib.parse import parse_qsl, unquote
 
 from kestrel import limits, times
 from kestrel.errors import Invalid, KestrelError, NotFound, Unavailable
-from kestrel.http.messages import BadRequest, Caller, Forbidden, MethodNotAllowed, Reply, Request, Response
+from kestrel.http.messages import BadRequest, Caller, Forbidden, MethodNotAllowed, Reply, Request, Response, TooLarge
+from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Kind, Token, Tokens, Unauthorized
-
-if TYPE_CHECKING:
-    from kestrel.http.head import Head
-    from kestrel.http.sockets import SocketBatch
 
 
 class Access(Enum):
@@ -54,6 +51,24 @@ class Sender(NamedTuple):
     origin: str
     """The client's address and token."""
     connection: int
+
+
+@dataclass(slots=True)
+class Head:
+    """A request's line and headers, once they are accepted."""
+
+    endpoint: Endpoint
+    request: Request
+    sender: Sender
+    length: int
+    has_body: bool
+    takes_chunks: bool
+    """Otherwise an answer of unknown length ends with the connection."""
+    form: Any = None
+    """From a direct endpoint's `form_of`."""
+
+    def too_large(self) -> TooLarge:
+        return TooLarge(f"the body is over the limit of {self.endpoint.body_bytes} bytes; send it in smaller parts")
 
 
 class Direct(Protocol):

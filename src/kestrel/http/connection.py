@@ -1,7 +1,5 @@
 """The reading side of one HTTP/1.1 connection."""
 
-from __future__ import annotations
-
 import asyncio
 import io
 import itertools
@@ -10,19 +8,19 @@ import socket
 import time
 from collections.abc import Callable
 from functools import partial
-from typing import TYPE_CHECKING, NamedTuple, cast
+from typing import cast
 
 import httptools
 
 from kestrel import limits, metrics
 from kestrel.errors import KestrelError, Overloaded, Unavailable
-from kestrel.http.api import Access, Endpoint, Sender
+from kestrel.http.api import Access, Endpoint, Head, Sender
 from kestrel.http.arrivals import client_of
 from kestrel.http.head import (
     SMALL_BYTES,
     Fields,
-    Head,
     Template,
+    accept_head,
     check_lines,
     expects_continue,
     has_body,
@@ -34,12 +32,10 @@ from kestrel.http.head import (
 )
 from kestrel.http.messages import BadRequest, Request, Response, TooSlow
 from kestrel.http.preconditions import NO_DELAY, Delay
-from kestrel.http.relay import address_of
-from kestrel.http.responder import OPEN, Phase, Responder
-from kestrel.http.sockets import Socket, SocketBatch, unread_bytes
-
-if TYPE_CHECKING:
-    from kestrel.http.server import Server
+from kestrel.http.responder import OPEN, Input, Phase, Responder
+from kestrel.http.shared import Mover, Shared
+from kestrel.http.sockets import SocketBatch, address_of, unread_bytes
+from kestrel.http.tls import Session
 
 log = logging.getLogger(__name__)
 
@@ -51,18 +47,7 @@ _HEAD_END = b"\r\n\r\n"
 _numbers = itertools.count()
 
 
-class Mover(NamedTuple):
-    """Sends a connection to the process that should answer its next request. Only one that is idle can move."""
-
-    belongs_elsewhere: Callable[[bytes], bool]
-    """By the request's first bytes."""
-    send: Callable[[socket.socket, bytes, Delay], bool]
-    """See `Handover.send`."""
-    only_reads: bool
-    """This process answers nothing else, so it takes a pipeline's requests one by one, and can part with it at any."""
-
-
-class Connection(Socket):
+class Connection(Input):
     """Parses requests, holds them to the limits, and passes each to its `Responder`.
 
     A client that repeats its head joins its endpoint's batch, where requests skip the parser and the responder. The
@@ -73,19 +58,18 @@ class Connection(Socket):
     head: Head
     is_pipelined = False
 
-    def __init__(self, server: Server, raw: socket.socket, has_queued: bool = False) -> None:
-        super().__init__(raw)
+    def __init__(
+        self, server: Shared, raw: socket.socket, tls: Session | None = None, has_queued: bool = False
+    ) -> None:
+        super().__init__(raw, tls, server.is_relayed)
         self._has_queued = has_queued
         """Its first request has had its turn among the arrivals."""
         self._server, self._number, self.out = server, next(_numbers), Responder(server, self)
         self._unread = bytearray()
-        self._unread_since, self._read_at = (0.0, 0.0), 0.0
-        self.queued_s = 0.0
-        """How long the current request waited for the parser."""
-        self.delay, self._held_bytes = NO_DELAY, 0
-        """How another process may have held up the input in hand, and how much of that is yet to come."""
+        self._unread_since = 0.0, 0.0
+        self._held_bytes = 0
+        """How much is yet to come of the input that `delay` is about."""
         self._ended = self._refusing = False
-        self._is_unused = True
         self._reads_to_stay = 0
         self._target = bytearray()
         self._fields: Fields = {}
@@ -119,12 +103,8 @@ class Connection(Socket):
 
     def begin(self, first: bytes, delay: Delay) -> None:
         if delay.waited_s:
-            self.delay, self._held_bytes = self._server.stalls.add_to(delay), len(first) + unread_bytes(self.raw)
+            self.delay, self._held_bytes = delay, len(first) + unread_bytes(self.raw)
         self.on_input(first) if first else self.settle()
-
-    def in_hand_s(self) -> float:
-        """Since any of the gateway's processes read the last input from a relay."""
-        return time.monotonic() - self._read_at + self.delay.waited_s
 
     # What the socket reports
 
@@ -141,7 +121,7 @@ class Connection(Socket):
             self.out.abort("internal_error")
 
     def _take_input(self, data: bytes | None) -> None:
-        self.waiting, self._read_at, mover = False, time.monotonic(), self._server.mover
+        self.waiting, self.read_at, mover = False, time.monotonic(), self._server.mover
         if self._held_bytes > 0:
             self._held_bytes -= len(data or b"")
         elif self.delay is not NO_DELAY and self.idle and not self._unread:
@@ -196,20 +176,16 @@ class Connection(Socket):
 
     def respond(self, response: Response) -> None:
         if not (self.unsettled or response.rest):
-            data = response.as_written(self._server.wire.kept_alive)
-            self.finish_answer(data[self.send(data) :])
+            self.waiting = False
+            self.write(*response.as_written(self._server.wire.kept_alive))
+            if self.unsent_bytes:
+                self.settle()
         elif not self.closed:
             self.waiting = False
             self.out.next_turn().respond(response)
 
     def pause_reading(self) -> None:
         """Nothing is read while it is `waiting`."""
-
-    def finish_answer(self, rest: bytes) -> None:
-        self.waiting = False
-        if rest:
-            self.write(rest)
-            self.settle()
 
     def delegate(self, endpoint: Endpoint, request: Request) -> None:
         if not self.closed:
@@ -227,12 +203,18 @@ class Connection(Socket):
         if not (self.idle and mover.belongs_elsewhere(data)):
             return False
         self._reads_to_stay -= 1
-        return self._reads_to_stay < 0 or b"/stream" in data[:32]
+        return self._reads_to_stay < 0 or data.startswith(mover.endless)
 
     def _move(self, mover: Mover, data: bytes, since: tuple[float, float]) -> bool:
         self.read_with(None)
         delay = Delay(time.monotonic() - since[0], self._server.stalls.total_s() - since[1])
-        if moved := not self.unsent_bytes and mover.send(self.raw, data, delay):
+        if self.unsent_bytes:
+            return False
+        if (relay := self._server.relay) is not None:
+            moved = relay.lend(self, lambda local: mover.send(local, data, delay))
+        else:
+            moved = mover.send(self.raw, data, delay)
+        if moved:
             self.out.phase = Phase.GONE
             self.close()
         return moved
@@ -263,11 +245,8 @@ class Connection(Socket):
         is_new, is_read = self._started_at is None and len(data) <= limits.HEADER_BYTES, data.startswith(b"GET ")
         is_known = is_new and is_read and self.idle and time.monotonic() < self._server.informed_until
         self.waiting, has_queued, self._has_queued = True, self._has_queued, False
-        is_first, self._is_unused = self._is_unused, False
         if is_known and self._take_poll(data):
             self.waiting = False
-        elif is_first and not is_read and self._server.handshakes.turns_away(self.raw):
-            self._take_arrival(data, refusing=True)
         elif is_new and not has_queued:
             take = partial(self._try, self._take_arrival, data)
             self._server.arrivals.add(take, is_read, self.waited_s(), client_of(data), is_bulk(data))
@@ -276,7 +255,7 @@ class Connection(Socket):
 
     def _take_arrival(self, data: bytes, refusing: bool) -> None:
         if not self.closed:
-            self._refusing, self.queued_s = refusing, time.monotonic() - self._read_at
+            self._refusing, self.queued_s = refusing, time.monotonic() - self.read_at
             self._parse(data)
             self._refusing = False
 
@@ -429,7 +408,7 @@ class Connection(Socket):
                 raise Unavailable("this gateway's node has stopped answering; use another")
             check_lines(bytes(self._target), version, self._lines())
             client = Sender(address_of(self.raw), self._number)
-            self._head = Head(self._server.api, client, method, bytes(self._target), version, self._fields)
+            self._head = accept_head(self._server.api, client, method, bytes(self._target), version, self._fields)
         except KestrelError as error:
             self._refuse(error, method == b"HEAD")
 

@@ -46,7 +46,7 @@ class Handover:
 
     def send(self, connection: socket.socket, data: bytes = b"", delay: Delay = NO_DELAY) -> bool:
         """Takes its descriptor. Returns False, and leaves the connection as it is, if there is no room."""
-        if len(self._unsent) >= limits.CONNECTIONS:
+        if len(self._unsent) >= limits.CONNECTIONS or _LEAD.size + len(data) > _MESSAGE_BYTES:
             return False
         self._unsent.append((_LEAD.pack(time.monotonic(), *delay) + data, connection.detach()))
         if len(self._unsent) == 1:

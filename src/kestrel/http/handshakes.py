@@ -1,102 +1,137 @@
-"""New TLS connections wait here, in the node, while their handshakes would take the core that it needs.
+"""The TLS handshakes of new connections, which get a bounded share of the event loop's time.
 
-A handshake costs ten times as much as to accept a connection and drop it, and needs no token. So a flood of them could
-starve the node until its peers took over. See `journal/bug-112-tls-connection-flood.md`.
+A handshake costs as much as saving a hundred events, and needs no token. Without the bound, a crowd of them would hold
+up live events and heartbeats. See `journal/tls-in-the-node.md`.
 """
 
 import asyncio
-import math
+import contextlib
 import socket
+import ssl
 import time
+from collections import deque
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 
-from kestrel import resources
+from kestrel import limits
 from kestrel.http.arrivals import Arrival, Line
-from kestrel.http.core_wait import STARVED, CoreWait
-from kestrel.http.relay import address_of
-from kestrel.http.sockets import has_hung_up, waited_s
+from kestrel.http.sockets import address_of, has_hung_up, waited_s
+from kestrel.http.tls import Session, prepare
 from kestrel.overload import REFUSE_AFTER_S, TARGET_S
 
-_LEAST_PER_S, _MOST_PER_S = 60.0, 4000.0
-_SMALL_SHARE, _TRICKLE_PER_S = 0.3, 20.0
-"""A node that has less of a core than this lets even fewer through, in proportion."""
-_RISE_PER_S = 300.0
-_BURST_S = 0.1
-_SWAMPED_FOR_S = 3.0
+SHARE, SHARE_IN_OVERLOAD = 1 / 2, 1 / 10
+"""Of the time that passes. So a node that must also wait for a core makes fewer handshakes."""
+_SLICE_S = TARGET_S / 2
+_LONGEST_WAIT_S = 10.0
+"""For a handshake to begin. Most clients have left by then, and their descriptors are needed."""
+_READ_BYTES = 16 * limits.KIB
+
+Adopt = Callable[[socket.socket, bytes, Session], None]
+"""Takes a connection whose handshake is complete, with the input that came behind that."""
 
 
-class Pace:
-    """How many handshakes may begin. The rate halves while the node is starved and behind, and else rises. Pure."""
-
-    def __init__(self, waited_s: Callable[[], float], is_overloaded: Callable[[], bool], now: float) -> None:
-        """`waited_s` gives how long the node has waited for a core since it started."""
-        self._core, self._is_overloaded = CoreWait(waited_s, now), is_overloaded
-        self._per_s, self._credit = 10 * _LEAST_PER_S, 1.0
-        self._credited_at = now
-
-    def allows(self, now: float) -> bool:
-        if elapsed_s := self._core.review(now):
-            if self._core.share > STARVED and self._is_overloaded():
-                least = _LEAST_PER_S * min(1.0, (1 - self._core.share) / _SMALL_SHARE)
-                self._per_s = max(_TRICKLE_PER_S, least, self._per_s / 2)
-            elif self._credit < 1 or self._per_s < _RISE_PER_S:  # A rate that nobody has used proves nothing.
-                self._per_s = min(_MOST_PER_S, self._per_s + _RISE_PER_S * min(elapsed_s, 1.0))
-        self._credit = min(self._credit + (now - self._credited_at) * self._per_s, _BURST_S * self._per_s)
-        self._credited_at = now
-        return self._credit >= 1
-
-    def spend(self) -> None:
-        self._credit -= 1
+@dataclass(slots=True, eq=False)
+class _Handshake:
+    client: socket.socket
+    session: Session
+    deadline: float
+    unsent: bytes = b""
+    is_complete: bool = False
 
 
 class Handshakes:
-    """Light addresses go first. The newest and the oldest take turns, for the hasty and the patient."""
+    """Those that have begun go first, then light addresses, and then the newest, who are least likely to give up."""
 
-    def __init__(
-        self,
-        begin: Callable[[socket.socket], None],
-        is_overloaded: Callable[[], bool],
-        is_swamped: Callable[[], bool] = bool,
-    ) -> None:
-        self._begin, self._is_swamped, self._swamped_at = begin, is_swamped, -math.inf
-        self._line, self._pace = Line(), Pace(resources.waited_s, is_overloaded, time.monotonic())
-        self._timer: asyncio.TimerHandle | None = None
-        self._oldest_next = False
+    def __init__(self, context: ssl.SSLContext, adopt: Adopt, is_overloaded: Callable[[], bool]) -> None:
+        prepare(context)
+        self._context, self._adopt, self._is_overloaded = context, adopt, is_overloaded
+        self._line = Line()
+        self._begun: set[_Handshake] = set()
+        self._ready: deque[_Handshake] = deque()
+        self._timer: asyncio.Handle | None = None
+        self._rest_until = 0.0
 
     def __len__(self) -> int:
-        return len(self._line)
+        return len(self._line) + len(self._begun)
 
     def add(self, client: socket.socket) -> None:
         now = time.monotonic()
-        self._line.add(Arrival(now - waited_s(client), partial(self._take, client), address_of(client)), now)
-        if self._timer is None:
-            self._serve()
+        self._line.add(Arrival(now - waited_s(client), partial(self._begin, client), address_of(client)), now)
+        self._plan()
 
-    def turns_away(self, client: socket.socket) -> bool:
-        """Whether to refuse its first write. So few of a flood get that far that their token looks light."""
-        return time.monotonic() < self._swamped_at + _SWAMPED_FOR_S and self._line.is_heavy(address_of(client))
+    def drop_overdue(self, now: float) -> None:
+        while arrival := self._line.pop_older(now - _LONGEST_WAIT_S):
+            arrival.take(True)
+        for handshake in [each for each in self._begun if each.deadline < now]:
+            self._drop(handshake)
 
     def close(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
         while arrival := self._line.pop_newest():
             arrival.take(True)
+        for handshake in list(self._begun):
+            self._drop(handshake)
+
+    def _plan(self) -> None:
+        if self._timer is None and (self._ready or self._line):
+            self._timer = asyncio.get_running_loop().call_later(self._rest_until - time.monotonic(), self._serve)
 
     def _serve(self) -> None:
-        line, until = self._line, time.monotonic() + TARGET_S
-        while line and (now := time.monotonic()) < until and self._pace.allows(now):
-            oldest = line.pop_older(now - REFUSE_AFTER_S) if self._oldest_next else None
-            if arrival := oldest or line.pop_newest():
+        began, line = time.monotonic(), self._line
+        while (now := time.monotonic()) < began + _SLICE_S and (self._ready or line):
+            if self._ready:
+                self._advance(self._ready.popleft())
+            elif arrival := line.pop_newest():
                 arrival.take(False)
-        if line.heavy and self._is_swamped():
-            self._swamped_at = time.monotonic()
-        self._timer = asyncio.get_running_loop().call_later(TARGET_S / 2, self._serve) if line else None
+        self._rest_until = began + (now - began) / (SHARE_IN_OVERLOAD if self._is_overloaded() else SHARE)
+        self._rest_until = min(self._rest_until, now + REFUSE_AFTER_S)  # A longer slice was a pause of the process.
+        self._timer = None
+        self._plan()
 
-    def _take(self, client: socket.socket, refusing: bool) -> None:
+    def _begin(self, client: socket.socket, refusing: bool) -> None:
         if refusing or has_hung_up(client):
             client.close()
-        else:
-            self._pace.spend()
-            self._oldest_next = not self._oldest_next
-            self._begin(client)
+            return
+        handshake = _Handshake(client, Session(self._context, client), time.monotonic() + limits.SLOW_REQUEST_S)
+        self._begun.add(handshake)
+        self._advance(handshake)
+
+    def _advance(self, handshake: _Handshake) -> None:
+        if handshake not in self._begun:
+            return
+        client, session, loop = handshake.client, handshake.session, asyncio.get_running_loop()
+        try:
+            with contextlib.suppress(BlockingIOError):
+                if not handshake.unsent:
+                    if not (received := client.recv(_READ_BYTES, socket.MSG_DONTWAIT)):
+                        raise ConnectionResetError
+                    handshake.unsent, handshake.is_complete = session.shake_hands(received)
+                sent = client.send(handshake.unsent, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
+                handshake.unsent = handshake.unsent[sent:]
+            if handshake.unsent or not handshake.is_complete:
+                (loop.add_writer if handshake.unsent else loop.add_reader)(client.fileno(), self._wake, handshake)
+                return
+            first = session.decrypt(b"")
+        except OSError:
+            self._drop(handshake)
+            return
+        self._begun.remove(handshake)
+        self._adopt(client, first, session)
+
+    def _wake(self, handshake: _Handshake) -> None:
+        _unwatch(handshake.client)
+        self._ready.append(handshake)
+        self._plan()
+
+    def _drop(self, handshake: _Handshake) -> None:
+        self._begun.remove(handshake)
+        _unwatch(handshake.client)
+        handshake.session.end()
+        handshake.client.close()
+
+
+def _unwatch(client: socket.socket) -> None:
+    (loop := asyncio.get_running_loop()).remove_reader(client.fileno())
+    loop.remove_writer(client.fileno())

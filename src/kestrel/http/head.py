@@ -6,8 +6,8 @@ from functools import lru_cache
 
 from kestrel import limits
 from kestrel.errors import KestrelError
-from kestrel.http.api import Api, Sender
-from kestrel.http.messages import BadRequest, Caller, Coding, HeadTooLarge, TooLarge, UnsupportedType
+from kestrel.http.api import Api, Head, Sender
+from kestrel.http.messages import BadRequest, Caller, Coding, HeadTooLarge, UnsupportedType
 
 Fields = dict[bytes, bytes]
 Template = tuple[bytes, bytes]
@@ -19,44 +19,37 @@ _FORWARDED_CHARACTERS = 100
 _LENGTH = re.compile(rb"\r\ncontent-length: *([0-9]+)\r\n", re.IGNORECASE)
 
 
-class Head:
-    """An accepted head. The constructor raises the reason if there is none."""
+def accept_head(api: Api, client: Sender, method: bytes, target: bytes, version: str, fields: Fields) -> Head:
+    """Raises the reason for refusing it, if there is one."""
+    try:
+        address = target.decode()
+    except UnicodeDecodeError:
+        raise BadRequest("the address is not UTF-8") from None
+    headers = {name.decode("latin-1").lower(): value.decode("latin-1").strip() for name, value in fields.items()}
+    caller = Caller(client.origin, headers.get("x-forwarded-for", "")[:_FORWARDED_CHARACTERS])
+    try:
+        endpoint, request = api.resolve(method.decode(), address, headers)
+        caller = request.caller = caller._replace(token=request.token.id if request.token else "")
+        request.coding = _coding_of(headers)
+        sender = Sender(sys.intern(f"{client.origin} {caller.token}"), client.connection)
+        length = int(headers.pop("content-length", "").lstrip("0") or 0)
+        head = Head(endpoint, request, sender, length, has_body(fields), takes_chunks=version == "1.1")
+        if length > endpoint.body_bytes:
+            raise head.too_large()
+        head.form = endpoint.direct.form_of(request) if endpoint.direct else None
+    except KestrelError as error:
+        api.note_failure(method.decode(), address, caller, error)
+        raise
+    return head
 
-    def __init__(self, api: Api, client: Sender, method: bytes, target: bytes, version: str, fields: Fields) -> None:
-        self.takes_chunks = version == "1.1"
-        """Otherwise an answer of unknown length ends with the connection."""
-        self.has_body = has_body(fields)
-        try:
-            address = target.decode()
-        except UnicodeDecodeError:
-            raise BadRequest("the address is not UTF-8") from None
-        headers = {name.decode("latin-1").lower(): value.decode("latin-1").strip() for name, value in fields.items()}
-        caller = Caller(client.origin, headers.get("x-forwarded-for", "")[:_FORWARDED_CHARACTERS])
-        try:
-            self.endpoint, self.request = api.resolve(method.decode(), address, headers)
-            caller = self.request.caller = caller._replace(token=self.request.token.id if self.request.token else "")
-            self._read_framing(headers)
-            self.form = self.endpoint.direct.form_of(self.request) if self.endpoint.direct else None
-        except KestrelError as error:
-            api.note_failure(method.decode(), address, caller, error)
-            raise
-        self.sender = Sender(sys.intern(f"{client.origin} {caller.token}"), client.connection)
 
-    def _read_framing(self, headers: dict[str, str]) -> None:
-        if headers.get("transfer-encoding", "chunked").lower() != "chunked":
-            raise BadRequest("the only Transfer-Encoding is chunked; compress with Content-Encoding: gzip")
-        encoding = headers.get("content-encoding", "").lower()
-        if encoding not in _CODINGS:
-            raise UnsupportedType(
-                f"Content-Encoding {encoding[:64]} is not supported; send {', '.join(Coding)} or none"
-            )
-        self.request.coding = _CODINGS[encoding]
-        self.length = int(headers.pop("content-length", "").lstrip("0") or 0)
-        if self.length > self.endpoint.body_bytes:
-            raise self.too_large()
-
-    def too_large(self) -> TooLarge:
-        return TooLarge(f"the body is over the limit of {self.endpoint.body_bytes} bytes; send it in smaller parts")
+def _coding_of(headers: dict[str, str]) -> Coding | None:
+    if headers.get("transfer-encoding", "chunked").lower() != "chunked":
+        raise BadRequest("the only Transfer-Encoding is chunked; compress with Content-Encoding: gzip")
+    encoding = headers.get("content-encoding", "").lower()
+    if encoding not in _CODINGS:
+        raise UnsupportedType(f"Content-Encoding {encoding[:64]} is not supported; send {', '.join(Coding)} or none")
+    return _CODINGS[encoding]
 
 
 def template_of(head: Head, data: bytes) -> Template | None:

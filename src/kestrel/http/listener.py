@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import errno
 import os
-import resource
 import socket
 import time
 from collections import deque
@@ -33,12 +32,6 @@ _TCP_NOTSENT_LOWAT = 25  # A Python that was built for an old libc lacks the nam
 _UNSENT_BYTES = 128 * limits.KIB
 """The kernel would take megabytes, and say nothing until a third had gone. A slow reader would look stalled."""
 _dropped = cache(metrics.DROPPED_CONNECTIONS.labels)
-
-
-def usable_descriptors() -> int:
-    """Clients may have so many, and the rest are kept for files and peers."""
-    most = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-    return most - min(limits.RESERVED_DESCRIPTORS, most // 4)
 
 
 class Listener:
@@ -80,11 +73,13 @@ class Listener:
         while self._free_descriptor():
             pass
 
-    def refuse(self, client: socket.socket, cause: str, is_quiet: bool = False) -> None:
+    def refuse(
+        self, client: socket.socket, cause: str, is_quiet: bool = False, encode: Callable[[bytes], bytes] = bytes
+    ) -> None:
         """`is_quiet` says that it has long sent nothing, so its request has ended unless that has filled the socket."""
         _dropped(cause).inc()
         try:
-            client.send(self._refusal(cause), _WITH_THE_END)
+            client.send(encode(self._refusal(cause)), _WITH_THE_END)
             client.shutdown(socket.SHUT_WR)
         except OSError:
             client.close()

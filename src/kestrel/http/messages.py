@@ -1,7 +1,7 @@
 """What a handler receives, and the three things that it may return: a `Response`, a `Download` or a `Feed`."""
 
 import math
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from enum import StrEnum
 from http import HTTPStatus
@@ -156,15 +156,17 @@ class Response:
     """More headers, as they are sent. For those that differ in each response, and hold no text from a client."""
     good_until: float = math.inf
     """The `uptime` after which the age that it states is untrue."""
+    fresh_until: float = math.inf
+    """The `uptime` at which counts that it calls fresh become stale."""
     restamp: "Callable[[], Response] | None" = None
     """Gives the same answer with its present age."""
 
-    def as_written(self, encode: "Callable[[Response], bytes]") -> bytes:
-        """Write the result at once: a pause or a busy machine may have held the answer up at any step before."""
+    def as_written(self, encode: "Callable[[Response], bytes]") -> tuple[bytes, float]:
+        """Its bytes and their `fresh_until`. Write them at once: a pause may have held the answer up at any step."""
         response, data = self, encode(self)
         while self.restamp is not None and times.uptime() > response.good_until:
             data = encode(response := self.restamp())
-        return data
+        return data, response.fresh_until
 
 
 @dataclass(slots=True)
@@ -186,7 +188,7 @@ class Download:
 
 
 class Outlet(Protocol):
-    def push(self, *pieces: bytes) -> None: ...
+    def push(self, pieces: Sequence[bytes], fresh_until: float) -> None: ...
 
     def end_stream(self) -> None: ...
 
@@ -197,7 +199,17 @@ class Feed:
     A reader that stops reading is dropped. `on_close` is called once, whoever closes the feed.
     """
 
-    __slots__ = ("_early", "_outlet", "closed", "congested", "content_type", "on_close", "takes_advice", "write_chunk")
+    __slots__ = (
+        "_early",
+        "_early_fresh_until",
+        "_outlet",
+        "closed",
+        "congested",
+        "content_type",
+        "on_close",
+        "takes_advice",
+        "write_chunk",
+    )
 
     def __init__(self, on_close: Callable[[], object] | None = None, content_type: str = EVENT_STREAM) -> None:
         self.content_type = content_type
@@ -205,31 +217,35 @@ class Feed:
         self.closed = False
         self.congested = False
         """The reader is behind. Hold changes back and merge them, if that is possible."""
-        self.write_chunk: Callable[[bytes], None] | None = None
+        self.write_chunk: Callable[[bytes, float], None] | None = None
         """The socket's `write`. Among thousands of feeds, each object on the way to it is a cache miss."""
         self.takes_advice = False
         """Its reader asked for comments. Others may expect every message to begin with its id."""
         self._outlet: Outlet | None = None
         self._early: list[bytes] = []
+        self._early_fresh_until = math.inf
 
-    def send(self, data: bytes, has_lapsed: Callable[[], bool] = bool) -> bool:
+    def send(self, data: bytes, has_lapsed: Callable[[], bool] = bool, fresh_until: float = math.inf) -> bool:
         """Sends nothing, and returns False, if the data `has_lapsed` just before the write."""
         if self.write_chunk is None or self.congested or not data:
-            return self.send_pieces([data], has_lapsed)
+            return self.send_pieces([data], has_lapsed, fresh_until)
         chunk = chunk_of(data)
         if has_lapsed():
             return False
-        self.write_chunk(chunk)
+        self.write_chunk(chunk, fresh_until)
         return True
 
-    def send_pieces(self, pieces: list[bytes], has_lapsed: Callable[[], bool] = bool) -> bool:
+    def send_pieces(
+        self, pieces: list[bytes], has_lapsed: Callable[[], bool] = bool, fresh_until: float = math.inf
+    ) -> bool:
         """They are not copied, so many feeds can share large ones."""
         if has_lapsed():
             return False
         if self._outlet is not None:
-            self._outlet.push(*pieces)
+            self._outlet.push(pieces, fresh_until)
         elif not self.closed:
             self._early += pieces
+            self._early_fresh_until = min(self._early_fresh_until, fresh_until)
         return True
 
     def fail(self, error: KestrelError) -> None:
@@ -248,7 +264,7 @@ class Feed:
 
     def attach(self, outlet: Outlet) -> None:
         """The server calls this once it has sent the response's head."""
-        outlet.push(b"".join(self._early))
+        outlet.push([b"".join(self._early)], self._early_fresh_until)
         self._early.clear()
         if self.closed:
             outlet.end_stream()

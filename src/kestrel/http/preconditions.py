@@ -14,7 +14,6 @@ from typing import NamedTuple
 from kestrel import limits
 from kestrel.errors import Conflict, Invalid, Outdated, Unavailable
 from kestrel.hints import ASK_VERSION, IF_DONE, VERSION_HEADER
-from kestrel.http.delays import TRANSIT_S
 
 STALLED_S = 2.0
 """A write is refused if the process has stood still for this long since it arrived."""
@@ -69,6 +68,13 @@ class Stalls:
             arrived = min(arrived, start)
         return arrived, total_s - self._since_s(arrived)
 
+    def backdate(self, delay: Delay) -> Delay:
+        """For input that this process relayed to another. It may have lain unread through a stall before that."""
+        self.total_s()
+        read_at = (now := self.clock()) - delay.waited_s
+        arrived = min([read_at, *(start for start, end in self._recent if read_at < end + _BACKLOG_S)])
+        return Delay(now - arrived, delay.stalled_s)
+
     def add_to(self, delay: Delay) -> Delay:
         """Input that another process held may have been waiting for this one, as a write does behind a read."""
         self.total_s()
@@ -104,7 +110,7 @@ class Precondition:
     async def await_close(self) -> None:
         """A client's close travels behind its body, so after a wait it may be a moment away."""
         if self._named is None and self._stalls.clock() - self._arrived >= ABANDONED_S:
-            await asyncio.sleep(TRANSIT_S)
+            await asyncio.sleep(limits.TRANSIT_S)
 
     def require_fresh(self) -> None:
         age_s = self._stalls.clock() - self._arrived

@@ -8,39 +8,32 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from dataclasses import replace
 from enum import Enum, auto
 from functools import partial
-from socket import SHUT_WR
-from typing import TYPE_CHECKING
 
 from kestrel import limits, metrics
 from kestrel.errors import KestrelError, Overloaded, Unavailable
 from kestrel.hints import AVOID_COMMENT, VERSION_HEADER
-from kestrel.http.api import Endpoint
-from kestrel.http.head import Head
+from kestrel.http.api import Endpoint, Head
 from kestrel.http.messages import Download, Feed, Reply, Request, Response, chunk_of, problem
-from kestrel.http.preconditions import ABANDONED_S, DATED_BYTES, Precondition
+from kestrel.http.preconditions import DATED_BYTES, NO_DELAY, Precondition
+from kestrel.http.progress import Progress
+from kestrel.http.shared import Shared
+from kestrel.http.sockets import LINGER_S, Socket
 from kestrel.http.tokens import Token
 from kestrel.http.unzip import unzip
 from kestrel.overload import REFUSE_AFTER_S
 from kestrel.times import uptime
 
-if TYPE_CHECKING:
-    from kestrel.http.connection import Connection
-    from kestrel.http.server import Server
-
 log = logging.getLogger(__name__)
-
-_LINGER_S = 5.0
-"""Closing a socket that has unread input resets it, and the client may lose the answer. So input is drained first."""
 
 _RELAYED_S = 0.25
 """Assumed for the waits of a read and its answer in a TLS relay, which are unknown."""
 _PROBE_AFTER_S = 2.0
-_PATIENT_STEPS = 3
-"""TCP shows a slow reader's progress in uneven steps. It may take this many times as long as for its slowest so far."""
+_CHUNK_FRESH_S = 1.0
+"""The later chunks of a download that states its age may do so too. A relay must pass them on within this time."""
 _SPOOLING_S = 1.0, limits.STALE_AFTER_MS / 1000
 """What a download for HTTP/1.0 adds to its age. If spooling takes longer, it is made again, and then says `stale`."""
 _CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
@@ -53,7 +46,7 @@ class Phase(Enum):
     |-----------|---------------------------|-------------------------|-------------------------------------------|
     | OPEN      | Parsed, or `held`         | Answers, in order       | Either side asks to close, or input fails |
     | CLOSING   | Dropped                   | The answers that remain | They are written                          |
-    | LINGERING | Dropped                   | Shut down               | The client closes, or `_LINGER_S` passes  |
+    | LINGERING | Dropped                   | Shut down               | The client closes, or `LINGER_S`  passes  |
     | GONE      | None                      | None                    | It was lost, aborted or handed over       |
     """
 
@@ -65,6 +58,20 @@ class Phase(Enum):
 
 OPEN = Phase.OPEN
 """For the paths of every request. Looking up the member of an enum takes as long as a call."""
+
+
+class Input(Socket):
+    """What a responder needs of its connection's reading side."""
+
+    read_at = 0.0
+    """When the last input was read."""
+    queued_s = 0.0
+    """How long the current request waited for the parser."""
+    delay = NO_DELAY
+    """How another process may have held up the input in hand."""
+
+    def settle(self) -> None:
+        raise NotImplementedError
 
 
 class Turn:
@@ -107,14 +114,13 @@ class DirectTurn(Turn):
             self._responder.socket.settle()
 
     def waited_s(self) -> float:
-        """The kernel can't tell for a relay's socket."""
         return max(self._responder.socket.waited_s(), self._queued_s)
 
 
 class Responder:
     """Direct requests run as they arrive. Any other waits until all before it are answered, and sees their effects."""
 
-    def __init__(self, server: Server, socket: Connection) -> None:
+    def __init__(self, server: Shared, socket: Input) -> None:
         self.phase = Phase.OPEN
         self.stream_token: Token | None = None
         """The token of the feed or download being sent."""
@@ -131,8 +137,7 @@ class Responder:
         self._feed: Feed | None = None
         self._drained: asyncio.Event | None = None
         self._active_at = server.now
-        self._unsent = 0
-        self._step_s = 0.0
+        self._progress = Progress()
         self._owes_continue = False
         self._outstayed = self._head_only = False
 
@@ -235,7 +240,7 @@ class Responder:
                 if self._outstayed and not turns:
                     turn.keep_alive = False
                     self._take_no_more()
-                self.socket.write(turn.answer.as_written(partial(self._whole, turn)))
+                self.socket.write(*turn.answer.as_written(partial(self._whole, turn)))
                 if turn.answer.rest and not turn.head_only:
                     self.socket.write_pieces(turn.answer.rest)
         self.held = False
@@ -277,7 +282,9 @@ class Responder:
             turn.respond(problem(KestrelError("the gateway met a bug; its log has the details")))
 
     def _waited_s(self) -> float:
-        return self.socket.waited_s() if self._server.half_closes else self.socket.in_hand_s() + _RELAYED_S
+        if self.socket.is_relayed:
+            return time.monotonic() - self.socket.read_at + self.socket.delay.waited_s + _RELAYED_S
+        return self.socket.waited_s()
 
     async def _handle(self, endpoint: Endpoint, request: Request, body: bytes) -> Reply:
         if endpoint.handler is None:
@@ -303,16 +310,11 @@ class Responder:
             metrics.HANDLER_SECONDS.labels(endpoint.path).observe(time.monotonic() - started)
 
     def _precondition(self, request: Request, size: int) -> Precondition:
-        """A TLS relay that stands still can't pass a close on. So after a wait, only a version makes a write safe."""
-
         def has_left() -> bool:
-            return self.at_end or self.phase is Phase.GONE or unseen_s >= ABANDONED_S
+            return self.at_end or self.phase is Phase.GONE
 
-        header, is_relayed = request.headers.get(VERSION_HEADER.lower()), self._server.relay is not None
-        unseen_s = self.socket.in_hand_s() if is_relayed and header is None else 0.0
-        is_exact = not is_relayed and size <= DATED_BYTES and not self.socket.closed
-        waited_s = max(self.socket.waited_s(), unseen_s)
-        return Precondition(header, self._server.stalls, waited_s, is_exact, has_left, self.socket.delay)
+        header, is_exact = request.headers.get(VERSION_HEADER.lower()), size <= DATED_BYTES and not self.socket.closed
+        return Precondition(header, self._server.stalls, self.socket.waited_s(), is_exact, has_left, self.socket.delay)
 
     def _open_feed(self, turn: Turn, request: Request, feed: Feed) -> None:
         try:
@@ -356,10 +358,10 @@ class Responder:
                 first = Response(b"", 200, download.content_type, download.headers)
             else:
                 first = replace(download.stamp(0), restamp=partial(download.stamp, 0))
-            self.socket.write(first.as_written(partial(self._opening, turn)))
+            self.socket.write(*first.as_written(partial(self._opening, turn)))
             try:
                 while chunk is not None and not turn.head_only:
-                    self.push(chunk)
+                    self.push([chunk], uptime() + _CHUNK_FRESH_S if download.stamp else math.inf)
                     if self.congested:
                         self._drained = asyncio.Event()
                         await self._drained.wait()
@@ -387,11 +389,11 @@ class Responder:
         head = self._server.wire.stream_head(first.content_type, first.headers or {}, self._chunked, turn.keep_alive)
         return head + chunk_of(first.body) if first.body and not turn.head_only else head
 
-    def push(self, *pieces: bytes) -> None:
+    def push(self, pieces: Sequence[bytes], fresh_until: float) -> None:
         if self.socket.unsent_bytes > limits.STREAM_BACKLOG_BYTES:
             self.abort("stalled_reader")
         elif (size := sum(map(len, pieces))) and not self._head_only:
-            self.socket.write_pieces((b"%x\r\n" % size, *pieces, b"\r\n") if self._chunked else pieces)
+            self.socket.write_pieces((b"%x\r\n" % size, *pieces, b"\r\n") if self._chunked else pieces, fresh_until)
 
     def end_stream(self) -> None:
         if self._feed is not None:
@@ -411,9 +413,8 @@ class Responder:
             self._feed.fail(error)
 
     def set_congested(self, congested: bool) -> None:
-        if self.congested and not congested:
-            self._note_progress(self._server.now)
-        self.congested, self._active_at, self._unsent = congested, self._server.now, self.socket.unsent_bytes
+        self.congested, self._active_at = congested, self._server.now
+        self._progress.set_untaken(self.socket.unsent_bytes, self._server.now)
         if self._feed is not None:
             self._feed.congested = congested
         if not congested:
@@ -435,14 +436,13 @@ class Responder:
         if self.at_end:
             self.socket.close()
         else:
-            with contextlib.suppress(OSError):
-                self.socket.raw.shutdown(SHUT_WR)
+            self.socket.end_output()
 
     def check_time(self, now: float) -> None:
         quiet = now - self._active_at
         if self.congested:
             self.check_reader(now)
-        elif self.phase is Phase.LINGERING and quiet > _LINGER_S:
+        elif self.phase is Phase.LINGERING and quiet > LINGER_S:
             self.socket.close()
         elif not self._turns and quiet > limits.IDLE_CONNECTION_S:
             self.abort("idle")
@@ -461,15 +461,9 @@ class Responder:
                 self.abort("client_left")
 
     def check_reader(self, now: float) -> None:
-        unsent, before = self.socket.untaken_bytes(), self._unsent
-        self._unsent = unsent
-        if unsent < before:
-            self._note_progress(now)
-        elif unsent and now - self._active_at > max(limits.STALLED_READER_S, _PATIENT_STEPS * self._step_s):
+        """Behind a relay, the relay does this, since it sees the client's own socket."""
+        if not self._server.is_relayed and self._progress.has_stalled(self.socket.untaken_bytes(), now):
             self.abort("stalled_reader")
-
-    def _note_progress(self, now: float) -> None:
-        self._step_s, self._active_at = min(max(self._step_s, now - self._active_at), limits.STALLED_READER_S), now
 
     def abort(self, cause: str) -> None:
         if self.phase is not Phase.GONE:

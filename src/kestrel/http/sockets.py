@@ -4,11 +4,12 @@ An asyncio transport costs more to set up than a request does to serve, and wake
 a request stays in the kernel until its socket's batch is read. See `journal/storm-of-readers.md`.
 """
 
-from __future__ import annotations
-
 import asyncio
 import contextlib
 import fcntl
+import math
+import resource
+import secrets
 import select
 import socket
 import sys
@@ -16,21 +17,53 @@ import termios
 import time
 from collections.abc import Callable, Sequence
 from itertools import accumulate, takewhile
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 from kestrel import limits
-from kestrel.http import _sockets
+from kestrel.http import _sockets, frames
+from kestrel.http.arrivals import Arrivals
 from kestrel.http.messages import Response
+from kestrel.http.tls import Session
+from kestrel.http.wire import Wire
+from kestrel.times import uptime
 
-if TYPE_CHECKING:
-    from kestrel.http.api import Exchange, Waiter
-    from kestrel.http.connection import Connection
-    from kestrel.http.server import Server
-
+LINGER_S = 5.0
+"""Closing a socket that has unread input resets it, and the client may lose the answer. So input is drained first."""
+_NAMED = b"\0kestrel "
+_ENCRYPTED_BYTES = 256 * limits.KIB
+"""At once. Longer output is encrypted as the client takes it."""
 _EVENTS = select.EPOLLIN | select.EPOLLRDHUP | select.EPOLLET
 _JOINED_BYTES = 64 * limits.KIB
 _FLUSHED_BYTES = 4 * limits.MIB
 """In one iteration of the loop, however fast the client reads."""
+
+
+def usable_descriptors() -> int:
+    """Clients may have so many, and the rest are kept for files and peers."""
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    return most - min(limits.RESERVED_DESCRIPTORS, most // 4)
+
+
+def local_pair(client: socket.socket) -> tuple[socket.socket, socket.socket]:
+    """Two connected sockets, of which the second stands for the client: `address_of` gives the same for both."""
+    ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+    try:
+        ours.bind(b"%b%b %b" % (_NAMED, secrets.token_hex(8).encode(), address_of(client).encode()))
+    except OSError:
+        ours.close()
+        theirs.close()
+        raise
+    return ours, theirs
+
+
+def address_of(client: socket.socket) -> str:
+    try:
+        peer = client.getpeername()
+    except OSError:
+        return ""
+    if isinstance(peer, bytes):
+        return peer.rpartition(b" ")[2].decode() if peer.startswith(_NAMED) else ""
+    return str(peer[0]) if isinstance(peer, tuple) else ""
 
 
 def waited_s(raw: socket.socket) -> float:
@@ -56,11 +89,13 @@ def _tcp_info(raw: socket.socket) -> bytes:
 class Socket(_sockets.Socket):
     """Writes at once what the kernel takes, and keeps the rest. A subclass supplies the three `on_` methods."""
 
-    def __init__(self, raw: socket.socket) -> None:
-        self.raw, self.descriptor = raw, raw.fileno()
+    def __init__(self, raw: socket.socket, tls: Session | None = None, is_relayed: bool = False) -> None:
+        self.raw, self.descriptor, self.tls, self.is_relayed = raw, raw.fileno(), tls, is_relayed
         self.unsent_bytes = 0
         self._unsent: list[memoryview] = []
-        self._reader: SocketBatch | None = None
+        self._is_encrypted = False
+        """Whether the first of `_unsent` is. The others never are."""
+        self._reader: Poller | None = None
 
     @property
     def closed(self) -> bool:
@@ -75,7 +110,7 @@ class Socket(_sockets.Socket):
     def waited_s(self) -> float:
         return waited_s(self.raw)
 
-    def read_with(self, batch: SocketBatch | None) -> None:
+    def read_with(self, batch: "Poller | None") -> None:
         """None pauses reading. Raises `OSError` if the kernel is short of memory."""
         if batch is not self._reader:
             if self._reader is not None:
@@ -89,29 +124,63 @@ class Socket(_sockets.Socket):
             batch.poller.modify(self.descriptor, _EVENTS)  # This reports the input that is there already.
         self.unsettled = False
 
-    def write(self, data: bytes) -> None:
-        if (sent := 0 if self._unsent else self.send(data)) < len(data):
-            self._keep([memoryview(data)[sent:]])
+    def write(self, data: bytes, fresh_until: float = math.inf) -> None:
+        """`fresh_until` is the `uptime` at which counts that it calls fresh become stale."""
+        if self.is_relayed:
+            data = frames.header(len(data), fresh_until, uptime()) + data
+        if self._unsent or (self.tls is not None and len(data) > _ENCRYPTED_BYTES):
+            self._keep([memoryview(data)])
+            return
+        if self.tls is not None:
+            data = self.tls.encrypt(data)
+        if (sent := self.send(data)) < len(data):
+            self.keep_rest(memoryview(data)[sent:])
 
-    def write_pieces(self, pieces: Sequence[bytes]) -> None:
+    def write_pieces(self, pieces: Sequence[bytes], fresh_until: float = math.inf) -> None:
         """Large ones are not copied. Those before them go at once, since they may state an age."""
         count = sum(1 for _ in takewhile(_JOINED_BYTES.__ge__, accumulate(map(len, pieces))))
         if count:
-            self.write(b"".join(pieces[:count]))
-        if count < len(pieces):
-            self._keep([memoryview(piece) for piece in pieces[count:]])
+            self.write(b"".join(pieces[:count]), fresh_until)
+        if large := pieces[count:]:
+            if self.is_relayed:
+                large = [frames.header(sum(map(len, large)), math.inf if count else fresh_until, uptime()), *large]
+            self._keep([memoryview(piece) for piece in large])
+
+    def keep_rest(self, rest: bytes | memoryview) -> None:
+        """Of what `send` was given. Under TLS, that is encrypted already."""
+        self._is_encrypted = True
+        self._keep([memoryview(rest)])
+
+    def take_unsent(self) -> bytes:
+        """Returns what the kernel has not taken, which will then not be sent."""
+        unsent = b"".join(self._unsent)
+        self._drop_unsent()
+        return unsent
+
+    def end_output(self) -> None:
+        if self.tls is not None:
+            self.tls.end()
+        with contextlib.suppress(OSError):
+            self.raw.shutdown(socket.SHUT_WR)
 
     def close(self) -> None:
         """Drops what is unsent."""
         if not self.closed:
-            with contextlib.suppress(ValueError):  # Its batch was closed first.
-                self.read_with(None)
-            loop = asyncio.get_running_loop()
-            if self._unsent:
-                loop.remove_writer(self.descriptor)
-            self.descriptor, self.unsettled, self.unsent_bytes, self._unsent = -1, True, 0, []
+            self.release()
             self.raw.close()
-            loop.call_soon(self.on_closed)
+
+    def release(self) -> None:
+        """As `close`, but the socket and its session stay open for whoever has taken them."""
+        with contextlib.suppress(ValueError):  # Its batch was closed first.
+            self.read_with(None)
+        self._drop_unsent()
+        self.descriptor, self.unsettled, self.tls = -1, True, None
+        asyncio.get_running_loop().call_soon(self.on_closed)
+
+    def _drop_unsent(self) -> None:
+        if self._unsent:
+            asyncio.get_running_loop().remove_writer(self.descriptor)
+        self.unsent_bytes, self._unsent = 0, []
 
     def _keep(self, pieces: list[memoryview]) -> None:
         if not self.closed:
@@ -126,9 +195,12 @@ class Socket(_sockets.Socket):
         unsent, goal = self._unsent, self.unsent_bytes - _FLUSHED_BYTES
         try:
             while unsent and self.unsent_bytes > goal:
+                if self.tls is not None and not self._is_encrypted:
+                    self._encrypt_first(self.tls)
                 sent = self.raw.send(unsent[0][:_FLUSHED_BYTES], socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
                 self.unsent_bytes -= sent
-                unsent[:1] = [unsent[0][sent:]] if sent < len(unsent[0]) else []
+                self._is_encrypted = is_cut = sent < len(unsent[0])
+                unsent[:1] = [unsent[0][sent:]] if is_cut else []
         except BlockingIOError:
             pass
         except OSError:
@@ -137,6 +209,12 @@ class Socket(_sockets.Socket):
         if not unsent:
             asyncio.get_running_loop().remove_writer(self.descriptor)
             self.on_congestion(False)
+
+    def _encrypt_first(self, tls: Session) -> None:
+        content, later = self._unsent[0][:_ENCRYPTED_BYTES], self._unsent[0][_ENCRYPTED_BYTES:]
+        records = memoryview(tls.encrypt(content))
+        self._unsent[:1] = [records, later] if later else [records]
+        self.unsent_bytes += len(records) - len(content)
 
     def on_input(self, data: bytes | None) -> None:
         """Empty at the end of the input, and None after an error. Nothing more is read while it is `waiting`."""
@@ -149,11 +227,10 @@ class Socket(_sockets.Socket):
         raise NotImplementedError
 
 
-class SocketBatch:
-    """Sockets that are read together: the senders, the pollers, or all others."""
+class Poller:
+    """Sockets that are read together."""
 
-    def __init__(self, server: Server) -> None:
-        self._server = server
+    def __init__(self) -> None:
         self.poller = select.epoll()
         self.sockets: dict[int, Socket] = {}
 
@@ -161,20 +238,49 @@ class SocketBatch:
         """Readable while any socket has input."""
         return self.poller.fileno()
 
-    def read(self, exchanges: list[Exchange], bodies: list[bytes], most_bytes: int) -> bool:
-        """Appends the requests that match a template. Returns whether it stopped early, at about `most_bytes`."""
-        self._server.enforce_expiry()
+    def deliver(self, exchanges: list[Any], bodies: list[bytes], most_bytes: int) -> bool:
+        """Appends the requests that match a template, and gives any other input to its socket's `on_input`.
+
+        Returns whether it stopped early, at about `most_bytes`.
+        """
         others: list[tuple[Socket, bytes | None]] = []
         more = _sockets.read_requests(self.fileno(), self.sockets, most_bytes, exchanges, bodies, others)
         for each, data in others:
             each.on_input(data)
+        return more
+
+    def close(self) -> None:
+        self.poller.close()
+
+
+class Host(Protocol):
+    """What a batch needs of its server."""
+
+    arrivals: Arrivals
+    wire: Wire
+    informed_until: float
+
+    def enforce_expiry(self) -> None: ...
+
+
+class SocketBatch(Poller):
+    """One kind of a server's connections: the senders, the pollers, or all others."""
+
+    def __init__(self, server: Host) -> None:
+        super().__init__()
+        self._server = server
+
+    def read(self, exchanges: list[Any], bodies: list[bytes], most_bytes: int) -> bool:
+        """As `deliver`, and the parser then gets its turn."""
+        self._server.enforce_expiry()
+        more = self.deliver(exchanges, bodies, most_bytes)
         self._server.arrivals.serve()
         return more
 
-    def read_polls(self, find: Callable[[bytes], Callable[[Waiter], None] | None], most_bytes: int) -> int:
+    def read_polls(self, find: Callable[[bytes], Callable[[Any], None] | None], most_bytes: int) -> int:
         """Starts the polls that have arrived. Returns how many sockets it read."""
         self._server.enforce_expiry()
-        arrived: list[tuple[Connection, bytes | None]] = []
+        arrived: list[tuple[Any, bytes | None]] = []
         _sockets.read_requests(self.fileno(), self.sockets, most_bytes, [], [], arrived)
         is_informed = time.monotonic() < self._server.informed_until
         for connection, data in arrived:
@@ -186,23 +292,21 @@ class SocketBatch:
         self._server.arrivals.serve()
         return len(arrived)
 
-    def respond_ok(self, exchanges: list[Exchange], bodies: list[bytes]) -> None:
+    def respond_ok(self, exchanges: list[Any], bodies: list[bytes]) -> None:
         """Answers each with status 200 and this JSON. The exchanges need not be sockets."""
         _write(exchanges, list(map(self._server.wire.ok, bodies)), lambda index: Response(bodies[index]))
 
-    def respond(self, exchanges: list[Exchange], responses: list[Response]) -> None:
+    def respond(self, exchanges: list[Any], responses: list[Response]) -> None:
         """For short responses, many of which are the same object."""
         distinct = {id(response): response for response in responses}
         written = {key: self._server.wire.whole(response, True, False, False) for key, response in distinct.items()}
         _write(exchanges, [written[id(response)] for response in responses], responses.__getitem__)
 
-    def close(self) -> None:
-        self.poller.close()
-
 
 def _write(exchanges: list[Any], answers: list[bytes], response_at: Callable[[int], Response]) -> None:
-    for index, sent in _sockets.write_answers(exchanges, answers):
-        if sent:
-            exchanges[index].finish_answer(answers[index][sent:])
-        else:
+    for index, rest in _sockets.write_answers(exchanges, answers):
+        if rest is None:
             exchanges[index].respond(response_at(index))
+        else:
+            exchanges[index].keep_rest(rest)
+            exchanges[index].settle()

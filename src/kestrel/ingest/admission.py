@@ -25,11 +25,9 @@ Arrival = tuple[Exchange, bytes]
 
 
 class Admission:
-    def __init__(self, decode: Callable[[Exchange, bytes], int], is_relayed: bool = False) -> None:
+    def __init__(self, decode: Callable[[Exchange, bytes], int]) -> None:
         """`decode` takes an admitted request, and returns its body's size once unzipped."""
         self._decode = decode
-        self._refuse_after_s = REFUSE_AFTER_S / 2 if is_relayed else REFUSE_AFTER_S
-        """How long a request has waited in a TLS relay is unknown, so half of the time is left for that."""
         self._fresh = FairQueue[Arrival]()
         self._overdue: deque[tuple[Arrival, float]] = deque()
         self._overdue_by_connection = Counter[int]()
@@ -71,11 +69,11 @@ class Admission:
         share = OVERDUE_SHARE if level is Level.EVENTS else 1
         while self._overdue and work < share * room[len(self._overdue[0][0][1]) > BULK_BYTES]:
             work += REQUEST_WORK + decode(*self._take_overdue())
-        patience_s = -1 if self._is_full else OVERDUE_S if work and level is Level.EVENTS else self._refuse_after_s
+        patience_s = -1 if self._is_full else OVERDUE_S if work and level is Level.EVENTS else REFUSE_AFTER_S
         for arrival, arrived in self._fresh.older_than(now - patience_s):
             self._put_off(arrival, arrived)
         refused = []
-        while self._overdue and (self._is_full or self.wait_s(now) > self._refuse_after_s):
+        while self._overdue and (self._is_full or self.wait_s(now) > REFUSE_AFTER_S):
             refused.append(self._take_overdue())
             self._refused_at = now
         return work, refused

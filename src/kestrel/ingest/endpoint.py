@@ -64,14 +64,13 @@ class Ingest:
         connections: Callable[[], int],
         clock: Callable[[], float] = time.monotonic,
         runnable_s: Callable[[], float] = resources.runnable_s,
-        is_relayed: bool = False,
     ) -> None:
         """`connections` counts those that may be sending events."""
         self.batch = batch
         self.dispatcher = Dispatcher(node.leaders, node.network.session_with, context.settings.partitions)
         self._overload, self._context, self._connections, self._clock = node.overload, context, connections, clock
         self._runnable_s = runnable_s
-        self._linger, self._window, self._admission = Linger(), Window(), Admission(self._decode, is_relayed)
+        self._linger, self._window, self._admission = Linger(), Window(), Admission(self._decode)
         self._large = LargeBodies(context, node.overload, self._start_group, self._offer, self.dispatcher.overdue)
         self._router = Router(context.settings.partitions)
         self._arrived: tuple[list[Exchange], list[bytes]] = [], []

@@ -8,6 +8,7 @@
 #include <sys/socket.h>
 
 #define READ_BYTES (128 * 1024)
+#define EVENTS (EPOLLIN | EPOLLRDHUP | EPOLLET)
 #define MOST_READY 64
 #define COST_OF_READ 2048 /* In bytes, so that small requests fill a pass too. */
 
@@ -15,18 +16,19 @@ typedef struct {
     PyObject_HEAD
     /* The head that the client repeats, before and after the digits of its Content-Length. */
     PyObject *before, *after;
+    PyObject *tls;
     int descriptor;
     char waiting, unsettled, used;
 } Socket;
 
 static void socket_dealloc(Socket *self) {
-    Py_XDECREF(self->before), Py_XDECREF(self->after);
+    Py_XDECREF(self->before), Py_XDECREF(self->after), Py_XDECREF(self->tls);
     Py_TYPE(self)->tp_free(self);
 }
 
 #define MEMBER(name, type) {#name, type, offsetof(Socket, name), 0, NULL}
 static PyMemberDef members[] = {
-    MEMBER(before, T_OBJECT_EX), MEMBER(after, T_OBJECT_EX), MEMBER(descriptor, T_INT),
+    MEMBER(before, T_OBJECT_EX), MEMBER(after, T_OBJECT_EX), MEMBER(tls, T_OBJECT), MEMBER(descriptor, T_INT),
     MEMBER(waiting, T_BOOL), MEMBER(unsettled, T_BOOL), MEMBER(used, T_BOOL), {0},
 };
 
@@ -72,9 +74,37 @@ static bool append(PyObject *list, PyObject *item) {
     return appended;
 }
 
+static bool has_tls(const Socket *socket) { return socket->tls && socket->tls != Py_None; }
+
+static PyObject *decrypt_name, *encrypt_name;
+
+/* Appends the input to one of the lists. A negative size stands for an error. */
+static bool sort_input(Socket *socket, const char *input, ssize_t size, PyObject *senders, PyObject *bodies,
+                       PyObject *others) {
+    socket->waiting = true; /* Later input stays in the kernel, behind what is read now. */
+    const char *body = size > 0 && size < READ_BYTES ? find_body(socket, input, input + size) : NULL;
+    if (!body) return append(others, Py_BuildValue("Oy#", socket, size < 0 ? NULL : input, size));
+    socket->used = true;
+    return append(bodies, PyBytes_FromStringAndSize(body, input + size - body)) && append(senders, Py_NewRef(socket));
+}
+
+/* The same for TLS records, which the socket's session opens. Part of a record is no input yet. */
+static bool sort_records(Socket *socket, const char *input, ssize_t size, PyObject *senders, PyObject *bodies,
+                         PyObject *others) {
+    Py_INCREF(socket);
+    PyObject *records = PyBytes_FromStringAndSize(input, size);
+    PyObject *content = records ? PyObject_CallMethodOneArg(socket->tls, decrypt_name, records) : NULL;
+    char *text = NULL;
+    if (!content || PyBytes_AsStringAndSize(content, &text, &size) < 0) size = -1;
+    if (size < 0 && PyErr_ExceptionMatches(PyExc_Exception)) PyErr_Clear();
+    bool sorted = !PyErr_Occurred() && (!size || sort_input(socket, text, size, senders, bodies, others));
+    Py_XDECREF(records), Py_XDECREF(content), Py_DECREF(socket);
+    return sorted;
+}
+
 static PyObject *read_requests(PyObject *module, PyObject *args) {
-    static struct epoll_event ready[MOST_READY];
-    static char input[READ_BYTES];
+    struct epoll_event ready[MOST_READY]; /* Not static, since other threads run while OpenSSL does. */
+    char input[READ_BYTES];
     PyObject *sockets, *senders, *bodies, *others;
     Py_ssize_t room;
     int poller;
@@ -96,17 +126,12 @@ static PyObject *read_requests(PyObject *module, PyObject *args) {
             if (socket->waiting) continue;
             ssize_t size = recv(socket->descriptor, input, sizeof input, MSG_DONTWAIT);
             if (size < 0 && errno == EAGAIN) continue;
-            socket->waiting = true; /* Later input stays in the kernel, behind what is read now. */
             socket->unsettled |= size == READ_BYTES;
-            const char *body = size > 0 && size < READ_BYTES ? find_body(socket, input, input + size) : NULL;
             room -= size + COST_OF_READ;
-            if (body) {
-                socket->used = true;
-                if (!append(bodies, PyBytes_FromStringAndSize(body, input + size - body))) return NULL;
-                if (!append(senders, Py_NewRef(found))) return NULL;
-            } else if (!append(others, Py_BuildValue("Oy#", found, size < 0 ? NULL : input, size))) {
+            if (!(size > 0 && has_tls(socket) ? sort_records : sort_input)(socket, input, size, senders, bodies, others))
                 return NULL;
-            }
+            if (socket->unsettled && !socket->waiting) /* Python hears nothing, so it won't ask for what is left. */
+                epoll_ctl(poller, EPOLL_CTL_MOD, socket->descriptor, &(struct epoll_event){EVENTS, ready[i].data});
         }
     }
     return PyBool_FromLong(room <= 0);
@@ -119,13 +144,21 @@ static PyObject *write_answers(PyObject *module, PyObject *args) {
     for (Py_ssize_t i = 0; left && i < PyList_GET_SIZE(exchanges) && i < PyList_GET_SIZE(answers); i++) {
         Socket *socket = (Socket *)PyList_GET_ITEM(exchanges, i);
         PyObject *answer = PyList_GET_ITEM(answers, i);
-        ssize_t sent = 0;
-        if (PyObject_TypeCheck(socket, &SocketType) && !socket->unsettled && PyBytes_Check(answer)) {
-            sent = send_bytes(socket, answer);
-            socket->waiting = sent != Py_SIZE(answer);
-            if (!socket->waiting) continue;
+        if (!PyObject_TypeCheck(socket, &SocketType) || socket->unsettled || !PyBytes_Check(answer)) {
+            if (!append(left, Py_BuildValue("nO", i, Py_None))) Py_CLEAR(left);
+            continue;
         }
-        if (!append(left, Py_BuildValue("nn", i, sent))) Py_CLEAR(left);
+        PyObject *data = has_tls(socket) ? PyObject_CallMethodOneArg(socket->tls, encrypt_name, answer) : Py_NewRef(answer);
+        char *text;
+        Py_ssize_t size;
+        if (!data || PyBytes_AsStringAndSize(data, &text, &size) < 0) {
+            Py_CLEAR(left);
+        } else {
+            ssize_t sent = send_bytes(socket, data);
+            socket->waiting = false;
+            if (sent < size && !append(left, Py_BuildValue("ny#", i, text + sent, size - sent))) Py_CLEAR(left);
+        }
+        Py_XDECREF(data);
     }
     return left;
 }
@@ -139,7 +172,8 @@ static PyModuleDef definition = {
 };
 
 PyMODINIT_FUNC PyInit__sockets(void) {
-    PyObject *module = PyModule_Create(&definition);
+    decrypt_name = PyUnicode_InternFromString("decrypt"), encrypt_name = PyUnicode_InternFromString("encrypt");
+    PyObject *module = decrypt_name && encrypt_name ? PyModule_Create(&definition) : NULL;
     if (module && PyModule_AddType(module, &SocketType) < 0) Py_CLEAR(module);
     return module;
 }
