@@ -138,12 +138,14 @@ class _Answer:
         request, counts, mark = self._request, self._counts, self._counts.watermark
         age_ms = self._age_ms(at := uptime() + ahead_s)
         good_until, headers = at + render.good_for_s(age_ms), dict[str, str]()
-        self._stale = render.is_stale(age_ms)
+        self._stale, fresh_until = render.is_stale(age_ms), at + render.fresh_for_s(age_ms)
         if self._tag:
             headers = {"ETag": f"W/{self._tag}", "Vary": "Accept-Encoding"}
             if self._is_known and not self._stale:
                 lines = render.Moment(mark, self._began).lines()
-                return Response(status=304, headers=headers, lines=lines, good_until=good_until)
+                return Response(
+                    status=304, headers=headers, lines=lines, good_until=good_until, fresh_until=fresh_until
+                )
             if self._lacks_rest:
                 return problem(Unavailable("this gateway was held up until its answer was out of date; ask again"))
             if takes_gzip(request.headers.get("accept-encoding", "")):
@@ -162,7 +164,8 @@ class _Answer:
             first = b"".join(
                 (render.answer_opening(request.advertiser, counts.fields), ranked, mark.fields(age_ms), counts.windows)
             )
-        return Response(self._encoded(first, counts.rest is None), 200, kind, headers, good_until=good_until)
+        body = self._encoded(first, counts.rest is None)
+        return Response(body, 200, kind, headers, good_until=good_until, fresh_until=fresh_until)
 
     def further(self, piece: bytes, is_last: bool) -> bytes:
         as_of = self._counts.watermark.time

@@ -13,8 +13,7 @@ from urllib.parse import unquote
 
 from kestrel import limits
 from kestrel.errors import KestrelError
-from kestrel.http.api import Endpoint, Waiter
-from kestrel.http.head import Head
+from kestrel.http.api import Endpoint, Head, Waiter
 from kestrel.http.messages import Request
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.tokens import Token

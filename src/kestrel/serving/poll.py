@@ -102,7 +102,7 @@ class Poll(Struct, eq=False):
                 response = Response(body, lines=lines + b"Content-Encoding: gzip\r\n")
             else:
                 response = Response(b"".join((view.opening, fields, windows.text(version), b"]}")), lines=lines)
-            response.good_until = moment.good_until
+            response.good_until, response.fresh_until = moment.good_until, moment.fresh_until
             return response
 
         is_known = question.known_tags and windows.tag in question.known_tags

@@ -12,7 +12,6 @@ from msgspec import Struct
 
 from kestrel import limits, metrics
 from kestrel.counting.figures import Tally as Tally
-from kestrel.http.delays import TRANSIT_S
 from kestrel.serving.table import Table
 from kestrel.times import format_minute, format_time, uptime
 
@@ -124,7 +123,7 @@ class Moment:
         self.mark, self._began = mark, began
         self.event = b"id: %d\ndata: " % mark.position
         self._fields, self.stale, self._valid_until = b"", False, -math.inf
-        self.good_until = -math.inf
+        self.good_until = self.fresh_until = -math.inf
         """Of the last `fields`."""
 
     def is_fresh(self, now: float) -> bool:
@@ -147,6 +146,7 @@ class Moment:
             age_ms = self.mark.age_after(self._valid_until - self._began)
             self._fields, self.stale = self.mark.fields(age_ms), is_stale(age_ms)
             self.good_until = self._valid_until + good_for_s(age_ms)
+            self.fresh_until = self._valid_until + fresh_for_s(age_ms)
         if self.stale:
             metrics.STALE_ANSWERS.inc()
         return self._fields
@@ -156,9 +156,14 @@ def is_stale(age_ms: int | None) -> bool:
     return age_ms is None or age_ms > limits.STALE_AFTER_MS
 
 
+def fresh_for_s(age_ms: int | None) -> float:
+    """For how long an answer that states this age may still be delivered."""
+    return math.inf if age_ms is None or is_stale(age_ms) else (limits.STALE_AFTER_MS - age_ms) / 1000
+
+
 def good_for_s(age_ms: int | None) -> float:
     """For how long an answer that states this age may still be written."""
-    return math.inf if age_ms is None or is_stale(age_ms) else min(TRANSIT_S, (limits.STALE_AFTER_MS - age_ms) / 1000)
+    return math.inf if is_stale(age_ms) else min(limits.TRANSIT_S, fresh_for_s(age_ms))
 
 
 def answer_opening(advertiser: str, fields: tuple[str, ...] = ()) -> bytes:

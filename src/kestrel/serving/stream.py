@@ -186,8 +186,8 @@ class Stream(Feed):
         is_large, is_sent = self.sent_bytes > LARGE_BYTES and windows, False
         while not is_sent:
             pieces = [moment.event, self.view.opening, moment.fields(uptime()), *windows, MESSAGE_END]
-            has_lapsed = moment.has_lapsed
-            is_sent = self.send_pieces(pieces, has_lapsed) if is_large else self.send(b"".join(pieces), has_lapsed)
+            timing = moment.has_lapsed, moment.fresh_until
+            is_sent = self.send_pieces(pieces, *timing) if is_large else self.send(b"".join(pieces), *timing)
 
 
 @lru_cache(maxsize=64)

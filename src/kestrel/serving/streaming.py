@@ -237,7 +237,9 @@ class StreamChannel(Channel):
         now = time.monotonic()
         for stream, opening, windows in due:
             stream.sent_at = now
-            while not stream.send(b"".join((event, opening, fields(uptime()), windows, MESSAGE_END)), has_lapsed):
+            while not stream.send(
+                b"".join((event, opening, fields(uptime()), windows, MESSAGE_END)), has_lapsed, cache.moment.fresh_until
+            ):
                 pass
 
     def _note(self, streams: Iterable[Stream], minutes: range, effects: Effects) -> None:

@@ -21,7 +21,7 @@ from kestrel.http.messages import JSON, Download, Request, Response
 from kestrel.names import partition_of
 from kestrel.serving import source
 from kestrel.serving.host import Host
-from kestrel.serving.render import good_for_s, is_stale
+from kestrel.serving.render import fresh_for_s, good_for_s, is_stale
 from kestrel.times import format_time, uptime
 
 ASK_AGAIN_S = 0.85
@@ -119,7 +119,7 @@ class _Body:
         if stale := is_stale(age_ms):
             metrics.STALE_ANSWERS.inc()
         opening = msgspec.json.encode(self._about | {"stale": stale})[:-1] + b',"advertisers":['
-        return Response(opening, 200, JSON, good_until=at + good_for_s(age_ms))
+        return Response(opening, 200, JSON, good_until=at + good_for_s(age_ms), fresh_until=at + fresh_for_s(age_ms))
 
     async def rest(self, node: Host) -> AsyncIterator[bytes]:
         yield b""
