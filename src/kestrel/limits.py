@@ -54,6 +54,8 @@ ANSWER_BYTES = 256 * MIB
 EVIDENCE_RECORDS = 100_000
 RESTATEMENTS = 10
 STALE_AFTER_MS = 3000
+# An answer's age may leave out a wait this short, which counts as part of the network's.
+TRANSIT_S = 0.25
 
 # Breakdowns: how many scan at once for one gateway, and the rows of an answer
 BREAKDOWNS = 4

@@ -72,7 +72,8 @@ class Reader:
         self.stream.begin(0, server.cache)
         server.streams.append(self.stream)
 
-    def push(self, data: bytes) -> None:
+    def push(self, pieces: list[bytes], fresh_until: float) -> None:
+        data = b"".join(pieces)
         self._received += data
 
     def end_stream(self) -> None:

@@ -25,7 +25,7 @@ class Reader:
     def __init__(self) -> None:
         self.received = b""
 
-    def push(self, *pieces: bytes) -> None:
+    def push(self, pieces: list[bytes], fresh_until: float) -> None:
         self.received += b"".join(pieces)
 
     def end_stream(self) -> None:

@@ -184,7 +184,7 @@ async def test_messages_that_follow_a_pause_state_their_own_age(site: Site, monk
     for reader, advertiser in zip(readers, ("a1", "a1", "a2"), strict=True):
         await site.open_stream(advertiser, reader)
     monkeypatch.setattr(time, "clock_gettime", lambda kind: clock(kind) + 5 * any(pauses))
-    readers[0].push = lambda data: pauses.append(b'"c1"' in data)
+    readers[0].push = lambda pieces, _: pauses.append(b'"c1"' in b"".join(pieces))
     for advertiser in "a1", "a2":
         site.send("second", advertiser)
     for reader in readers[1:]:

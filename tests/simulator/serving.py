@@ -211,7 +211,8 @@ class Follower(Dashboard):
                 feed.congested, self._heard = not feed.congested, world.loop.time()
         feed.close()
 
-    def push(self, data):
+    def push(self, pieces, fresh_until):
+        data = b"".join(pieces)
         self._heard = self.world.loop.time()
         for message in data.split(b"\n\n")[:-1]:
             if not message.startswith(b"event: error"):
