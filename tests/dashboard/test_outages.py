@@ -33,6 +33,19 @@ def test_orders_and_links_find_a_live_gateway(start_cluster, visit):
     expect(page.locator("#draft-error")).to_have_text("No gateway answers, so the order was not sent.")
 
 
+def test_refusals_do_not_drive_the_page_from_the_last_live_gateway(shared_cluster, visit):
+    page, lost = visit(shared_cluster, "/admin", token=shared_cluster.admin_token), []
+    expect(page.locator("#in-force")).to_have_text("Epoch 1 is in force")
+    page.route("**/v1/epochs*", lambda route: route.fulfill(status=503, json={"detail": "no leader"}))
+    for gateway in shared_cluster.gateways[1:]:
+        page.route(f"{gateway}/**", lambda route: (lost.append(route.request.url), route.abort()))
+    edit_list(page, "Block", "bot")
+    for _ in range(8):
+        expect(page.locator("#draft-error")).to_have_text("No leader.")
+        press(page, "Stage the change")
+    assert sum(url.endswith("/v1/epochs") for url in lost) <= 2
+
+
 def test_a_slow_order_shows_progress_and_its_failure_outlives_the_form(shared_cluster, visit):
     page, held = visit(shared_cluster, "/admin", token=shared_cluster.admin_token), []
     page.route("**/v1/epochs", lambda route: held.append(route))

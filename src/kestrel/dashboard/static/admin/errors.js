@@ -13,6 +13,7 @@ const WORDINGS = [
   [/^the order is based on epoch .* epoch (\d+);.*/, "epoch $1 came into force meanwhile; make your change again"],
   // The page asks whether an order holds after any change of version, also when no answer was lost.
   [/ while the answer to this one was lost/, " at the same moment"],
+  [/^etcd can't be used: .*/s, "the metadata store (etcd) can't be used; “Needs attention” says why"],
   [/\breplay_from\b/g, "“Replay from”"],
 ];
 

@@ -6,6 +6,7 @@ import { Freshness, now } from "../shared/freshness.js";
 import { repeat, restAfter } from "../shared/pace.js";
 import { signIn } from "../shared/session.js";
 import { Breakdown } from "./breakdown.js";
+import { plainly } from "./errors.js";
 import { nodeTable } from "./nodes.js";
 import { ordersThrough } from "./orders.js";
 import { showOverview } from "./overview.js";
@@ -74,7 +75,7 @@ function watch(name, path, leastMs, part) {
   return repeat(
     () => leastMs,
     read,
-    (error) => fill(warning, sentence(`not up to date: ${error.message}`)),
+    (error) => fill(warning, sentence(`not up to date: ${plainly(error)}`)),
   );
 }
 

@@ -43,11 +43,14 @@ export class NotSent extends Error {
 
 export class Api {
   #token;
-  #gateways = [ROOT, ...others().split(" ").filter(Boolean)];
+  #gateways = [...new Set([ROOT, ...others().split(" ").filter(Boolean)])];
   #patience = new Map();
   #signOfLifeMs = SIGN_OF_LIFE_MS;
   #movedAt = -Infinity;
   #lastToAnswer = ROOT;
+  /** The gateways that have left a request unanswered, and have not been heard from since. */
+  #silent = new Set();
+  #probing = new Set();
 
   /** Called with the problem when the cluster stops accepting the token. */
   onUnauthorized = () => {};
@@ -71,9 +74,22 @@ export class Api {
       : this.#lastToAnswer;
   }
 
-  /** Moves on to the next gateway, unless another request has already done so. */
+  /**
+   * Moves on to the next gateway, unless another request has already done so. Silent ones come last, until a probe
+   * finds them alive: in an outage, a gateway that answers some requests with 503 may be the only one left.
+   */
   leave(gateway) {
-    if (gateway === this.gateway) this.#gateways.push(this.#gateways.shift());
+    if (gateway !== this.gateway) return;
+    this.#gateways.push(this.#gateways.shift());
+    this.#gateways.sort((a, b) => this.#silent.has(a) - this.#silent.has(b));
+    for (const other of this.#silent) if (other !== gateway) this.#probe(other);
+  }
+
+  async #probe(gateway) {
+    if (this.#probing.has(gateway)) return;
+    this.#probing.add(gateway);
+    if (await answers(gateway, AbortSignal.timeout(SILENCE_MS))) this.#silent.delete(gateway);
+    this.#probing.delete(gateway);
   }
 
   /** Follows a gateway's advice that others are better. All may say so, when most of the cluster is down. */
@@ -92,16 +108,17 @@ export class Api {
   }
 
   get(path, query = {}, options = {}) {
-    return this.#anywhere(() => this.#whole("GET", `${path}?${parameters(query)}`, options));
+    return this.#anywhere((gateway) => this.#whole("GET", `${path}?${parameters(query)}`, { ...options, gateway }));
   }
 
   /** Tries up to three gateways. */
   async #anywhere(request) {
-    for (let left = Math.min(3, this.#gateways.length) - 1; ; left--) {
+    for (const tried = []; ;) {
+      tried.push(this.#gateways.find((gateway) => !tried.includes(gateway)));
       try {
-        return await request();
+        return await request(tried.at(-1));
       } catch (error) {
-        if (!(error instanceof NoAnswer && left)) throw error;
+        if (!(error instanceof NoAnswer) || tried.length === Math.min(3, this.#gateways.length)) throw error;
       }
     }
   }
@@ -118,7 +135,7 @@ export class Api {
   async post(path, body, key = null) {
     const options = { body: typeof body === "string" ? body : JSON.stringify(body), patience: ORDER_PATIENCE_MS, key };
     const send = (version) => this.#whole("POST", path, { ...options, version });
-    const ask = () => ((options.gateway = this.gateway), send("?"));
+    const ask = (gateway) => ((options.gateway = gateway), send("?"));
     for (let version = "?", tries = 0; ; tries++) {
       try {
         return await (version === "?" ? this.#anywhere(ask) : send(version));
@@ -198,6 +215,7 @@ export class Api {
       const request = { method, headers, body, signal: connection.signal, redirect: "error" };
       const response = await within(allowed, fetch(gateway + target, request));
       this.#lastToAnswer = gateway;
+      this.#silent.delete(gateway);
       this.#patience.set(path, Math.max(FIRST_PATIENCE_MS, 2 * (performance.now() - began)));
       if (response.headers.has("Kestrel-Avoid")) this.#avoid(gateway);
       if (!response.ok) throw this.#problem(gateway, await within(SILENCE_MS, problemOf(response)));
@@ -207,6 +225,7 @@ export class Api {
       signal?.throwIfAborted();
       if (error instanceof Problem) throw error;
       if (connection.signal.aborted) this.#patience.set(path, Math.min(2 * allowed, MOST_PATIENCE_MS));
+      this.#silent.add(gateway);
       this.leave(gateway);
       throw new NoAnswer();
     } finally {
