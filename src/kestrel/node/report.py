@@ -48,7 +48,7 @@ def describe(partition: Partition, shortfall: Shortfall, offload: Offload) -> Pa
     return replace(
         report,
         leading=True,
-        events_per_s=partition.rate.per_second(now.monotonic),
+        events_per_s=partition.rate.per_second(timeline.time, now.monotonic),
         lag_ms=(partition.age_ms() or 0) if timeline.time else 0,  # A new log has no time until its first record.
         exact_until=timeline.exact_until,
         closing_lag_ms=state.closing_lag_ms,

@@ -151,7 +151,7 @@ async def _share_lock(partition: Partition, rebuild: Rebuild) -> None:
 
 
 async def _pace(partition: Partition, events: int) -> None:
-    rate = partition.rate.per_second(partition.node.now().monotonic)
+    rate = partition.rate.per_second(partition.timeline.time, partition.node.now().monotonic)
     await asyncio.sleep(0)
     await _rest(partition, events / max(LEAST_EVENTS_PER_S, STANDBY_SPEED * rate))
 

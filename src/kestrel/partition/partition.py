@@ -86,7 +86,7 @@ class Partition:
         self._archived_at = self.expired_at
         self._defect = "", 0.0
         self._review_due_at = 0.0
-        self.rate = Rate(self.node.now().monotonic)
+        self.rate = Rate()
         self.seen_synced = -1
         """How far the log was synced at the last poll."""
         self._serving: Leader | None = None
@@ -327,9 +327,9 @@ class Partition:
         self.witness.applied(entry)
         if outcome is None or isinstance(outcome, np.ndarray):
             if entry.events:
-                self.rate.add(entry.last + 1 - group[0].position)
+                self.rate.add(entry.last + 1 - group[0].position, entry.time, now := self.node.now().monotonic)
                 if self.intake.bytes and self.fold:
-                    self.intake.folded(entry, outcome, began, self.node.now().monotonic)
+                    self.intake.folded(entry, outcome, began, now)
         else:
             for observer in list(self.observers):
                 observer(outcome)
