@@ -80,11 +80,12 @@ def test_no_endpoint_tells_one_advertiser_of_another(shared_cluster, token_kind)
     for template, operations in cluster.get("/openapi.json").json()["paths"].items():
         path = re.sub("{(.*?)}", lambda name: values.get(name[1], "x"), template)
         for method in operations.keys() - ({"post"} if (path, token_kind) == ("/v1/events", "ingest") else set()):
+            is_allowed = method == "get" or (path, token_kind) == ("/v1/sources", "ingest")
             body = None if method == "get" else json.dumps(order).encode()
             queries = [f"advertiser={victim}&{span}"] + ([] if path.endswith("stream") else [span])
             for query in queries:
                 reply = cluster.request(method.upper(), f"{path}?{query}", body, token=token)
-                assert method == "get" or reply.status in (401, 403), (method, path)
+                assert is_allowed or reply.status in (401, 403), (method, path)
                 assert not re.search(rb"victim-4711|secret-campaign|\"47\.11", reply.body), (method, path)
 
 

@@ -103,8 +103,6 @@ class World:
         return rows
 
     def answer(self, request, rows):
-        if request.path == "/v1/dedup-window":
-            return {"milliseconds": 300_000}
         if request.method == "GET":
             known = registry.decode(self.stored["log"]).fingerprint if self.stored else None
             return Answer(known, self.clock, self.clock - 6 * HOUR, self.clock)

@@ -76,7 +76,9 @@ async def _consume(args: argparse.Namespace, settings: dict[str, str], rejects: 
     from kestrel.loading.kafka import Topic
     from kestrel.loading.relay import Relay
 
-    mapping, every_s = files.mapping_of(args), parse_duration(args.report_every, "--report-every") / 1000
+    # Types may be added while this runs, so only the cluster can say which it has.
+    mapping = dataclasses.replace(files.mapping_of(args), added_types=None)
+    every_s = parse_duration(args.report_every, "--report-every") / 1000
     stop = asyncio.Event()
     for number in signal.SIGINT, signal.SIGTERM:
         asyncio.get_running_loop().add_signal_handler(number, stop.set)

@@ -17,6 +17,7 @@ from kestrel.cli.output import note, plural, print_json, say
 from kestrel.cli.progress import Progress
 from kestrel.client import AsyncClient
 from kestrel.client.tasks import task_group
+from kestrel.counting.types import BUILT_IN_TYPES, MOST_ADDED_TYPES, TYPE_NAME
 from kestrel.errors import Invalid, KestrelError
 from kestrel.loading.claiming import Spool, source_names
 from kestrel.loading.cleaning import Spelling
@@ -54,6 +55,7 @@ def add_arguments(parser: argparse.ArgumentParser, patience: str) -> None:
 
     add = parser.add_argument_group("the run").add_argument
     add("--dry-run", action="store_true", help="print the events as NDJSON and send nothing")
+    add("--add-type", action="append", default=[], metavar="TYPE", help="for --dry-run: a type that the cluster has")
     add("--rejects", metavar="FILE", help="where rejected rows go (default: NAME.rejects.ndjson, in this folder)")
     add("--from-line", type=options.positive, default=1, metavar="N", help="start the first file at this line")
     add("--concurrency", type=options.positive, default=8, metavar="N", help="requests in flight (default: 8)")
@@ -77,7 +79,7 @@ def add_mapping(parser: argparse.ArgumentParser, made_ids: str) -> None:
 
 
 def run(args: argparse.Namespace, wait: bool) -> int:
-    layout, mapping = _layout(args), replace(mapping_of(args), id_salt=args.id_salt)
+    layout, mapping = _layout(args), replace(mapping_of(args), id_salt=args.id_salt, added_types=_assumed_types(args))
     names = _source_names(args)
     sources = [Source(name, layout, mapping) for name in args.files]
     stem = "stdin" if args.files[0] == "-" else Path(args.files[0]).name
@@ -104,6 +106,16 @@ def run(args: argparse.Namespace, wait: bool) -> int:
         for warning in source.warnings:
             note(f"Warning: {source.name}: {warning}")
     return 1 if rejects.count else 0
+
+
+def _assumed_types(args: argparse.Namespace) -> tuple[str, ...]:
+    """A dry run has no cluster to ask."""
+    types = tuple({*args.add_type} - {*BUILT_IN_TYPES})
+    if types and not args.dry_run:
+        raise Invalid("--add-type is only for --dry-run; add a type to the cluster with `kestrel cluster set`")
+    if len(types) > MOST_ADDED_TYPES or not all(map(TYPE_NAME.fullmatch, types)):
+        raise Invalid(f"--add-type takes up to {MOST_ADDED_TYPES} names that match {TYPE_NAME.pattern}")
+    return types
 
 
 def _source_names(args: argparse.Namespace) -> list[str]:
@@ -181,7 +193,8 @@ def _layout(args: argparse.Namespace) -> Layout:
     delimiter = "\t" if args.delimiter in ("tab", r"\t") else args.delimiter
     if delimiter is not None and not (len(delimiter) == 1 and delimiter.isascii() and delimiter not in '"\r\n'):
         raise Invalid(f"--delimiter {delimiter!r} must be one ASCII character, or `tab`")
-    return Layout(args.format, delimiter, not args.no_header, args.encoding, args.replace_bad_bytes, not args.dry_run)
+    checks_first = not (args.dry_run or args.make_ids)  # Neither sends anything before it has read the whole file.
+    return Layout(args.format, delimiter, not args.no_header, args.encoding, args.replace_bad_bytes, checks_first)
 
 
 def _print_events(sources: Sequence[Source], from_line: int, rejects: Rejects, duplicates: Duplicates) -> None:
@@ -190,7 +203,7 @@ def _print_events(sources: Sequence[Source], from_line: int, rejects: Rejects, d
             events = part.convert().since(from_line)
             rejected = list(events.rejects)
             for batch in events.batches(BODY_BYTES):
-                duplicates.add(source.name, batch.lines, decoded := batch.decoded())
+                duplicates.add(source.name, batch.lines, decoded := batch.decoded(source.mapping.added_types or ()))
                 valid = Events(batch.lines, batch.json).without(decoded.reasons)
                 rejected += valid.rejects
                 sys.stdout.buffer.write(valid.ndjson)
@@ -213,6 +226,7 @@ async def _load(
         try:
             async with task_group() as tasks:
                 showing = tasks.create_task(_show_progress(loader, sources))
+                await loader.learn_settings(sources)
                 if names:
                     spool = Spool(cleanup.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
                     named = dict(zip(names, sources, strict=True))

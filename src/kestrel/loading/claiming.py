@@ -117,7 +117,7 @@ class Claimant:
         self, source: Source, parts: Iterator[Part], answer: Answer, comparison: Comparison
     ) -> list[Part]:
         def convert(part: Part) -> tuple[Part, Hashed, list[Reject]]:
-            events, hashes = hashed(part, answer)
+            events, hashes = hashed(part, answer, source.mapping.added_types or ())
             return self._spool.add(part.last_line, events), hashes, events.rejects
 
         spooled: list[Part] = []

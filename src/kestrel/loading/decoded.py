@@ -1,5 +1,6 @@
 """Events as the cluster will read them, from its own decoder."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -20,9 +21,9 @@ class Decoded(NamedTuple):
     """By place, why the cluster will reject the others."""
 
 
-def decode(text: memoryview, offsets: NDArray[np.int32]) -> Decoded:
+def decode(text: memoryview, offsets: NDArray[np.int32], added_types: Sequence[str] = ()) -> Decoded:
     """Each event is the line of `text` between two offsets. There may be more than one request could hold."""
-    router, reasons, places = Router(1), dict[int, str](), np.arange(len(offsets) - 1)
+    router, reasons, places = Router(1, lambda: added_types), dict[int, str](), np.arange(len(offsets) - 1)
     for first in range(0, len(places), limits.EVENTS_IN_BODY):
         end = min(first + limits.EVENTS_IN_BODY, len(places))
         try:

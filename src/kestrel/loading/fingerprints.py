@@ -5,6 +5,7 @@ never been sent, so it may be mended. The hashes here are stored, so they must b
 """
 
 import zlib
+from collections.abc import Sequence
 from hashlib import sha256
 from typing import NamedTuple
 
@@ -44,10 +45,10 @@ class Hashed(NamedTuple):
     """Whether the cluster would take its time."""
 
 
-def hashed(part: Part, answer: Answer) -> tuple[Events, Hashed]:
+def hashed(part: Part, answer: Answer, added_types: Sequence[str] = ()) -> tuple[Events, Hashed]:
     """Also returns the events to send. It rejects those that the cluster would, so that their rows aren't taken."""
     events = part.convert()
-    columns, valid, reasons = events.decoded()
+    columns, valid, reasons = events.decoded(added_types)
     placed = columns.to_arrow(("id", "type", "advertiser", "campaign", "time"))
     numbers = numbers_in(placed["id"].combine_chunks())
     rows = hash_keys(*(Text.from_arrow(each.combine_chunks()) for each in placed.columns))[:, 0]

@@ -2,6 +2,7 @@
 
 import json
 import re
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
@@ -11,7 +12,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from kestrel.counting.columns import Columns
 from kestrel.counting.decode import without_half_pairs
+from kestrel.counting.types import BUILT_IN_TYPES, MOST_ADDED_TYPES, TYPE_NAME
 from kestrel.errors import Invalid
 from kestrel.limits import MIB
 from kestrel.loading import cleaning, jsontext, values
@@ -19,7 +22,7 @@ from kestrel.loading.cleaning import Spelling
 from kestrel.loading.mapping import FIELDS, NAMES, Mapping, advice_on
 from kestrel.loading.members import to_rows
 from kestrel.loading.paths import Ambiguous, in_json, name_for
-from kestrel.loading.rows import Events, Faults, column_key, mask_of, shown
+from kestrel.loading.rows import Events, Faults, Integers, column_key, mask_of, shown
 
 SEARCHED_BYTES = 128 * MIB
 _PLAIN = re.compile(rb'".*|-?\d+')
@@ -107,11 +110,36 @@ def _members_of(line: str) -> dict[str, msgspec.Raw]:
     return _members(without_half_pairs(line.lstrip("\ufeff")))
 
 
+class _Typed(msgspec.Struct):
+    type: str
+
+
+_typed = msgspec.json.Decoder(_Typed).decode
+
+
+def _of_any_type(events: Events) -> Iterator[tuple[Columns, Integers]]:
+    """The events that would be valid if the cluster had their types, in groups, with their indexes."""
+    columns, indexes, reasons = events.decoded()
+    yield columns, indexes
+    by_type = defaultdict[str, list[int]](list)
+    for index in reasons:
+        with suppress(msgspec.DecodeError, RecursionError):
+            name = _typed(without_half_pairs(events.json[index].as_py())).type
+            if name not in BUILT_IN_TYPES and TYPE_NAME.fullmatch(name):
+                by_type[name].append(index)
+    names = [*by_type]
+    for first in range(0, len(names), MOST_ADDED_TYPES):
+        types = names[first : first + MOST_ADDED_TYPES]
+        places = np.concatenate([by_type[name] for name in types])
+        columns, indexes, _ = Events(places, events.json.take(places)).decoded(types)
+        yield columns, places[indexes]
+
+
 def garbled(events: Events, names: tuple[str, ...], advice: str) -> dict[int, str]:
     """The events in which one of these fields lost bytes, each with a reason to reject it."""
-    columns, indexes, _ = events.decoded()
     return {
         index: f"{name} is not valid text; {advice}"
+        for columns, indexes in _of_any_type(events)
         for name in names
         for index in indexes[mask_of(pc.match_substring(columns.text(name).to_arrow(), "\ufffd"))].tolist()
     }
@@ -119,21 +147,23 @@ def garbled(events: Events, names: tuple[str, ...], advice: str) -> dict[int, st
 
 def _cleaned(events: Events, spelling: Spelling) -> Events:
     """The events with their fields spelled as mapping would spell them. Only the lines that change are parsed here."""
-    columns, indexes, _ = events.decoded()
     changes: dict[int, dict[str, str]] = {}
-    faults = Faults()
-    for name in (name for name in FIELDS if name not in ("type", "time")):
-        sent = columns.text(name).to_arrow()
-        clean = cleaning.cleaned(name, sent)
-        if name == "id":
-            values.refuse_rewritten_numbers(name, clean, faults, whole_too=False)
-        if spelling is Spelling.UNDECLARED and name in NAMES:
-            cleaning.reject_changed(name, sent, clean, faults)
-        elif not clean.equals(sent):
-            differs = mask_of(pc.not_equal(sent, clean))
-            for index, text in zip(indexes[differs].tolist(), clean.filter(differs).to_pylist(), strict=True):
-                changes.setdefault(index, {})[name] = text
-    return _changed(events, changes).without({int(indexes[row]): reason for row, reason in faults.reasons.items()})
+    reasons: dict[int, str] = {}
+    for columns, indexes in _of_any_type(events):
+        faults = Faults()
+        for name in (name for name in FIELDS if name not in ("type", "time")):
+            sent = columns.text(name).to_arrow()
+            clean = cleaning.cleaned(name, sent)
+            if name == "id":
+                values.refuse_rewritten_numbers(name, clean, faults, whole_too=False)
+            if spelling is Spelling.UNDECLARED and name in NAMES:
+                cleaning.reject_changed(name, sent, clean, faults)
+            elif not clean.equals(sent):
+                differs = mask_of(pc.not_equal(sent, clean))
+                for index, text in zip(indexes[differs].tolist(), clean.filter(differs).to_pylist(), strict=True):
+                    changes.setdefault(index, {})[name] = text
+        reasons |= {int(indexes[row]): reason for row, reason in faults.reasons.items()}
+    return _changed(events, changes).without(reasons)
 
 
 def _changed(events: Events, changes: dict[int, dict[str, str]]) -> Events:

@@ -2,13 +2,16 @@
 
 import asyncio
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import replace
 
 from kestrel.client import AsyncClient
 from kestrel.client.delivery import Parcel
 from kestrel.client.receipts import POLL_S, Receipts
 from kestrel.client.tasks import task_group
 from kestrel.client.transport import Request
-from kestrel.errors import Conflict, Invalid
+from kestrel.counting.types import BUILT_IN_TYPES
+from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.limits import MIB
 from kestrel.loading.claiming import Claimant, Spool
 from kestrel.loading.duplicates import Duplicates
@@ -29,7 +32,6 @@ class Loader:
         self._patience = patience
         self._receipts = Receipts(client.transport, patience)
         self._duplicates = duplicates
-        self._knows_window = False
         self._saved = 0
         self._unfinished: list[tuple[int, int]] = []
         self._next = (0, 1)
@@ -49,6 +51,16 @@ class Loader:
     def resume_at(self) -> tuple[int, int]:
         """The index of a source and a line in it. All before that is durable or among the rejects."""
         return min([*self._unfinished, self._next])
+
+    async def learn_settings(self, sources: Sequence[Source]) -> None:
+        """Call this first. It says which rows are duplicates, and which types the sources may have."""
+        window = await self._client.transport.call(Request("GET", "/v1/dedup-window"), self._patience)
+        self._duplicates.set_window(window.json()["milliseconds"])
+        with suppress(NotFound):  # Release 0.4.0 has no added types.
+            types = (await self._client.transport.call(Request("GET", "/v1/types"), self._patience)).json()["types"]
+            added = tuple(name for name in types if name not in BUILT_IN_TYPES)
+            for source in sources:
+                source.mapping = replace(source.mapping, added_types=added)
 
     async def claim(self, sources: dict[str, Source], from_line: int, spool: Spool, imported_before: bool) -> None:
         """For made ids: has the cluster record each source under its name. `load` then sends what was recorded."""
@@ -83,7 +95,6 @@ class Loader:
                 self._next = max(self._next, (index, 1))
                 parts = self._parts_of(source, self._next[1])
                 while part := await read_next(parts):
-                    await self._learn_dedup_window()
                     await slots.acquire()
                     while self._receipts.full:
                         await asyncio.sleep(POLL_S)
@@ -92,17 +103,11 @@ class Loader:
                     self._unfinished.append(start)
                     tasks.create_task(self._send(source, part, start)).add_done_callback(lambda _: slots.release())
 
-    async def _learn_dedup_window(self) -> None:
-        if not self._knows_window:
-            reply = await self._client.transport.call(Request("GET", "/v1/dedup-window"), self._patience, True)
-            self._duplicates.set_window(reply.json()["milliseconds"])
-            self._knows_window = True
-
     async def _send(self, source: Source, part: Part, start: tuple[int, int]) -> None:
         events = (await asyncio.to_thread(part.convert)).since(start[1])
         rejects = list(events.rejects)
         for batch in events.batches(BODY_BYTES):
-            lines, decoded = batch.lines, await asyncio.to_thread(batch.decoded)
+            lines, decoded = batch.lines, await asyncio.to_thread(batch.decoded, source.mapping.added_types or ())
             delivery = await Parcel(bytes(batch.ndjson), len(lines)).deliver(self._client.transport, self._patience)
             self._duplicates.add(source.name, lines, decoded, [each.index or 0 for each in delivery.rejected])
             self._saved += delivery.saved

@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from kestrel.counting.types import BUILT_IN_TYPES, TYPE_NAME
 from kestrel.errors import Invalid
 from kestrel.loading import cleaning, jsontext, values
 from kestrel.loading.cleaning import Spelling
@@ -16,7 +17,7 @@ from kestrel.loading.timeformat import TimeFormat
 REQUIRED = ("id", "type", "advertiser", "campaign", "time")
 NAMES = ("id", "advertiser", "campaign")
 FIELDS = (*REQUIRED, "user", "ip", "user_agent", "publisher", "server")
-_TYPES = pa.array(["impression", "click"])
+_TYPES = pa.array(BUILT_IN_TYPES)
 _YES = pa.array(["1", "1.0", "true", "t", "yes", "y"])
 _NO = pa.array(["0", "0.0", "false", "f", "no", "n"])
 
@@ -46,6 +47,8 @@ class Mapping:
     make_ids: bool = False
     id_salt: str | None = None
     """Gives a file made ids of its own."""
+    added_types: tuple[str, ...] | None = ()
+    """Those that the cluster has. None leaves it to the cluster to reject the others."""
 
     def __post_init__(self) -> None:
         if "id" in self.constants:
@@ -162,8 +165,7 @@ class Mapping:
             if name not in self.constants:
                 values.refuse_rewritten_numbers(name, fields[name], faults)
         written, fields["type"] = fields["type"], pc.ascii_lower(fields["type"])
-        advice = "is neither impression nor click; translate it, as in --value type:1=impression"
-        faults.add(~mask_of(pc.is_in(fields["type"], _TYPES)), lambda row: f"type {shown(written[row])} {advice}")
+        faults.add(~self._are_types(fields["type"]), lambda row: f"type {shown(written[row])} {self._type_advice}")
         fields["time"] = pa.array(self.time.read(fields["time"], faults))
         return {name: fields.pop(name) for name in FIELDS if name in fields} | fields
 
@@ -184,6 +186,16 @@ class Mapping:
             found = pc.index_in(text.fill_null(""), pa.array(list(replacements)))
             text = pc.coalesce(pa.array(list(replacements.values())).take(found), text)
         return text
+
+    def _are_types(self, names: pa.Array) -> Mask:
+        if self.added_types is None and pc.is_in(names, _TYPES).false_count:
+            return mask_of(pc.match_substring_regex(names, f"^{TYPE_NAME.pattern}$"))
+        return mask_of(pc.is_in(names, pa.array([*BUILT_IN_TYPES, *(self.added_types or ())], pa.string())))
+
+    @property
+    def _type_advice(self) -> str:
+        types = " nor ".join([*BUILT_IN_TYPES, *(self.added_types or ())])
+        return f"is neither {types}; translate it, as in --value type:1=impression"
 
     def _rejects_changes(self, name: str) -> bool:
         return self.spelling is Spelling.UNDECLARED and name in NAMES

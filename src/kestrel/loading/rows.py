@@ -54,11 +54,12 @@ class Events:
     ids: pa.Array | None = None
     """As in `Rows`, until the events are mapped."""
     _decoded: Decoded | None = field(default=None, init=False)
+    """Without added types."""
 
-    def decoded(self) -> Decoded:
+    def decoded(self, added_types: Sequence[str] = ()) -> Decoded:
         offsets, text = layout_of(self.json)
         self._decoded = self._decoded or decode(text.data, offsets)
-        return self._decoded
+        return decode(text.data, offsets, added_types) if added_types and self._decoded.reasons else self._decoded
 
     def without(self, reasons: dict[int, str]) -> "Events":
         """Rejects the events at these indexes."""
