@@ -1,10 +1,10 @@
-"""A node that holds no replica keeps no raw records in its log."""
+"""Raw records leave the log once no replica needs them, however quiet the node is."""
 
 import contextlib
 
 import pytest
 
-from kestrel.log.entry import Entry
+from kestrel.log.entry import Entry, Snapshot
 from kestrel.storage.wal import Wal
 from tests.cluster import event, wait_until
 from tests.serving.reading import save
@@ -37,6 +37,26 @@ async def test_the_files_of_the_last_dropped_log_go(tmp_path, restarts):
     wal.close()
     with contextlib.closing(Wal(tmp_path, lambda: None)) as wal:
         assert wal.partitions() == [] and not wal.found_damage
+
+
+async def test_archived_records_leave_a_log_that_gets_only_clock_ticks(tmp_path, monkeypatch):
+    monkeypatch.setattr("kestrel.storage.wal.wal.FILE_SECONDS", 0.2)
+    monkeypatch.setattr("kestrel.storage.wal.space.READER_GRACE_S", 0)
+    with contextlib.closing(Wal(tmp_path, lambda: None)) as wal:
+        log = wal.log(0)
+        log.append(Entry(1, 1, 0, True, ADDRESS.encode()))
+        await settle(wal)
+        assert has_address(tmp_path)
+
+        def is_gone_after_a_tick():
+            log.checkpoint(Snapshot(log.last, 0, b""))
+            log.append(Entry(log.last + 1, 1, 0, False, b""))
+            wal.flush()
+            return not has_address(tmp_path)
+
+        await until(is_gone_after_a_tick)
+    with contextlib.closing(Wal(tmp_path, lambda: None)) as wal:
+        assert wal.log(0).last == log.last and not wal.found_damage
 
 
 def test_a_drained_node_forgets_the_events(start_cluster):

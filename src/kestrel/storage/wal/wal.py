@@ -19,6 +19,8 @@ from kestrel.storage.wal.tail import GroupCommit, Tail
 from kestrel.storage.wal.writer import Writer
 
 FILE_BYTES = 64 * MIB
+FILE_SECONDS = 60.0
+"""A file also ends at this age. Only a file that has ended can be deleted, and its raw records must not linger."""
 
 
 class Wal:
@@ -52,6 +54,7 @@ class Wal:
         self.found_damage = recovered.damaged
         self._found_torn = recovered.torn
         self._tail = Tail(Segment.new(recovered.next_number))
+        self._file_ends_at = time.monotonic() + FILE_SECONDS
         self._memory = Memory(self.directory)
         self._logs = {
             partition: PartitionLog(partition, self.directory, self._tail, self._memory, head, slots, remnant)
@@ -172,8 +175,9 @@ class Wal:
         segment = batch.segment
         # Small files give their space back sooner.
         file_bytes = min(self._file_bytes, MIB) if self.full else self._file_bytes
-        if segment.size >= file_bytes or segment is self._writer.lost or self._emptied:
-            self._emptied = False
+        is_due = segment.size >= file_bytes or time.monotonic() >= self._file_ends_at
+        if is_due or segment is self._writer.lost or self._emptied:
+            self._emptied, self._file_ends_at = False, time.monotonic() + FILE_SECONDS
             self._segments.append(segment)
             segment = Segment.new(segment.number + 1)
         return self._tail.take(segment)

@@ -122,10 +122,10 @@ class Writer:
         if self._mark < 0:
             self._mark = os.open(self._directory / MARK_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
         self._file = os.open(self._directory / segment.name, os.O_WRONLY | os.O_CREAT, 0o600)
-        # A log that has filled a file gets the next one's blocks in advance, so that no sync has to allocate any.
-        if self._end >= self._file_bytes and not self._space.low:
+        # The file gets its blocks in advance, so that no sync has to allocate any. The last file shows how many.
+        if self._end and not self._space.low:
             with contextlib.suppress(OSError):
-                os.posix_fallocate(self._file, 0, self._file_bytes)
+                os.posix_fallocate(self._file, 0, min(self._file_bytes, 2 * self._end))
         self._segment, self._end = segment, 0
 
     def _finish_file(self) -> None:
