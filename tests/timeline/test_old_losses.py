@@ -2,6 +2,7 @@
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from kestrel.log.entry import Snapshot
 from kestrel.settings import Settings
@@ -36,3 +37,26 @@ def backfilled(start, end):
 @pytest.mark.parametrize(("minutes", "marked"), [((0, 120), [(90, 120)]), ((95, 400), [(95, 210)]), ((210, 400), [])])
 def test_counts_that_were_lost_with_their_archive_are_incomplete(minutes, marked):
     assert of_0_3(backfilled(*minutes)).incomplete_in(0, 1000) == marked
+
+
+REBUILT = FileRef("0/a.block", "block", 1, b"", 20, 100, 120, epoch=1, version=3)
+"""The block that the backfill of `backfilled` published."""
+
+
+@pytest.mark.parametrize(
+    ("files", "is_whole"),
+    [
+        pytest.param([REBUILT], True, id="only that archive can have given its counts"),
+        pytest.param([REBUILT, replace(ARCHIVE, name="0/late.parquet")], False, id="another archive can have"),
+        pytest.param([replace(REBUILT, version=2)], False, id="an older block survived beside the lost one"),
+    ],
+)
+def test_counts_that_were_restored_before_their_archive_was_lost_are_whole(files, is_whole):
+    timeline = replace(backfilled(100, 120), files={file.name: file for file in files})
+    assert of_0_3(timeline).incomplete_in(0, 1000) == ([] if is_whole else [(100, 120)])
+
+
+def test_counts_that_were_restored_before_the_lost_archive_was_written_are_whole():
+    timeline = backfilled(100, 120)
+    timeline.absent[ARCHIVE.name] = replace(timeline.absent[ARCHIVE.name], file=replace(ARCHIVE, version=4))
+    assert not of_0_3(timeline).incomplete_in(0, 1000)
