@@ -7,7 +7,7 @@ from msgspec.structs import astuple
 
 from kestrel import levels
 from kestrel.errors import Damaged
-from kestrel.timeline.absences import inside, joined
+from kestrel.timeline.old_losses import mark_old_losses
 from kestrel.timeline.prefix import Prefix
 from kestrel.timeline.table import FileTable
 
@@ -29,14 +29,6 @@ def decode(state: bytes, cls: type[T]) -> T:
         timeline.last_replay = timeline.last_epoch
     if timeline.level < 4:
         timeline.unnamed = True
-        _mark_old_losses(timeline)
+        mark_old_losses(timeline)
     timeline.level, timeline.files = max(timeline.level, levels.PREVIOUS), FileTable(timeline.files)
     return timeline
-
-
-def _mark_old_losses(timeline: Prefix) -> None:
-    """Only a backfill made spans of amendments, and it took frozen minutes only if they had lost their counts."""
-    given_up = [(each.start, each.end) for each in timeline.absent.values() if each.frozen and each.held]
-    backfilled = [(span.start, span.end) for span in timeline.spans if span.cause == "amendment"]
-    uncounted = [part for each in timeline.frozen() for part in inside(backfilled, *each)]
-    timeline.incomplete = joined([*timeline.incomplete, *given_up, *uncounted])
