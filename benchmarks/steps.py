@@ -27,7 +27,7 @@ from kestrel.counting.epoch import Epoch, Rules
 from kestrel.fastpath.state import State
 from kestrel.log.entry import Entry
 from kestrel.settings import MINUTE_MS, Settings
-from kestrel.slowpath.step import Step, run_step, seal_ids
+from kestrel.slowpath.step import Sealing, Step, run_step, seal_ids
 from kestrel.storage.store import FileStore
 from kestrel.storage.wal import Located
 from kestrel.timeline.records import Record, Sealed, encode_record
@@ -102,8 +102,8 @@ class Leader:
             self.written[file.kind] += file.size
         (after, since), until = timeline.unsealed(), SETTINGS.generation(timeline.exact_until)
         if until > SETTINGS.generation(job.closed_until):
-            scope = (after, timeline.archived), range(since, until), timeline.exact_until, job.schedule
-            if run := self.measured(seal_ids, 0, *scope):
+            sealing = Sealing(0, after, timeline.archived, since, until, timeline.exact_until, job.schedule)
+            if run := self.measured(seal_ids, sealing):
                 self.publish(Sealed(run))
                 self.written["run"] += run.file.size
 

@@ -7,9 +7,9 @@ from functools import partial
 from tests.simulator.run import simulate
 
 
-def _summarise(serving, seed):
+def _summarise(options, seed):
     try:
-        world = simulate(seed, serving=serving)
+        world = simulate(seed, serving=options.serving, spread=options.spread)
     except Exception as error:
         print(f"seed {seed}: {type(error).__name__}: {str(error)[:300]}", flush=True)
         return Counter(failed=1)
@@ -24,13 +24,14 @@ def main():
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--serving", action="store_true", help="add serving processes, polls and streams")
+    parser.add_argument("--spread", action="store_true", help="keep changing the number of each partition's stripes")
     options = parser.parse_args()
     if options.seed is not None:
-        print(simulate(options.seed, serving=options.serving).oracle.seen)
+        print(simulate(options.seed, serving=options.serving, spread=options.spread).oracle.seen)
         return 0
     with ProcessPoolExecutor(options.jobs) as pool:
         seeds = range(options.first, options.first + options.seeds)
-        total = sum(pool.map(partial(_summarise, options.serving), seeds), Counter())
+        total = sum(pool.map(partial(_summarise, options), seeds), Counter())
     print(dict(total))
     return bool(total["failed"])
 

@@ -78,8 +78,8 @@ def a_cutover_that_overlaps_the_next():
     class Overlapping(Fold):
         def __init__(self, settings):
             super().__init__(settings)
-            table = self.table
-            self.table = lambda start, end, **options: table(start, end + 1, **options)
+            table = self.counter.table
+            self.counter.table = lambda start, end, **options: table(start, end + 1, **options)
 
     return patch("kestrel.slowpath.step.Fold", Overlapping)
 

@@ -2,19 +2,25 @@
 
 import asyncio
 import json
-from collections import Counter
+from collections import Counter, defaultdict
+from itertools import starmap
 from types import SimpleNamespace
 
 import msgspec
+import pyarrow as pa
 from msgspec.structs import replace
 
+from kestrel.cluster.layouts import AskLayout
 from kestrel.counting.decode import Router, partition_of
 from kestrel.counting.epoch import Epoch, Rules
+from kestrel.counting.shares import share_indexes
+from kestrel.counting.text import Text
 from kestrel.epochs import orders
 from kestrel.errors import KestrelError
-from kestrel.partition.submit import Archived, Outcome, Part, Submit
+from kestrel.partition.submit import MOVED, Archived, Outcome, Part, Result, Submit
 from kestrel.serving.counts import ReadCounts
 from kestrel.serving.windows import Query
+from kestrel.timeline.stripes import home_of, is_stripe
 from tests.simulator import custom_rule
 from tests.simulator.oracle import require
 from tests.simulator.process import call
@@ -25,14 +31,22 @@ HISTORY_MINUTES = 4
 
 def believed_leader(world, partition):
     """Clients go by any node's idea of the route, however old."""
-    route = world.processes[world.random.choice(world.names)].view.routes[partition]
-    return route.leader or route.nodes[0]
+    route = world.processes[name := world.random.choice(world.names)].view.routes.get(partition)
+    return route.leader or route.nodes[0] if route else name
+
+
+def log_of(event, home, stripes):
+    if event["type"] == "click" or not stripes:
+        return home
+    return stripes[share_indexes(Text.from_arrow(pa.array([event["id"]])), len(stripes))[0]]
 
 
 class Sender:
     def __init__(self, world):
         self.world = world
         self.sent = []
+        self._stripes = defaultdict(tuple)
+        """By home, as last heard. Like a gateway, it asks only when it has to."""
 
     def event(self):
         random, now = self.world.random, self.world.true_ms()
@@ -63,8 +77,12 @@ class Sender:
 
     async def send(self, events):
         """Returns once all of them are saved."""
-        chunks = self._route(events)
-        await asyncio.gather(*(self._deliver(chunk, [events[i] for i in chunk.ordinals]) for chunk in chunks))
+        by_log = defaultdict(list)
+        for event in events:
+            home = partition_of(event["advertiser"], self.world.settings.partitions)
+            by_log[log_of(event, home, self._stripes[home])].append(event)
+        chunks = [(replace(*self._route(own), partition=log), own) for log, own in sorted(by_log.items())]
+        await asyncio.gather(*starmap(self._deliver, chunks))
 
     async def offer(self, *events):
         """The first result that any node gives."""
@@ -77,32 +95,42 @@ class Sender:
 
     async def _submit(self, chunk, linger_s=0.0):
         part = Part(chunk.partition, chunk.rows, chunk.count, chunk.min_time, chunk.max_time, chunk.size)
-        return (await self._insist(chunk.partition, Submit([part], linger_s))).replies[0][1]
+        try:
+            send = self._try if is_stripe(chunk.partition) else self._insist  # A stripe may be gone for good.
+            return (await send(chunk.partition, Submit([part], linger_s))).replies[0][1]
+        except KestrelError:
+            return Result("unconfirmed")
 
     async def _deliver(self, chunk, events):
-        world, number = self.world, chunk.partition
+        world, log, number = self.world, chunk.partition, home_of(chunk.partition)
         while True:
             result = await self._submit(chunk)
             outcomes = list(result.outcomes or bytes(chunk.count))
             if result.status == "done" and Outcome.REFUSED not in outcomes:
                 break
             await asyncio.sleep(world.random.uniform(0.2, 2))
+            if is_stripe(log) or result.reason == MOVED:
+                self._stripes[number] = (await self._insist(number, AskLayout(number))).stripes
+                return await self.send(events)
         oldest = world.oracle.settings.oldest_ms(number)
         kept = [i for i, event in enumerate(events) if outcomes[i] != Outcome.TOO_OLD or event["time"] >= oldest]
         events, outcomes = [events[i] for i in kept], [outcomes[i] for i in kept]
         require(max(outcomes, default=0) <= Outcome.PENDING, "P5: a good event was rejected", events, outcomes)
         for event in events:
-            world.oracle.acknowledged(number, event, result.position)
+            world.oracle.acknowledged(log, event, result.position)
         world.oracle.saved[number] += [e for e, outcome in zip(events, outcomes, strict=True) if not outcome]
         if any(outcomes):
-            while await self._insist(number, Archived(number, result.position)) < result.position:
+            while await self._insist(number, Archived(log, result.position)) < result.position:
                 await asyncio.sleep(2)
             world.oracle.saved[number] += events
+
+    async def _try(self, partition, request):
+        return await call(self.world, "client", believed_leader(self.world, partition), request, 2.5)
 
     async def _insist(self, partition, request):
         while True:
             try:
-                return await call(self.world, "client", believed_leader(self.world, partition), request, 2.5)
+                return await self._try(partition, request)
             except KestrelError:
                 await asyncio.sleep(self.world.random.uniform(0.2, 2))
 

@@ -30,7 +30,12 @@ class VirtualLoop(asyncio.SelectorEventLoop):
         return super().call_soon(self._unless_paused, callback, arguments, context=context)
 
     def call_at(self, when, callback, *arguments, context=None):
-        return super().call_at(when, self._unless_paused, callback, arguments, context=context)
+        def fire():
+            if not timer.cancelled():  # A timer that was held up by a pause can still be cancelled.
+                callback(*arguments)
+
+        timer = super().call_at(when, self._unless_paused, fire, (), context=context)
+        return timer
 
     def run_in_executor(self, executor, function, *arguments):
         future = self.create_future()

@@ -7,19 +7,13 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.decode import partition_of
 from kestrel.counting.epoch import Rules
 from kestrel.timeline.records import Configure, decode_record
+from kestrel.timeline.stripes import is_stripe
 from kestrel.times import parse_minute
+from tests.simulator.checking import Broken, require
+from tests.simulator.merging import Merger
 from tests.simulator.settings import History
 
 SLACK_MS = 5
-
-
-class Broken(AssertionError):
-    pass
-
-
-def require(condition, promise, *facts):
-    if not condition:
-        raise Broken(f"{promise}: {facts}")
 
 
 def identity(event):
@@ -35,6 +29,7 @@ class Oracle:
         self.world = world
         self.rules = {1: Rules()}
         self.settings = History(world)
+        self.merger = Merger(self)
         self.entries = defaultdict(dict)
         self.records = defaultdict(list)
         """For each partition: (position, event, minute, late, duplicate)."""
@@ -82,7 +77,10 @@ class Oracle:
         require(entry.time <= self.world.true_ms() + SLACK_MS, "P6: log time ran ahead", entry.time)
         if entry.events:
             for offset, event in enumerate(Columns.from_rows(entry.payload).to_arrow().to_pylist()):
-                self._record(partition, entry.position + offset, event, entry.time)
+                if is_stripe(partition):
+                    self.merger.logged(partition, entry.position + offset, event)
+                else:
+                    self.record(partition, entry.position + offset, event, entry.time)
         elif entry.payload and isinstance(record := decode_record(entry.payload), Configure):
             self.settings.logged(partition, entry, record.change)
 
@@ -120,7 +118,7 @@ class Oracle:
                     agents = [event["user_agent"] for at, event, *_ in self.records[partition] if at == each.first]
                     require(agents in (["poison"], ["slow bot"]), "P3: a harmless event was exempted", each, agents)
 
-    def _record(self, partition, position, event, time):
+    def record(self, partition, position, event, time):
         settings, minute = self.world.settings, event["time"] // 60_000
         late = minute < self.settings.closed_until(partition, time)
         earlier = self._namesakes[identity(event)]
@@ -129,6 +127,8 @@ class Oracle:
         self.records[partition].append(earlier[-1])
 
     def acknowledged(self, partition, event, position):
+        if is_stripe(partition):
+            return self.merger.acknowledged(partition, event, position)
         namesakes = self._namesakes[identity(event)]
         held = any(at <= position and other["time"] == event["time"] for at, other, *_ in namesakes)
         require(held, "P1: an acknowledged event is not in the log", event, position)
@@ -157,7 +157,8 @@ class Oracle:
             require(mark.position >= asked.told, "P2: an answer is older than an earlier one", mark, asked.told)
         require(mark.position >= reader.cursors[advertiser], "P2: an answer is older than its cursor", mark)
         if mark.age_ms is not None:
-            require(mark.age_ms + SLACK_MS >= asked.time - mark.time, "P4: silently stale", mark, asked.time)
+            require(mark.age_ms + SLACK_MS >= asked.time - mark.as_of, "P4: silently stale", mark, asked.time)
+        self.merger.check_as_of(partition, mark.position, mark.as_of - SLACK_MS)
         reader.cursors[advertiser] = mark.position
         self.told[partition] = max(self.told[partition], mark.position)
         saved = self.saved[partition][: asked.saved] if asked.confirmed else []

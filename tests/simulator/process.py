@@ -10,9 +10,10 @@ from msgspec.structs import replace
 
 from kestrel.billing import filing
 from kestrel.billing import leader as clerk
+from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.view import ClusterView
 from kestrel.epochs.staging import Task, run_task
-from kestrel.errors import KestrelError, NotLeader, Unavailable, Unconfirmed
+from kestrel.errors import KestrelError, NotFound, NotLeader, Unavailable, Unconfirmed
 from kestrel.log.messages import Fitness
 from kestrel.log.timing import Now
 from kestrel.node.node import Node
@@ -22,8 +23,9 @@ from kestrel.partition.submit import Submit
 from kestrel.serving import direct
 from kestrel.slowpath.step import forget_partition, run_step
 from kestrel.storage.store import FileStore, MissingFiles, Unfetchable
+from kestrel.stripes import service
 from kestrel.timeline.records import Placed
-from tests.simulator import deferring, failing_calls
+from tests.simulator import deferring, failing_calls, stripes
 from tests.simulator.disk import Wal
 from tests.simulator.loop import OWNER
 
@@ -42,6 +44,7 @@ class Process:
         self._tasks = {}
         self.network = Network(world, self)
         self.view = View(world, self)
+        self.leaders = Leaders(self.view, self.network)
         self.files = self.workers = self.pacer = Background(world, self)
         self.overload = Overload()
         self.place = ""
@@ -51,6 +54,7 @@ class Process:
         self.network.handle(Task, partial(run_task, self))
         direct.install(self)
         clerk.install(self)
+        service.install(self)
         self.spawn(self.replication.run())
         self.spawn(filing.run(self))
 
@@ -118,6 +122,8 @@ class Network:
             self.world.deliver(sender, node, lambda to: to.network.handlers[type(message)](sender, message), True)
 
     async def call(self, node, request, reply_type, timeout, bulk=False):
+        if type(request) not in self.handlers:
+            raise NotFound(f"the simulator's nodes don't answer {type(request).__name__}")
         return await call(self.world, self.process.name, node, request, min(timeout, 5.0))
 
 
@@ -177,6 +183,8 @@ class View:
     def refresh(self):
         self.cluster = self.world.cluster
         self.plans, self.documents = dict(self.world.plans), dict(self.world.documents)
+        for number in self.world.routes.ended:
+            self.routes.pop(number, None)
         for route in self.world.routes.values():
             self.learn(route)
         for callback in self._callbacks:
@@ -193,6 +201,7 @@ class View:
         def swap():
             if unchanged := self.world.documents.get(key) == revision:
                 self.world.documents[key] = value
+                stripes.place(self.world)
                 self.world.announce()
             return unchanged
 
@@ -205,7 +214,7 @@ class View:
         return await self._write(partial(self.world.swap_route, old, new))
 
     async def probe(self, partition):
-        return await self._write(lambda: (self.world.routes[partition], self.world.witnesses[partition]))
+        return await self._write(lambda: (self.world.routes[partition], self.world.witness_of(partition)))
 
     async def witness(self, partition, witness, durable):
         if not await self._write(partial(self.world.witness, partition, witness)):

@@ -6,12 +6,14 @@ import itertools
 import logging
 import tempfile
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import patch
 
 from kestrel.counting.decode import partition_of
 from kestrel.partition.partition import Partition
 from kestrel.settings import Settings
-from tests.simulator import custom_rule, deferring, failing_calls, lasting_faults, lost_files, settings
+from kestrel.timeline.stripes import is_stripe
+from tests.simulator import custom_rule, deferring, failing_calls, lasting_faults, lost_files, settings, stripes
 from tests.simulator import serving as dashboards
 from tests.simulator.billing import Biller
 from tests.simulator.clients import ADVERTISERS, Reader, Sender, operate
@@ -27,9 +29,9 @@ RETENTION_MS = (Settings().retention_ms, 150_000)
 """For even and for odd seeds."""
 
 
-def simulate(seed, story=None, serving=False):
+def simulate(seed, story=None, serving=False, spread=False):
     """Returns the finished world. Raises an error that names the seed if a promise is broken."""
-    story = story or (lasting_faults.story if lasting_faults.is_injected(seed) and not serving else _story)
+    story = story or (lasting_faults.story if lasting_faults.is_injected(seed) and not (serving or spread) else _story)
     with (
         tempfile.TemporaryDirectory() as folder,
         _surroundings(),
@@ -38,10 +40,15 @@ def simulate(seed, story=None, serving=False):
         asyncio.Runner(loop_factory=VirtualLoop) as runner,
     ):
         try:
-            return runner.run(_supervise(seed, Path(folder), story, serving))
+            return runner.run(_supervise(seed, Path(folder), story, serving, spread))
         except Exception as error:
-            error.add_note(f"repeat it with: python -m tests.simulator --seed {seed}{' --serving' * serving}")
+            flags = " --serving" * serving + " --spread" * spread
+            error.add_note(f"repeat it with: python -m tests.simulator --seed {seed}{flags}")
             raise
+
+
+def _monotonic():
+    return asyncio.get_running_loop().time() + 1000
 
 
 @contextlib.contextmanager
@@ -55,13 +62,17 @@ def _surroundings():
                 world.oracle.applied(partition.number, partition.replica.route.term, entry)
         is_record = entry.payload and not entry.events and entry.last > timeline.position
         files = set(timeline.files) if is_record else set()
+        partition.observers.append((effective := []).append)
         apply(partition, *group)
+        partition.observers.remove(effective.append)
+        if is_record and partition.node.alive and world.oracle.reached(partition.number, entry, timeline):
+            world.collect(files - timeline.files.keys())
+            for record in effective:
+                world.oracle.merger.took_effect(partition.number, entry, record, timeline)
         if partition.node.alive:
             world.oracle.exempted(partition.number, timeline)
         if partition.node.alive and entry.payload and entry.last == timeline.position:
             world.oracle.kept(partition.number, timeline)
-        if is_record and partition.node.alive and world.oracle.reached(partition.number, entry, timeline):
-            world.collect(files - timeline.files.keys())
 
     logging.disable(logging.ERROR)
     try:
@@ -69,6 +80,7 @@ def _surroundings():
             patch.object(Partition, "_apply_entry", observed),
             patch("secrets.token_hex", lambda size: f"{next(names):0{2 * size}x}"),
             patch("time.time", lambda: 0.0),
+            patch("kestrel.cluster.leaders.time", SimpleNamespace(monotonic=_monotonic)),
             patch("os.fsync", lambda descriptor: None),
             patch("kestrel.slowpath.step.read_located", iter),
             patch("kestrel.slowpath.tail.read_located", iter),
@@ -82,7 +94,7 @@ def _surroundings():
         logging.disable(logging.NOTSET)
 
 
-async def _supervise(seed, folder, tell, serving):
+async def _supervise(seed, folder, tell, serving, spread):
     loop = asyncio.get_running_loop()
     world = World(seed, loop, folder, RETENTION_MS[seed % 2 if tell is _story else 0])
     world.custom_rule = tell is _story and custom_rule.is_injected(seed)
@@ -90,6 +102,7 @@ async def _supervise(seed, folder, tell, serving):
     world.changes_settings = tell is _story and settings.is_injected(seed)
     world.defers = tell is _story and deferring.is_injected(seed)
     world.calls_fail = tell is _story and failing_calls.is_injected(seed)
+    world.spreads = spread
     world.starts_skewed = starts_skewed(seed)
     loop.set_exception_handler(lambda _, report: "handle" in report and world.fail(report["exception"]))
     story = asyncio.create_task(_beside_dashboards(world, tell) if serving else tell(world))
@@ -126,7 +139,8 @@ async def _story(world, operate=operate):
         losing = [lost_files.inject(world, FAULTS_S)] if world.loses_files else []
         changing = [settings.inject(world, FAULTS_S)] if world.changes_settings else []
         failing = [failing_calls.inject(world, FAULTS_S)] if world.calls_fail else []
-        await asyncio.gather(Faults(world).run(FAULTS_S), *losing, *changing, *failing)
+        spreading = [stripes.inject(world, FAULTS_S)] if world.spreads else []
+        await asyncio.gather(Faults(world).run(FAULTS_S), *losing, *changing, *failing, *spreading)
         epoch = await operator
         deadline = world.loop.time() + HEALED_S
         while not (sender.done() and _settled(world, epoch)):
@@ -152,6 +166,10 @@ def _settled(world, epoch):
             return False
         if any(p.replica.plan != plan or p.replica.fitness != p.node.fitness for p in partitions):
             return False
+        if is_stripe(number):
+            continue
+        if not stripes.is_settled(world, number, partitions[0].timeline):
+            return False
         require(not any(p.state.differences for p in partitions), "P6: the alarm says that the two paths differed")
         if [partitions[0].timeline.change] != (world.oracle.settings.orders[-1:] or [None]):
             return False
@@ -166,4 +184,5 @@ def _describe(world):
         for name, process in world.processes.items()
         for number, partition in process.partitions.items()
     ]
-    return world.routes, world.plans, replicas
+    spreads = [timeline.spread for timeline in lost_files.timelines(world) if timeline.spread.serials]
+    return world.routes, world.plans, replicas, spreads

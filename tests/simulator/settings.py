@@ -49,16 +49,34 @@ class History:
         self.orders = []
         self._first = Change(0, world.settings.lateness_ms, world.settings.retention_ms, 0)
         self.periods = defaultdict(lambda: [Period(0, 0, self._first, 0)])
+        self._closed, self._announced = {}, {}
+        """For spread partitions, whose windows close only at barriers: up to which minute they have, and will."""
+
+    def spread(self, partition, time, has_stripes):
+        if has_stripes:
+            self._closed[partition] = self._announced[partition] = self.closed_until(partition, time)
+        elif self._closed.pop(partition, None):
+            del self._announced[partition]
+
+    def announce(self, partition, time):
+        self._announced[partition] = self._due(partition, time)
+
+    def pass_barrier(self, partition):
+        self._closed[partition] = self._announced[partition]
 
     def logged(self, partition, entry, change):
         if change.number > self.periods[partition][-1].change.number:
-            period = Period(entry.position, entry.time, change, self.closed_until(partition, entry.time))
+            closed = self._announced.get(partition) or self._due(partition, entry.time)
+            period = Period(entry.position, entry.time, change, closed)
             self.periods[partition].append(period)
 
     def lose_after(self, partition, end):
         self.periods[partition] = [period for period in self.periods[partition] if period.position <= end]
 
     def closed_until(self, partition, time):
+        return self._closed.get(partition) or self._due(partition, time)
+
+    def _due(self, partition, time):
         last = self.periods[partition][-1]
         return max(last.closed_before, (time - last.change.lateness_ms - 1) // 60_000)
 

@@ -11,6 +11,7 @@ from tests.simulator.disk import Disk
 from tests.simulator.failing_calls import Calls
 from tests.simulator.oracle import Oracle
 from tests.simulator.process import Process
+from tests.simulator.stripes import Placements
 
 START_MS = 1_800_057_600_000 - 60_000
 """A minute before a UTC midnight, so that records straddle two days' files."""
@@ -35,8 +36,8 @@ class World:
         self.cuts = set()
         self.skew_ms, self.monotonic_jumps_s, self.trusted_ms = {}, {}, 0
         self.documents = {}
-        self.plans = {number: self.random_plan(number) for number in range(self.settings.partitions)}
-        self.routes = {n: Route(n, tuple(map(Voter, plan.nodes))) for n, plan in self.plans.items()}
+        self.plans = Placements({number: self.random_plan(number) for number in range(self.settings.partitions)})
+        self.routes = Placements({n: Route(n, tuple(map(Voter, plan.nodes))) for n, plan in self.plans.items()})
         self.witnesses = dict.fromkeys(self.routes, Witness())
         self.disks = {name: Disk(Calls(self)) for name in self.names}
         self._outside = contextvars.Context()
@@ -66,7 +67,7 @@ class World:
 
     def oldest_minute(self):
         """No earlier minute is promised."""
-        return max(map(self.oracle.settings.oldest_ms, self.routes)) // 60_000
+        return max(map(self.oracle.settings.oldest_ms, range(self.settings.partitions))) // 60_000
 
     def start(self, name):
         if not self.processes[name].alive:
@@ -98,7 +99,7 @@ class World:
 
     def swap_route(self, old, new):
         if self.routes[old.partition] == old and (
-            new.term == old.term or self.witnesses[old.partition].allows(old, new)
+            new.term == old.term or self.witness_of(old.partition).allows(old, new)
         ):
             self.routes[old.partition] = new
             if new.term > old.term:
@@ -106,9 +107,13 @@ class World:
             self.announce()
         return self.routes[old.partition]
 
+    def witness_of(self, partition):
+        """A store that has gone back may have none for a stripe."""
+        return self.witnesses.setdefault(partition, Witness())
+
     def witness(self, partition, witness):
         if is_open := witness.term == self.routes[partition].term:
-            self.witnesses[partition] = self.witnesses[partition].raised_to(witness)
+            self.witnesses[partition] = self.witness_of(partition).raised_to(witness)
         return is_open
 
     def announce(self):

@@ -14,6 +14,7 @@ from kestrel.counting.epoch import Epoch, Rules
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import DamagedRun
 from kestrel.settings import MINUTE_MS, Settings
+from kestrel.slowpath import step
 from kestrel.slowpath.step import forget_partition, seal_ids
 from kestrel.storage.store import FileStore
 from kestrel.timeline.files import RunRef
@@ -38,8 +39,8 @@ class Sealing(World):
         except DamagedRun:
             return self.step()
         (after, since), until = timeline.unsealed(), timeline.settings.generation(timeline.exact_until)
-        scope = (after, timeline.archived), range(since, until), timeline.exact_until, timeline.schedule
-        if until > timeline.settings.generation(closed) and (run := seal_ids(self.store, 0, *scope)):
+        sealing = step.Sealing(0, after, timeline.archived, since, until, timeline.exact_until, timeline.schedule)
+        if until > timeline.settings.generation(closed) and (run := seal_ids(self.store, sealing)):
             self.publish(Sealed(run))
         return cutover
 

@@ -2,21 +2,40 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import takewhile
+from typing import NamedTuple
 
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates
 from kestrel.archive.runs import load_counts, open_run
-from kestrel.archive.scan import Part, Selection
+from kestrel.archive.scan import END_OF_LOG, Part, Selection
 from kestrel.archive.tally import Verdicts, caps_clicks, count_parts, prime_parts
 from kestrel.counting.definition import id_keys
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
+from kestrel.counting.ids import INHERITED
+from kestrel.counting.shares import Share, share_indexes
 from kestrel.settings import END_OF_TIME
 from kestrel.storage.store import FileStore
+from kestrel.timeline.absences import outside
 from kestrel.timeline.files import FileRef, RunRef
+from kestrel.timeline.stripes import Lineage
 
 SLICE_ROWS = 32_768
 """The fold holds the interpreter lock while it works, and a node's loop may be waiting for it."""
+NEVER_SPREAD = Lineage()
+
+
+class _Reading(NamedTuple):
+    selection: Selection
+    parts: list[Part]
+    generation: int | None
+    """None for the current one."""
+    expected: int
+    """About how many ids the generation has."""
+
+
+def _always() -> bool:
+    return True
 
 
 def restore_fold(
@@ -26,10 +45,103 @@ def restore_fold(
     closed_until: int,
     schedule: Schedule,
     runs: Sequence[RunRef] = (),
-    is_wanted: Callable[[], bool] = lambda: True,
+    is_wanted: Callable[[], bool] = _always,
+    lineage: Lineage = NEVER_SPREAD,
 ) -> None:
-    """Brings an empty fold to the end of the archive. If it raises `MissingFiles`, start again with another fold."""
+    """Brings an empty fold to the end of the archive. If it raises `MissingFiles`, start again with another fold.
 
+    A home's fold counts only the records of its own log, and a stripe's counts none.
+    """
+    recent = _recent(fold, closed_until)
+    # After a restore some may be in the bucket, and they are too much for a cache.
+    store.need(
+        file for file in files if file.bucket and file.kind == "archive" and recent.overlaps(file.start, file.end)
+    )
+    fold.forget(closed_until)
+    if lineage.takes_impressions:
+        inherit_ids(store, fold, files, closed_until, lineage, 0, is_wanted)
+    readings = _own_readings(store, fold, files, closed_until, runs, lineage, END_OF_LOG)
+    if lineage.share is None:
+        _restore_counts(store, fold, files, closed_until, schedule, runs, is_wanted)
+    _remember(fold, readings, is_wanted)
+
+
+def restore_ids(
+    store: FileStore,
+    fold: Fold,
+    files: Sequence[FileRef],
+    closed_until: int,
+    runs: Sequence[RunRef],
+    lineage: Lineage,
+    through: int,
+    is_wanted: Callable[[], bool] = _always,
+) -> None:
+    """Those that the log itself saved, up to a position."""
+    _remember(fold, _own_readings(store, fold, files, closed_until, runs, lineage, through), is_wanted)
+
+
+def inherit_ids(
+    store: FileStore,
+    fold: Fold,
+    files: Sequence[FileRef],
+    closed_until: int,
+    lineage: Lineage,
+    after: int,
+    is_wanted: Callable[[], bool] = _always,
+) -> None:
+    """Those that earlier logs saved after a position. A run is taken whole, since surplus ids do no harm."""
+    recent, readings = _recent(fold, closed_until), []
+    for share in dict.fromkeys(file.share for file in files if lineage.share or file.share):
+        covered = []
+        for ref in lineage.runs:
+            if ref.file.share == share and (run := open_run(store, ref, fold.ids.runs, fold.ids.is_old(ref.until))):
+                fold.ids.inherit(run)
+                covered.append((ref.file.first - 1, ref.file.last))
+        for gap in outside(covered, after, lineage.opened):
+            parts = (selection := Selection(recent, *gap)).parts(store, _of_share(files, share))
+            readings.append(_Reading(selection, [part for part in parts if not part.group.clicks], INHERITED, 0))
+    rows = sum(part.group.rows for each in readings for part in each.parts)
+    expected = rows // (lineage.share[1] if lineage.share else 1)
+    _remember(fold, [each._replace(expected=expected) for each in readings], is_wanted, lineage.share)
+
+
+def _recent(fold: Fold, closed_until: int) -> Minutes:
+    return Minutes(fold.settings.dedup_start(closed_until), END_OF_TIME)
+
+
+def _of_share(files: Iterable[FileRef], share: Share | None) -> list[FileRef]:
+    return [file for file in files if file.share == share]
+
+
+def _own_readings(
+    store: FileStore,
+    fold: Fold,
+    files: Sequence[FileRef],
+    closed_until: int,
+    runs: Sequence[RunRef],
+    lineage: Lineage,
+    through: int,
+) -> list[_Reading]:
+    """Adopts the runs, and returns what they leave to be read from the archive."""
+    recent, own, readings = _recent(fold, closed_until), _of_share(files, lineage.share), []
+    for ref in adopt_runs(store, fold, runs):
+        gap = Selection(recent, ref.file.first - 1, ref.file.last)
+        readings.append(_Reading(gap, gap.parts(store, own), ref.until - 1, ref.file.rows))
+    later = Selection(recent, runs[-1].file.last if runs else lineage.opened if lineage.share else 0, through)
+    parts = later.parts(store, own)
+    expected = max(sum(part.group.rows for part in parts), runs[-1].file.rows if runs else 0)
+    return [*readings, _Reading(later, parts, None, expected)]
+
+
+def _restore_counts(
+    store: FileStore,
+    fold: Fold,
+    files: Sequence[FileRef],
+    closed_until: int,
+    schedule: Schedule,
+    runs: Sequence[RunRef],
+    is_wanted: Callable[[], bool],
+) -> None:
     def wanted(parts: Iterable[Part]) -> Iterator[Part]:
         return takewhile(lambda _: is_wanted(), parts)
 
@@ -38,32 +150,17 @@ def restore_fold(
         judged = all(part.group.definition for part in parts)
         return None if judged else find_duplicates(store, fold.settings, files, selection, schedule)
 
-    recent = Minutes(fold.settings.dedup_start(closed_until), END_OF_TIME)
-    # After a restore some may be in the bucket, and they are too much for a cache.
-    store.need(
-        file for file in files if file.bucket and file.kind == "archive" and recent.overlaps(file.start, file.end)
-    )
-    fold.forget(closed_until)
-    gaps = [(ref, Selection(recent, ref.file.first - 1, ref.file.last)) for ref in adopt_runs(store, fold, runs)]
-    sealed = runs[-1].file.last if runs else 0
-    later = Selection(recent, sealed)
-    gap_parts, later_parts = [selection.parts(store, files) for _, selection in gaps], later.parts(store, files)
+    own, sealed = _of_share(files, None), runs[-1].file.last if runs else 0
     # The last run lacks the click caps, and the minutes whose rules have changed since they began.
     since = load_counts(store, runs[-1], fold, closed_until, schedule) if runs else closed_until
     uncounted = [Selection(Minutes(closed_until, since), 0, sealed)] if since > closed_until else []
     if runs and since < END_OF_TIME and caps_clicks(schedule):
         clicks = Selection(Minutes(since, END_OF_TIME), 0, sealed, only_clicks=True)
-        parts = clicks.parts(store, files)
+        parts = clicks.parts(store, own)
         prime_parts(fold.counter, clicks, wanted(parts), schedule, verdicts(clicks, parts))
     for selection in *uncounted, Selection(Minutes(closed_until, END_OF_TIME), sealed):
-        if parts := selection.parts(store, files):
+        if parts := selection.parts(store, own):
             _count(fold, selection, wanted(parts), schedule, verdicts(selection, parts))
-    # An archived late record is already counted, so its echoes are saved like any other duplicate.
-    for (ref, selection), parts in zip(gaps, gap_parts, strict=True):
-        fold.ids.expect(ref.file.rows)
-        _remember(fold, selection, wanted(parts), ref.until - 1)
-    fold.ids.expect(max(sum(part.group.rows for part in later_parts), runs[-1].file.rows if runs else 0))
-    _remember(fold, later, wanted(later_parts), None)
 
 
 def _count(fold: Fold, selection: Selection, parts: Iterable[Part], schedule: Schedule, verdicts: Verdicts) -> None:
@@ -73,12 +170,20 @@ def _count(fold: Fold, selection: Selection, parts: Iterable[Part], schedule: Sc
         fold.counter.load(table.slice(start, SLICE_ROWS))
 
 
-def _remember(fold: Fold, selection: Selection, parts: Iterable[Part], generation: int | None) -> None:
-    for reading in filter(len, map(selection.open, parts)):
-        keys = id_keys(events := reading.events(), fold.settings.salt)
-        for start in range(0, len(keys), SLICE_ROWS):
-            some = slice(start, start + SLICE_ROWS)
-            fold.ids.restore(keys[some], events.minute[some], None, generation)
+def _remember(
+    fold: Fold, readings: Iterable[_Reading], is_wanted: Callable[[], bool], only: Share | None = None
+) -> None:
+    """An archived late record is already counted, so its echoes are saved like any other duplicate."""
+    for selection, parts, generation, expected in readings:
+        fold.ids.expect(expected)
+        for reading in filter(len, map(selection.open, takewhile(lambda _: is_wanted(), parts))):
+            keys, minute = id_keys(events := reading.events(), fold.settings.salt), events.minute
+            if only:
+                kept = share_indexes(events.text("id"), only[1]) == only[0]
+                keys, minute = keys[kept], minute[kept]
+            for start in range(0, len(keys), SLICE_ROWS):
+                some = slice(start, start + SLICE_ROWS)
+                fold.ids.restore(keys[some], minute[some], None, generation)
 
 
 def adopt_runs(store: FileStore, fold: Fold, runs: Iterable[RunRef]) -> list[RunRef]:

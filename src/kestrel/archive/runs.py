@@ -12,10 +12,10 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 from msgspec import Struct
 
 from kestrel.archive.frames import Extent, FrameReader, FrameWriter
+from kestrel.archive.packing import pack, unpack
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import Bytes, Run, zeros
@@ -66,7 +66,7 @@ def write_run(
                 [file.write(bits.data[at : at + MIB]) for at in range(0, len(bits), MIB)] for bits in contents.filters
             ]
             epochs = number_ranges(schedule, counted_from, end)
-            header = _Header(contents.width, file.write(offsets.tobytes()), pieces, file.write(_pack(table)), epochs)
+            header = _Header(contents.width, file.write(offsets.tobytes()), pieces, file.write(pack(table)), epochs)
             file.finish(msgspec.msgpack.encode(header), MAGIC, FORMAT)
         extent = contents.ids, contents.start, contents.end
         ref = store.seal(name, "index", *extent, first=positions[0] + 1, last=positions[1])
@@ -111,7 +111,7 @@ def load_counts(store: FileStore, ref: RunRef, fold: Fold, closed_until: int, sc
     try:
         with FrameReader(path) as file:
             header = _header(file)
-            table = pa.ipc.open_stream(file.read(*header.counts)).read_all()
+            table = unpack(file.read(*header.counts))
     except (OSError, KestrelError) as error:
         _do_without(path, error)
         return END_OF_TIME
@@ -137,10 +137,3 @@ def _do_without(path: Path, cause: Exception) -> None:
 
 def _header(file: FrameReader) -> _Header:
     return msgspec.msgpack.decode(file.header(MAGIC, FORMAT), type=_Header)
-
-
-def _pack(table: pa.Table) -> bytes:
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, table.schema, options=pa.ipc.IpcWriteOptions(compression="zstd")) as stream:
-        stream.write_table(table)
-    return bytes(sink.getvalue().to_pybytes())

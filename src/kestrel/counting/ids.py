@@ -28,6 +28,8 @@ YOUNG_GENERATIONS = 6
 """Older runs matter only to the few events that are delayed, and do without their second filter."""
 IDS_FOR_EACH_READ = 2000
 """A run that is read more often than that gets its second filter back."""
+INHERITED = -1
+"""The generation of the ids that another log saved. No run of this log holds them."""
 _LINE_BYTES, _ENTRY_BYTES, _SLOT_BYTES = 64, 20, 4
 _LEAST_IDS, _MOST_GROWTH = 256, 2**22
 _FIRST_SHARE = 8
@@ -327,6 +329,12 @@ class Ids:
         for each in runs:
             if self.is_old(each.generations.stop) and not each.is_busy:
                 each.filters = each.filters[0], zeros(0)
+
+    def inherit(self, run: Run) -> None:
+        """Takes a run of another log. It replaces nothing, and nothing replaces it."""
+        run.generations = range(INHERITED, run.generations.stop)
+        if run.end > self._floor and all(each.path != run.path for each in self.runs):
+            self.runs = sorted([run, *self.runs], key=lambda run: -run.end)
 
     def seal(self, since: int, least: int) -> Contents | None:
         """The ids of the generations from `since` on, or None if they are fewer than `least`."""

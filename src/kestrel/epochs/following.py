@@ -7,8 +7,11 @@ from __future__ import annotations
 
 import asyncio
 
+import pyarrow as pa
+
 from kestrel.changes.emptied import list_emptied
 from kestrel.cluster import changes
+from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.tallies import differing
 from kestrel.epochs import orders, retention, staging
@@ -22,13 +25,13 @@ from kestrel.files.slices import in_slices
 from kestrel.partition.partition import RECOUNTING, Partition
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.replay import screen_range
+from kestrel.stripes.resizing import make_room_for
 from kestrel.timeline.epochs import Replay
 from kestrel.timeline.files import FileRef
 from kestrel.timeline.lists import lists_of
 from kestrel.timeline.records import BeginEpoch, Cancel, Cutover, Enforce, Prepare, Record, Screened, Staged, Switch
 
 ENFORCING = "putting rules in force"
-_LOOK_EVERY_S = 0.05
 
 
 async def follow_rules(node: Host, partition: Partition) -> bool:
@@ -54,10 +57,12 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
         return await _screen(node, partition, pending.epoch)
     if not (state.fold and state.recount and state.recount.ready):
         return False
+    if not (timeline.spread.current.is_whole and timeline.spread.pending.is_whole):
+        return False
     changed: tuple[str, ...] = ()
     if (own := orders.known(node.view, number)) and own.notice:
-        tables = state.fold.table(timeline.closed_until), state.recount.counter.table(timeline.closed_until)
-        changed = await asyncio.to_thread(differing, *tables)
+        counters = state.fold.counter, state.recount.counter, state.striped.pending
+        changed = await asyncio.to_thread(_changed, *(each.table(timeline.closed_until) for each in counters))
     return await partition.propose(Enforce(number, changed, needs_lists=True))
 
 
@@ -68,6 +73,7 @@ async def _opening(node: Host, partition: Partition, order: Order) -> BeginEpoch
             orders.known(node.view, source[1])
     opening = orders.opening(node.view, order, partition.number)
     await _hold_lists(node, partition, opening.epoch)
+    make_room_for(partition, opening.epoch)
     return opening
 
 
@@ -78,17 +84,19 @@ async def _hold_lists(node: Host, partition: Partition, epoch: Epoch) -> None:
 async def _screen(node: Host, partition: Partition, epoch: Epoch) -> bool:
     """The leader tries a pending epoch's custom rules on all that it writes. This tries them on what came before."""
     timeline = partition.timeline
-    await archive_all_written(partition)
+    await partition.archive_all_written()
     start, epoch = timeline.closed_until, timeline.with_exemptions(epoch)
     files = timeline.foldable(timeline.settings.dedup_start(start))
     job = timeline.settings, files, epoch, 0, timeline.archived, start, END_OF_TIME
     return await partition.propose(Screened(epoch.number, await node.workers.run("recount", screen_range, *job)))
 
 
-async def archive_all_written(partition: Partition) -> None:
-    written = partition.state.hurry_until = partition.log.last
-    while not partition.state.has_archived(written):
-        await asyncio.sleep(_LOOK_EVERY_S)
+def _changed(old: pa.Table, own: pa.Table, striped: pa.Table) -> tuple[str, ...]:
+    """The advertisers whose counts differ from the sum of the home's and the stripes' new ones."""
+    new = Counter()
+    new.load(own)
+    new.load(striped)
+    return differing(old, new.table())
 
 
 class ReplayFollower:
@@ -121,6 +129,7 @@ class ReplayFollower:
                 break
             if (start := missed_since(partition, order)) is not None:
                 epoch = order.epoch.in_partition(partition.number)
+                make_room_for(partition, epoch)
                 return BeginEpoch(epoch, start, needs_lists=True, catches_up=True)
             self._caught_up = number
             if number % orders.AT_ONCE == 0:
@@ -159,7 +168,8 @@ async def _advance(node: Host, partition: Partition, replay: Replay) -> bool:
     if replay.epoch.needs_screening():
         # A late event that is still unarchived at the switch is seen by no task, so the leader has to screen it.
         partition.screen.expect(number)
-        await archive_all_written(partition)
+        partition.rounds.switching = number
+        await partition.archive_all_written()
     return await _switch(node, partition, replay, bool(order.notice))
 
 

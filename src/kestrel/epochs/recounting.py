@@ -73,8 +73,8 @@ async def _recount(node: Host, partition: Partition, number: int) -> None:
         tail = partition.log.locate(archived, state.position)
         await _add(counter, await node.workers.run("recount", subtotal_tail, tail, state.uncounted(), schedule, start))
     for low, high in _slices(timeline, start, end):
-        if (low := max(low, state.recount_start())) < high and timeline.foldable(low, high):
-            job = settings, timeline.foldable(*settings.dedup_reach(low, high)), schedule, low, high, archived
+        if (low := max(low, state.recount_start())) < high and timeline.own_archives(low, high):
+            job = settings, timeline.own_archives(*settings.dedup_reach(low, high)), schedule, low, high, archived
             await _add(counter, await node.workers.run("recount", subtotal_archive, *job))
     turns = itertools.count()
     while recounting.backlog:
@@ -108,7 +108,7 @@ async def _remember(node: Host, timeline: Timeline, own_ids: OwnIds, end: int, a
 
 def _slices(timeline: Timeline, start: int, end: int) -> list[tuple[int, int]]:
     """The newest come first, since the oldest may close meanwhile."""
-    files = timeline.foldable(start, end)
+    files = timeline.own_archives(start, end)
     rows = sum(file.rows * (file.end - max(file.start, start)) // (file.end - file.start) for file in files)
     width = max(1, (end - start) * JOB_RECORDS // max(rows, JOB_RECORDS))
     return [(max(start, high - width), high) for high in range(end, start, -width)]

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from kestrel.archive.refold import restore_fold
 from kestrel.counting.fold import Fold
@@ -27,24 +28,29 @@ class Rebuild:
         self._position, self._exact_until = timeline.archived, timeline.exact_until
         self._schedule = between(timeline.fold_schedule(), timeline.exact_until)
         self._refolded = timeline.refolded
-        self.runs = list(timeline.runs)
+        self.runs, self.lineage = list(timeline.runs), timeline.lineage()
         self.at_leisure = self.abandoned = False
         """The second ends `from_archive` soon, with a fold that is of no use. Its thread can't be cancelled."""
         self.computing = False
         self._rested_at = 0.0
         state.begin_rebuild()
-        self._files = timeline.foldable(timeline.settings.dedup_start(timeline.exact_until))
+        self._files = timeline.own_archives(timeline.settings.dedup_start(timeline.exact_until))
 
     def from_archive(self, store: FileStore) -> Fold:
         """For a thread."""
-        fold, self._rested_at = Fold(self._state.timeline.settings), 0.0
+        fold = Fold(self._state.timeline.settings)
         fold.counter.prepare(self._schedule, self._exact_until)
-        self.computing = True
+        scope = self._files, self._exact_until, self._schedule, self.runs
+        self.compute(partial(restore_fold, store, fold, *scope, lineage=self.lineage))
+        return fold
+
+    def compute(self, work: Callable[[Callable[[], bool]], None]) -> None:
+        """For a thread. The work must often ask whether to go on, which also paces it."""
+        self.computing, self._rested_at = True, 0.0
         try:
-            restore_fold(store, fold, self._files, self._exact_until, self._schedule, self.runs, self._go_on)
+            work(self._go_on)
         finally:
             self.computing = False
-        return fold
 
     def _go_on(self) -> bool:
         if self.at_leisure and self._rested_at:

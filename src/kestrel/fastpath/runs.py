@@ -42,7 +42,7 @@ async def fetch_runs(fetch: Fetch, store: FileStore, runs: Iterable[RunRef], rep
         async with asyncio.timeout(PATIENCE_S + sum(file.rows for file in absent) / REFOLDED_IDS_PER_S):
             for file in absent:
                 with contextlib.suppress(KestrelError):
-                    await fetch([replace(file, holders=tuple(replicas))])
+                    await fetch([replace(file, holders=tuple(dict.fromkeys((*file.holders, *replicas))))])
 
 
 async def keep_up(fetch: Fetch, store: FileStore, fold: Fold, runs: Iterable[RunRef], replicas: Sequence[str]) -> None:

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from kestrel import levels
@@ -22,6 +23,7 @@ from kestrel.counting.ids import Lookup
 from kestrel.counting.schedule import between
 from kestrel.errors import Unavailable
 from kestrel.fastpath.feed import ChangeFeed
+from kestrel.fastpath.striped_counts import StripedCounts
 from kestrel.log.entry import Entry, Snapshot
 from kestrel.settings import MINUTE_MS, Settings
 from kestrel.timeline.records import (
@@ -30,6 +32,7 @@ from kestrel.timeline.records import (
     Enforce,
     Exempt,
     Exported,
+    Gathered,
     Placed,
     Record,
     Restore,
@@ -105,6 +108,8 @@ class Recount:
 
 
 _NO_RULES = Epoch(0)
+_ROUTINE = Book | Exempt | Exported | Gathered | Placed | Rewrite | Sealed | Staged
+"""The records that change nothing about epochs or folds."""
 
 
 def _positions(entries: Sequence[Entry]) -> tuple[int, int]:
@@ -120,6 +125,7 @@ class State:
     def __init__(self, settings: Settings, snapshot: Snapshot | None, first_level: int = levels.NEWEST) -> None:
         self.timeline = Timeline.restore(snapshot) if snapshot else Timeline(settings, level=first_level)
         self._fold: Fold | None = None
+        self.striped = StripedCounts(self.timeline)
         self.feed = ChangeFeed(self.timeline)
         self.recount: Recount | None = None
         self._own_ids: OwnIds | None = None
@@ -157,7 +163,10 @@ class State:
 
     @fold.setter
     def fold(self, fold: Fold | None) -> None:
+        """A new fold has counted only this log's own events."""
         self._fold, self.recount, self._own_ids = fold, None, None
+        if fold and self.timeline.has_striped_windows:
+            fold.counter.load(self.striped.current.table(dictionaries=True))
 
     @property
     def folding(self) -> Fold | None:
@@ -220,7 +229,13 @@ class State:
 
     def entry_end_before(self, position: int) -> int:
         """The last unarchived entry's end at or before `position`, or else the archive's."""
-        return self._marks[max(0, bisect_right(self._marks, position, key=lambda mark: mark.position) - 1)].position
+        return self.mark_at(position).position
+
+    def mark_at(self, position: int) -> Mark:
+        return self._marks[max(0, bisect_right(self._marks, position, key=lambda mark: mark.position) - 1)]
+
+    def snapshot(self) -> Snapshot:
+        return replace(self.timeline, files=self.timeline.table, striped_counts=self.striped.export()).snapshot()
 
     def groups(self, entries: Iterable[Entry]) -> Iterator[list[Entry]]:
         """Splits the next entries into groups for `apply` or `count`. Use each group before asking for the next.
@@ -252,12 +267,14 @@ class State:
         for entry in entries:
             size, events = (unpacked_size(entry.payload), entry.count) if entry.events else (0, 0)
             marks.append(Mark(entry.last, entry.time, marks[-1].bytes + size, marks[-1].events + events))
-            if entry.last <= timeline.position:
-                continue
             if not entry.events:
-                return self._apply_record(entry)
-            timeline.apply(entry)
-            unseen.append(entry)
+                record = self._apply_record(entry) if entry.last > timeline.position else None
+                if entry.count > 1:
+                    self._note_gathered(entry)
+                return record
+            if entry.last > timeline.position:
+                timeline.apply(entry)
+                unseen.append(entry)
         if self._fold and self.needs_trial:
             self.fold = None
         try:
@@ -267,27 +284,35 @@ class State:
             self.fold = None
             return None
 
+    def _note_gathered(self, entry: Entry) -> None:
+        """Stripes' events make a step due just as this log's own do."""
+        rounds, mark = self.timeline.spread.rounds, self._marks[-1]
+        low, high = (bisect_left(rounds, at, key=lambda each: each.position) for at in (entry.position, entry.last + 1))
+        if own := rounds[low:high]:
+            size, events = sum(each.size for each in own), sum(each.events for each in own)
+            self._marks[-1] = mark._replace(bytes=mark.bytes + size, events=mark.events + events)
+            self._note_late(entry, sum(each.late for each in own))
+
     def _apply_record(self, entry: Entry) -> Record | None:
         timeline = self.timeline
         exact_until = timeline.exact_until
         record = timeline.apply(entry)
         if record:
             self.feed.observe(record, timeline, self.fold)
+            self.striped.observe(record, *([self._fold.counter] if self._fold else []))
+        if timeline.spread.current.since == timeline.position:
+            self.fold = None
         if isinstance(record, Cutover):
             agreed = record.exact_until == exact_until
-            del self._marks[: bisect_left(self._marks, record.through, key=lambda mark: mark.position)]
-            del self._late[: bisect_right(self._late, record.through, key=lambda late: late[0])]
-            del self._verdicts[: bisect_right(self._verdicts, record.through, key=lambda entry: entry[0])]
-            if self._fold and record.exact_until > exact_until:
+            if self.fold and exact_until < record.exact_until <= timeline.spread.current.owed_from:
                 hidden = any(each.hides(exact_until, record.exact_until) for each in timeline.absent.values())
-                if self.fold and not hidden:
+                if not hidden:
                     agreed = self.fold.digest(exact_until, record.exact_until) == record.digest
                     self.differences += not agreed
-                self._fold.ids.settings = timeline.settings
-                self._fold.forget(record.exact_until)
+            self._forget_archived()
             if not agreed:
                 self.feed.disputed = timeline.position
-        elif record and not isinstance(record, Book | Exempt | Exported | Placed | Rewrite | Sealed | Staged):
+        elif record and not isinstance(record, _ROUTINE):
             if isinstance(record, Restore):
                 self.fold, self._late = None, []
                 self._marks = [Mark(timeline.archived, timeline.archived_time, 0, 0)]
@@ -300,6 +325,15 @@ class State:
             if self.recount and self.recount.epoch != self.recount_due():
                 self.recount = None
         return record
+
+    def _forget_archived(self) -> None:
+        timeline = self.timeline
+        del self._marks[: bisect_left(self._marks, timeline.archived, key=lambda mark: mark.position)]
+        del self._late[: bisect_right(self._late, timeline.archived, key=lambda late: late[0])]
+        del self._verdicts[: bisect_right(self._verdicts, timeline.archived, key=lambda entry: entry[0])]
+        if self._fold:
+            self._fold.ids.settings = timeline.settings
+            self._fold.forget(timeline.exact_until)
 
     def awaits_disk(self, fold: Fold, *entries: Entry) -> Lookup | None:
         """What another thread should `read` first, so that counting the entries does not wait for the disk."""
@@ -338,9 +372,10 @@ class State:
             return [(0, _NO_RULES), (timeline.closed_until, timeline.pending.epoch)]
         return timeline.fold_schedule()
 
-    def verdicts(self) -> dict[int, NDArray[np.uint8]]:
+    def verdicts(self, after: int = 0) -> dict[int, NDArray[np.uint8]]:
         """The flags of each unarchived entry of events, by its position."""
-        return {position: flags for position, flags in self._verdicts if position > self.timeline.archived}
+        start = bisect_right(self._verdicts, max(after, self.timeline.archived), key=lambda entry: entry[0])
+        return dict(self._verdicts[start:])
 
     def uncounted(self) -> NDArray[np.int64]:
         """The unarchived positions of duplicates and late events."""
@@ -359,7 +394,8 @@ class State:
     def _take_recount(self) -> None:
         recount = self.recount
         if self._fold and recount and recount.ready and recount.epoch == self.timeline.in_force.number:
-            self._fold.counter.take_over(recount.counter, self.recount_start())
+            recount.counter.load(self.striped.current.table(start := self.recount_start(), dictionaries=True))
+            self._fold.counter.take_over(recount.counter, start)
             self._own_ids = recount.own_ids
             self.recount = self._outdated_from = None
 
@@ -370,11 +406,7 @@ class State:
             columns, lookup = prepared.columns, prepared.lookup
         else:
             columns, lookup = _columns(entries), None
-        closed_until, schedule = timeline.closed_at(entries[0]), timeline.fold_schedule(timeline.exact_until)
-        fold.ids.settings = timeline.settings
-        if (outdated := self._outdated_from) is not None:
-            # The new rules may not be compiled yet, and these counts will be replaced anyway.
-            schedule = [*between(schedule, min(timeline.exact_until, outdated - 1), outdated), (outdated, _NO_RULES)]
+        closed_until, fold.ids.settings = timeline.closed_at(entries[0]), timeline.settings
         verdicts = fold.judge(columns, closed_until, lookup)
         first = entries[0].position
         parts = [slice(entry.position - first, entry.position - first + entry.count) for entry in entries]
@@ -383,10 +415,7 @@ class State:
             self.recount.backlog += [(entry, verdicts[part]) for entry, part in zip(entries, parts, strict=True)]
         elif self.recount:
             self.recount.add(columns, verdicts, closed_until, self.recount_schedule())
-        if self._own_ids:
-            verdicts = self._own_ids.flags(columns, verdicts, closed_until, schedule)
-        fold.counter.add(columns, schedule, np.logical_not(verdicts))
-        pending = verdicts & (LATE | ECHOES_LATE)
+        pending = self._tally(fold, columns, verdicts, closed_until) & (LATE | ECHOES_LATE)
         if not np.count_nonzero(pending):
             return None
         for entry, part in zip(entries, parts, strict=True):
@@ -394,9 +423,24 @@ class State:
         uncounted = self._late or any(each.held and not each.frozen for each in timeline.absent.values())
         return pending.astype(np.bool_) if uncounted else None
 
+    def _tally(self, fold: Fold, columns: Columns, verdicts: NDArray[np.uint8], closed_until: int) -> NDArray[np.uint8]:
+        """Returns the verdicts under the epochs' own identities."""
+        exact_until = self.timeline.exact_until
+        schedule = self.timeline.fold_schedule(exact_until)
+        if (outdated := self._outdated_from) is not None:
+            # The new rules may not be compiled yet, and these counts will be replaced anyway.
+            schedule = [*between(schedule, min(exact_until, outdated - 1), outdated), (outdated, _NO_RULES)]
+        if self._own_ids:
+            verdicts = self._own_ids.flags(columns, verdicts, closed_until, schedule)
+        fold.counter.add(columns, schedule, np.logical_not(verdicts))
+        return verdicts
+
     def _note_late(self, entry: Entry, late: int) -> None:
-        if late and entry.last > (self._late[-1][0] if self._late else self.timeline.archived):
-            self._late.append((entry.last, late))
+        """A fold that catches up may meet entries that are noted already, and others between those."""
+        at = bisect_left(self._late, entry.last, key=lambda each: each[0])
+        is_new = entry.last > self.timeline.archived and (at == len(self._late) or self._late[at][0] != entry.last)
+        if late and is_new:
+            self._late.insert(at, (entry.last, late))
             if self._trickle and entry.time - self._trickle[-1] > TRICKLE_GAP_MS:
                 self._trickle.clear()
             self._trickle.append(entry.time)

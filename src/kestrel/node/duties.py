@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 from kestrel import levels
 from kestrel.billing.advertisers import Census
+from kestrel.cluster import layouts
 from kestrel.configure.leader import follow_settings
 from kestrel.epochs import expiring, old_lists, old_orders
 from kestrel.epochs.following import ENFORCING, ReplayFollower, follow_rules
@@ -20,6 +21,9 @@ from kestrel.partition.screen import run_job
 from kestrel.slowpath.duties import backfill, compact_once, expire, step
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import forget_partition
+from kestrel.stripes import recounting, resizing
+from kestrel.stripes.gathering import Gatherer
+from kestrel.timeline.stripes import is_stripe
 from kestrel.times import until_tick
 from kestrel.troubles import RETRY_S
 
@@ -39,7 +43,10 @@ Duty = Callable[["Node", "Partition"], Awaitable[bool]]
 async def lead(node: Node, partition: Partition) -> None:
     patience = Patience()
     try:
+        if is_stripe(partition.number):  # It only answers its home.
+            await asyncio.Future()
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(_lead_stripes(node, partition))
             tasks.create_task(_repeat(node, partition, "slow path", partial(step, patience=patience), 0.1))
             tasks.create_task(_repeat(node, partition, "screening", screen_events, 0.0))
             tasks.create_task(_repeat(node, partition, DUTY, ReplayFollower().follow, 0.2))
@@ -60,6 +67,17 @@ async def lead(node: Node, partition: Partition) -> None:
             tasks.create_task(partition.trouble.keep_running(REPLICATING, lambda: replicate(node, partition)))
     finally:
         node.workers.notify("step", forget_partition, partition.number)
+
+
+async def _lead_stripes(node: Node, partition: Partition) -> None:
+    """A partition that has never had stripes runs none of these duties until some are wished for."""
+    while not (partition.timeline.spread.serials or layouts.concern(node.view.documents, partition.number)):
+        await asyncio.sleep(until_tick(0.5, node.now().wall_ms / 1000))
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(Gatherer(node, partition).run())
+        tasks.create_task(_repeat(node, partition, resizing.DUTY, resizing.resize, 0.1))
+        tasks.create_task(_repeat(node, partition, resizing.PUBLISHING, resizing.publish, 0.1))
+        tasks.create_task(_repeat(node, partition, recounting.DUTY, recounting.recount_stripes, 0.1))
 
 
 async def _repeat(node: Node, partition: Partition, name: str, duty: Duty, idle_s: float) -> None:

@@ -18,9 +18,11 @@ from kestrel.counting.ids import DamagedRun
 from kestrel.errors import Damaged, KestrelError, Unreadable
 from kestrel.fastpath.rebuild import Rebuild
 from kestrel.fastpath.runs import fetch_runs, keep_up
+from kestrel.fastpath.stripe import StripeState
 from kestrel.slowpath.lost_files import PATIENCE_TRIES, missing, unfetchable
 from kestrel.slowpath.untried import append_unserved, at_fault, exempt, screen_tail
 from kestrel.storage.store import Unfetchable, with_files
+from kestrel.stripes.warming import fold_from_archive
 from kestrel.times import until_tick
 
 if TYPE_CHECKING:
@@ -59,9 +61,7 @@ async def warm_up(node: Node, partition: Partition) -> None:
     rebuild, began = Rebuild(partition.state), node.now().monotonic
     pacing = node.spawn(_share_lock(partition, rebuild)) if is_large else None
     try:
-        await fetch_runs(node.files.fetch, node.files.store, rebuild.runs, partition.replica.route.nodes)
-        with _short_turns():
-            fold = await with_files(node.files, lambda: asyncio.to_thread(rebuild.from_archive, node.files.store))
+        fold = await _from_archive(node, partition, rebuild)
     except Exception as error:
         partition.trouble.note("warming", error)
         if isinstance(error, Unfetchable) and partition.replica.leader:
@@ -94,6 +94,16 @@ async def warm_up(node: Node, partition: Partition) -> None:
     node.spawn(_follow_runs(node, partition, fold))
 
 
+async def _from_archive(node: Node, partition: Partition, rebuild: Rebuild) -> Fold:
+    if isinstance(partition.state, StripeState):
+        with _short_turns():
+            return await fold_from_archive(node, partition, partition.state, rebuild)
+    runs = [*rebuild.runs, *rebuild.lineage.runs]
+    await fetch_runs(node.files.fetch, node.files.store, runs, partition.replica.route.nodes)
+    with _short_turns():
+        return await with_files(node.files, lambda: asyncio.to_thread(rebuild.from_archive, node.files.store))
+
+
 async def _passes_trial(node: Node, partition: Partition) -> bool:
     """Events that an earlier release has logged are tried first. Those at fault wait for their leader's exemption."""
     state, timeline = partition.state, partition.timeline
@@ -120,7 +130,7 @@ async def _passes_trial(node: Node, partition: Partition) -> bool:
 
 def _is_large(partition: Partition) -> bool:
     timeline = partition.timeline
-    archived = sum(file.rows for file in timeline.foldable(timeline.settings.dedup_start(timeline.exact_until)))
+    archived = sum(file.rows for file in timeline.own_archives(timeline.settings.dedup_start(timeline.exact_until)))
     return partition.state.unarchived_events + archived > LEAST_EVENTS_PER_S
 
 

@@ -9,10 +9,11 @@ from numpy.typing import NDArray
 from kestrel import limits
 from kestrel.counting.columns import Columns, select_rows
 from kestrel.log.logtime import HALTING, Dating
-from kestrel.partition.submit import Outcome, Part, Result
+from kestrel.partition.submit import MOVED, Outcome, Part, Result
 from kestrel.settings import MINUTE_MS, Settings
 from kestrel.timeline.absences import HELD_ENTRIES, UNREAD_OBJECTS, Absence
 
+UNGATHERED_BYTES = 256 * limits.MIB
 _BUCKET = "bucket: too many late events are waiting for the history that it holds"
 
 
@@ -23,10 +24,11 @@ class Pressure(NamedTuple):
     reason: str
 
 
-def pressure(uncommitted: int, unarchived: int, closing_lag_ms: int, node_full: str) -> Pressure:
+def pressure(uncommitted: int, unarchived: int, closing_lag_ms: int, node_full: str, ungathered: int = 0) -> Pressure:
     highest = max(
         (uncommitted / limits.UNCOMMITTED_BYTES, "queue: the replicas are not keeping up"),
         (unarchived / limits.UNARCHIVED_BYTES, "backlog: archiving and amending are not keeping up"),
+        (ungathered / UNGATHERED_BYTES, "gathering: the partition is not keeping up with one of its logs"),
         (closing_lag_ms / limits.CLOSING_LAG_MS, "closing: windows are waiting to become exact"),
         (float(bool(node_full)), node_full),
     )
@@ -59,6 +61,7 @@ class Terms(NamedTuple):
     floor: int = 0
     closed_until: int = 0
     floor_may_fall: bool = False
+    takes_impressions: bool = True
 
 
 def admit(part: Part, terms: Terms, clocks: Dating, load: Pressure) -> Admitted:
@@ -73,9 +76,9 @@ def admit(part: Part, terms: Terms, clocks: Dating, load: Pressure) -> Admitted:
     if len(unread) >= UNREAD_OBJECTS:
         wanted, load = max(wanted, max(unread) * MINUTE_MS), load if load.level >= 0.5 else Pressure(0.0, _BUCKET)
     barred = [each for each in absent if (each.frozen or len(each.held) >= HELD_ENTRIES) and each.overlaps(*late)]
-    if wanted <= part.min_time and part.max_time <= newest and not barred:
+    if wanted <= part.min_time and part.max_time <= newest and not barred and terms.takes_impressions:
         return Admitted(part.rows, part.count, None)
-    times = Columns.from_rows(part.rows).time
+    times = (events := Columns.from_rows(part.rows)).time
     outcomes = np.zeros(part.count, np.uint8)
     outcomes[(times < wanted) | (times > newest)] = Outcome.REFUSED
     reason = load.reason
@@ -87,6 +90,10 @@ def admit(part: Part, terms: Terms, clocks: Dating, load: Pressure) -> Admitted:
         outcomes[times < oldest] = Outcome.REFUSED if terms.floor_may_fall else Outcome.TOO_OLD
         # An event is only too new if it is so by every clock that might be right.
         outcomes[times > max(time, latest) + settings.ahead_ms] = Outcome.TOO_NEW
+    if not (terms.takes_impressions or events.click.all()):
+        outcomes[~events.click], reason = Outcome.REFUSED, MOVED
+    if not outcomes.any():
+        return Admitted(part.rows, part.count, None)
     keep = outcomes == Outcome.SAVED
     kept_ms = settings.retention_ms if oldest > terms.floor * MINUTE_MS else (time - oldest) // MINUTE_MS * MINUTE_MS
     return Admitted(select_rows(part.rows, keep), int(keep.sum()), outcomes, str(doubt or reason), kept_ms)

@@ -16,6 +16,7 @@ from kestrel.counting.ids import DamagedRun, Lookup
 from kestrel.errors import Damaged, NotLeader, Unavailable, Unconfirmed, Unreadable
 from kestrel.fastpath.runs import read_runs
 from kestrel.fastpath.state import Bounds, State
+from kestrel.fastpath.stripe import StripeState
 from kestrel.log.entry import Entry
 from kestrel.log.leader import Leader
 from kestrel.log.logtime import Doubt
@@ -24,15 +25,18 @@ from kestrel.log.replica import Replica
 from kestrel.log.route import Route
 from kestrel.log.timing import Now
 from kestrel.partition.admission import Pressure, Terms, pressure
+from kestrel.partition.home_clock import HomeClock
 from kestrel.partition.host import Host
 from kestrel.partition.intake import Intake, Submission
 from kestrel.partition.rate import Rate
+from kestrel.partition.rounds import Rounds
 from kestrel.partition.screen import Exemptions, Scope, Screen
 from kestrel.partition.submit import Part, Result
 from kestrel.partition.witness import Witnessing
 from kestrel.settings import Change
 from kestrel.storage.wal import Located
-from kestrel.timeline.records import Configure, Cutover, Expire, Record, Restore, readable
+from kestrel.timeline.records import Adopted, Configure, Cutover, Expire, Record, Released, Restore, readable
+from kestrel.timeline.stripes import Barrier, is_stripe
 from kestrel.timeline.timeline import Timeline
 from kestrel.troubles import Troubles
 
@@ -59,6 +63,7 @@ SHUNNED_S = 1800.0
 """A leader whose closings have made no progress for `STUCK_S` gives way for this long: its node may be the cause."""
 DEFECT_S = 120.0
 REVIEW_EVERY_S = 2.0
+LOOK_EVERY_S = 0.05
 
 
 class Partition:
@@ -72,7 +77,7 @@ class Partition:
             node.wal.drop(self.number)
             self.log = node.wal.log(self.number)
             self.replica = self._join(route)
-        self.state = State(node.view.cluster.of_new_timeline(), self.log.snapshot(), node.view.cluster.first_level)
+        self.state = self._read_checkpoint()
         self.witness = Witnessing(self.replica, node.view)
         self.intake = Intake(node.replication.reply)
         self.observers: list[Callable[[Record], None]] = []
@@ -81,6 +86,7 @@ class Partition:
         self.replaying = asyncio.Lock()
         self.trouble = Troubles(f"partition {self.number}")
         self.screen = Screen()
+        self.rounds = Rounds()
         self.expired_at = node.now().monotonic
         """When the retention floor last rose, or this run began."""
         self._archived_at = self.expired_at
@@ -100,6 +106,8 @@ class Partition:
         self._proposals: dict[int, asyncio.Future[bool]] = {}
         self._changing: Change | None = None
         """The last change of settings that this leader has written. It may not be committed yet."""
+        self._adopting: Barrier | None = None
+        """The same for a stripe's barriers."""
         self._checks: list[tuple[float, int, asyncio.Future[None]]] = []
 
     @property
@@ -128,9 +136,9 @@ class Partition:
         return to_lead or self._led_at + LEADERLESS_S < self.node.now().monotonic < self._wanted_warm_until
 
     def age_ms(self) -> int | None:
-        """An upper bound on the age of `timeline.time` that no single wrong clock can lower, if the clocks give one."""
+        """An upper bound on the age of `timeline.as_of` that no single wrong clock can lower, if there is one."""
         clocks = self._leader().clocks(self.node.now())
-        return None if clocks.doubt is Doubt.BEHIND else max(0, clocks.latest - self.timeline.time)
+        return None if clocks.doubt is Doubt.BEHIND else max(0, clocks.latest - self.timeline.as_of)
 
     @property
     def defect(self) -> str:
@@ -153,7 +161,9 @@ class Partition:
         full, leader = self.node.full, self.replica.leader
         if not full and leader and leader.followers_full:
             full = "disk: the followers have no room"
-        return pressure(self.intake.bytes, self.state.unarchived_bytes, self.state.closing_lag_ms, full)
+        state = self.state
+        ungathered = state.ungathered_bytes if isinstance(state, StripeState) else 0
+        return pressure(self.intake.bytes, state.unarchived_bytes, state.closing_lag_ms, full, ungathered)
 
     def submit(self, submission: Submission) -> None:
         if not self.leading:
@@ -169,6 +179,14 @@ class Partition:
 
     async def confirm(self) -> None:
         """Returns once the state holds all that anyone has been told, by a check begun after this call."""
+        if not self.timeline.spread.stripes:
+            await self.confirm_leadership()
+        if self.timeline.spread.stripes:  # A round ends with a commit, which confirms the leadership too.
+            self._leader()
+            await self.rounds.await_complete()
+
+    async def confirm_leadership(self) -> None:
+        """`confirm`, but for the events that stripes have saved. It does not wait for them."""
         leader, loop = self._leader(), asyncio.get_running_loop()
         waiter: asyncio.Future[None] = loop.create_future()
         self._checks.append((begun := leader.begin_check(everyone=False), self.replica.commit, waiter))
@@ -192,8 +210,31 @@ class Partition:
         self._proposals[entry.position] = waiter
         if isinstance(record, Configure):
             self._changing = record.change
+        elif isinstance(record, Adopted):
+            self._adopting = max(record.barrier, self._adopting or record.barrier, key=lambda each: each.position)
         self.node.replication.wake(self)
         return await waiter
+
+    def stamp(self) -> int:
+        """The log time that an entry would get now."""
+        return self._leader().stamp(self.node.now())
+
+    async def until(self, condition: Callable[[], bool]) -> None:
+        """Raises `NotLeader` if the leadership ends first."""
+        while not condition():
+            self._leader()
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def archive_all_written(self) -> None:
+        written = self.state.hurry_until = self.log.last
+        await self.until(lambda: self.state.has_archived(written))
+
+    async def archive_stripes(self, position: int) -> None:
+        """Returns once the events up to the position are all in the archive or in this log's `tail`."""
+        spread = self.timeline.spread
+        if spread.rounds and spread.rounds[0].position - spread.rounds[0].events <= position:
+            last = self.state.hurry_until = max(self.state.hurry_until, spread.rounds[-1].position)
+            await self.until(lambda: self.state.has_archived(last))
 
     async def warm(self) -> None:
         """Build a fast path here for a while, so that this replica can answer while there is no leader."""
@@ -262,7 +303,11 @@ class Partition:
 
     def _join(self, route: Route) -> Replica:
         node = self.node
-        return Replica(node.name, node.place + secrets.token_hex(8), self.log, route, node.now(), node.view.machine_of)
+        incarnation = node.place + secrets.token_hex(8)
+        replica = Replica(node.name, incarnation, self.log, route, node.now(), node.view.machine_of)
+        if is_stripe(self.number):
+            replica.watch = HomeClock(node.now())
+        return replica
 
     def _leader(self) -> Leader:
         if self._serving is None or not self.leading:
@@ -270,13 +315,18 @@ class Partition:
         return self._serving
 
     def _terms(self) -> Terms:
-        """A cut of retention binds as soon as it is written. A longer one waits until the floor before it is known."""
+        """A record that admits fewer events binds as soon as it is written, and one that admits more when applied."""
         timeline, settings = self.timeline, self.timeline.settings
+        if isinstance(state := self.state, StripeState):
+            barrier = self._adopting or state.following.barrier
+            terms = Terms(settings, timeline.absent.values(), max(timeline.floor, barrier.floor), timeline.closed_until)
+            return terms._replace(takes_impressions=state.following.accepting and barrier.accepting)
         due = changes.newest(self.node.view.documents) if timeline.has_first_floor else None
         if (change := self._changing or due) and change.follows(timeline.change):
             settings = min(settings, change.of(settings), key=lambda each: each.retention_ms)
         floor = max(each.floor for each in (timeline, timeline.change, change) if each)
-        return Terms(settings, timeline.absent.values(), floor, timeline.closed_until, due is not None)
+        terms = Terms(settings, timeline.absent.values(), floor, timeline.closed_until, due is not None)
+        return terms if timeline.spread.takes_impressions else terms._replace(takes_impressions=False)
 
     def _applied_own_term(self) -> bool:
         return self.state.position >= self.replica.route.start
@@ -333,7 +383,7 @@ class Partition:
         else:
             for observer in list(self.observers):
                 observer(outcome)
-            if isinstance(outcome, Cutover):
+            if isinstance(outcome, Cutover | Released):
                 self._stepped = self._archived_at = self.node.now().monotonic
             elif isinstance(outcome, Expire):
                 self.expired_at = self.node.now().monotonic
@@ -363,7 +413,7 @@ class Partition:
         due = rested or self.log.unarchived_bytes >= CHECKPOINT_GAIN * size
         if due and its_turn and self.timeline.table.encode_some():
             self._checkpointed = now.monotonic
-            self.log.checkpoint(self.timeline.snapshot())
+            self.log.checkpoint(self.state.snapshot())
 
     def _manage_fold(self, now: Now, behind: bool) -> None:
         replica, state = self.replica, self.state
@@ -406,7 +456,13 @@ class Partition:
 
     def _restart_from_snapshot(self) -> None:
         self._stop_folding()
-        self.state = State(self.timeline.settings, self.log.snapshot())
+        self.state = self._read_checkpoint()
+
+    def _read_checkpoint(self) -> State:
+        cluster, snapshot = self.node.view.cluster, self.log.snapshot()
+        if is_stripe(self.number):
+            return StripeState(cluster.of_new_timeline(), snapshot)
+        return State(cluster.of_new_timeline(), snapshot, cluster.first_level)
 
     def _stop_folding(self) -> None:
         for task in filter(None, (self._warming, self._reading)):
@@ -422,7 +478,7 @@ class Partition:
             return
         self._duties.cancel()
         self._duties.add_done_callback(self._duties_ended)
-        self._serving = self._duties = self._changing = None
+        self._serving = self._duties = self._changing = self._adopting = None
         self.intake.give_up()
         lost = f"{self.node.name} stopped leading partition {self.number}"
         for proposal in self._proposals.values():
@@ -431,7 +487,8 @@ class Partition:
         for _, _, check in self._checks:
             if not check.done():
                 check.set_exception(NotLeader(lost))
-        self._proposals, self._checks = {}, []
+        self.rounds.end(lost)
+        self._proposals, self._checks, self.rounds = {}, [], Rounds()
         self.trouble, self.screen = Troubles(f"partition {self.number}"), Screen()
 
     def _duties_ended(self, _: object) -> None:

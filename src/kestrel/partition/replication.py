@@ -10,11 +10,12 @@ from collections import defaultdict
 from msgspec import Struct
 
 from kestrel import metrics
-from kestrel.cluster import unreached
-from kestrel.errors import Conflict, Damaged, KestrelError
+from kestrel.cluster import layouts, unreached
+from kestrel.errors import Damaged, KestrelError
 from kestrel.log.messages import Append, Fence, Message, MetaRequest, PreVote, SwapRoute
 from kestrel.log.route import Route
 from kestrel.net.session import Session
+from kestrel.partition import receipts
 from kestrel.partition.gathering import Gathering
 from kestrel.partition.host import Host
 from kestrel.partition.intake import Submission
@@ -22,6 +23,7 @@ from kestrel.partition.partition import Partition
 from kestrel.partition.saving import SavingCheck
 from kestrel.partition.submit import Archived, Bounces, Result, Submit, Submitted
 from kestrel.partition.witness import keep_witnessed
+from kestrel.timeline.stripes import home_of
 from kestrel.times import AFTER_TURN_S, TICK_S, until_next
 from kestrel.topics import topic
 
@@ -73,6 +75,7 @@ class Replication:
         node.network.listen(Bundle, self._receive)
         node.network.converse(Submit, self._submit)
         node.network.handle(Archived, self._archived)
+        node.network.handle(layouts.AskLayout, self._layout)
         node.network.handle(AskLogEnd, self._log_end)
         node.network.handle(unreached.Knock, self._knocked)
         SavingCheck(node)
@@ -146,24 +149,30 @@ class Replication:
                 partition.replica.plan = view.plans.get(number, partition.replica.plan)
                 partition.replica.learn(route, now)
                 self.wake(partition)
-            elif self._wanted(route):
+            elif self._wanted(route) and not layouts.has_ended(view.documents, number):
                 self._open(route)
 
     async def _retire(self) -> None:
-        """Delete the logs of partitions that have moved away, once the metadata store confirms it."""
+        """Delete the logs that have ended or moved away, once the metadata store confirms it."""
         node = self.node
         while True:
             await asyncio.sleep(RETIRE_AFTER_S / 6)
             now = self.node.now().monotonic
+            for number in {*self.partitions, *node.wal.partitions()}:
+                if layouts.has_ended(node.view.documents, number):
+                    self._delete(number)
             held = {*self.partitions, *node.wal.partitions()} & node.view.routes.keys()
             unwanted = [number for number in held if not self._wanted(node.view.routes[number])]
             self._unwanted_since = {number: self._unwanted_since.get(number, now) for number in unwanted}
             for number, since in self._unwanted_since.items():
                 with contextlib.suppress(KestrelError):
                     if now - since > RETIRE_AFTER_S and not self._wanted(await node.view.read_route(number)):
-                        if partition := self.partitions.pop(number, None):
-                            partition.close()
-                        node.wal.drop(number)
+                        self._delete(number)
+
+    def _delete(self, number: int) -> None:
+        if partition := self.partitions.pop(number, None):
+            partition.close()
+        self.node.wal.drop(number)
 
     def _receive(self, sender: str, bundle: Bundle) -> None:
         now = self.node.now()
@@ -171,6 +180,8 @@ class Replication:
             partition = self.partitions.get(message.route.partition)
             if partition is None:
                 if not isinstance(message, Append | PreVote | Fence):
+                    continue
+                if layouts.has_ended(self.node.view.documents, message.route.partition):
                     continue
                 partition = self._open(message.route)
             try:
@@ -204,14 +215,12 @@ class Replication:
         self._plan_pump()
 
     async def _archived(self, request: Archived) -> int:
-        partition = self.node.leading(request.partition)
-        await partition.confirm()
-        if partition.timeline.has_lost(request.position):
-            raise Conflict("this receipt's events were lost to a restore or with their disks; send them again")
-        holding = partition.timeline.holding(request.first or request.position, request.position)
-        if lost := [each for each in holding if each.frozen]:
-            raise Conflict(f"some of this receipt's events were never counted: {lost[0]}. Send them all again")
-        return 0 if holding else partition.timeline.archived
+        partition = self.node.leading(home_of(request.partition))
+        await partition.confirm_leadership()
+        return receipts.archived(partition.timeline, request)
+
+    async def _layout(self, request: layouts.AskLayout) -> layouts.Layout:
+        return layouts.of_timeline(self.node.leading(request.home).timeline)
 
     async def _knocked(self, knock: unreached.Knock) -> bool:
         if knock.node != self.node.name:

@@ -12,6 +12,9 @@ from kestrel.topics import topic
 Positions = int | tuple[int, int]
 """What a receipt names in one partition: a position, or the first and last if its events lie in several entries."""
 
+MOVED = "moved: the partition's impressions go to other logs now"
+"""The reason that tells a gateway to ask for the partition's layout."""
+
 
 class Outcome(IntEnum):
     SAVED = 0
@@ -91,7 +94,7 @@ class Submitted(Struct, array_like=True, gc=False):
 
 @topic(0xB5BC7D8C)
 class Archived(Struct):
-    """Asks a leader for `Timeline.archived`, on behalf of a receipt's position."""
+    """Asks a leader for `Timeline.archived`, on behalf of a receipt's position. For a stripe, ask its home."""
 
     partition: int
     position: int = 0

@@ -6,6 +6,7 @@ from itertools import accumulate
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from kestrel.archive import index
 from kestrel.archive.block import COMBINE, Kind, read_pages, write_block
@@ -118,9 +119,12 @@ def plan_compaction(timeline: Timeline) -> Job | None:
         hidden = [file for file in files if not any(file.overlaps(*minutes) for minutes in own)]
         if chosen := hidden or _choose(files, tiers, quiet):
             return of_blocks(chosen)
-    for shared, files in pools(archives, ARCHIVE_PERIOD, timeline.exact_until):
-        if chosen := _choose(files, _SHARED_ARCHIVES if shared else _ARCHIVES, quiet):
-            return with_indexes(chosen)
+    # Shares stay apart, so that a stripe needs only its own files to judge late events and to count.
+    for share in dict.fromkeys(file.share for file in archives):
+        alike = [file for file in archives if file.share == share]
+        for shared, files in pools(alike, ARCHIVE_PERIOD, timeline.exact_until):
+            if chosen := _choose(files, _SHARED_ARCHIVES if shared else _ARCHIVES, quiet):
+                return with_indexes(chosen)
     return None
 
 
@@ -148,7 +152,7 @@ def _position_before(timeline: Timeline, minutes: int) -> int:
 
 
 def _due(scattered: list[FileRef], overdue: int) -> list[FileRef]:
-    alike = [file for file in scattered if file.epoch == scattered[0].epoch]
+    alike = [file for file in scattered if (file.epoch, file.share) == (scattered[0].epoch, scattered[0].share)]
     due = len(scattered) >= SCATTERED_FILES or any(file.version <= overdue for file in scattered)
     return alike[:MOST_INPUTS] if due else []
 
@@ -186,9 +190,9 @@ def _choose(day: list[FileRef], tiers: _Tiers, quiet: int) -> list[FileRef]:
 def compact(store: FileStore, job: Job) -> Rewrite:
     level = max(file.level for file in job.files) + 1
     merge = _merge_blocks if job.files[0].kind == "block" else _merge_archives
-    return Rewrite(
-        tuple(file.name for file in job.files), merge(store, job, partition_of_file(job.files[0].name), level)
-    )
+    merged = merge(store, job, partition_of_file(job.files[0].name), level)
+    added = tuple(replace(file, share=job.files[0].share) for file in merged)
+    return Rewrite(tuple(file.name for file in job.files), added)
 
 
 def _merge_blocks(store: FileStore, job: Job, partition: int, level: int) -> tuple[FileRef, ...]:

@@ -17,8 +17,9 @@ from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
 from kestrel.slowpath.compaction import compact, plan_compaction, worth_a_look
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.lost_files import Backfiller, missing, step_without
+from kestrel.slowpath.parts import count_striped, join, run_parts, seal_parts
 from kestrel.slowpath.patience import Patience
-from kestrel.slowpath.step import NeedsOlderFiles, Step, run_step, seal_ids
+from kestrel.slowpath.step import NeedsOlderFiles, Sealing, Step, run_step, seal_ids
 from kestrel.slowpath.untried import at_fault, exempting
 from kestrel.storage.missing import Fetching
 from kestrel.storage.store import Unfetchable
@@ -53,6 +54,11 @@ async def step(node: Host, partition: Partition, patience: Patience) -> bool:
             entries=partition.log.locate(bounds.after, bounds.through),
         ).with_files(timeline)
         try:
+            parts = await run_parts(node, timeline, job)
+            if (closing := range(job.closed_until, job.close_until)) and timeline.has_striped_windows:
+                written = [file for part in parts for file in part.files]
+                counts = await count_striped(node, timeline, job.schedule, closing, job.through, written)
+                job = replace(job, striped_counts=counts)
             cutover = await _run_step(node, partition, job, patience)
         except Damaged as error:
             node.replication.rejoin(partition, error)
@@ -67,7 +73,7 @@ async def step(node: Host, partition: Partition, patience: Patience) -> bool:
             partition.trouble.note("slow path", error)
             return await step_without(node.files.fetch, partition, error.names, partition.replica.route.nodes)
         files = await _spread(node, partition, cutover.files, Urgency.NOW)
-        if published := await partition.propose(replace(cutover, files=files)):
+        if published := await partition.propose(join(replace(cutover, files=files), parts)):
             await _seal(node, partition, job)
         return published
 
@@ -79,16 +85,19 @@ async def _seal(node: Host, partition: Partition, job: Step) -> None:
     absent = *job.absent, *timeline.absent.values()
     incomplete = any(each.hides(timeline.exact_until, END_OF_TIME) for each in absent)
     if until > timeline.settings.generation(job.closed_until) and not incomplete and not partition.node.full:
-        scope = (after, timeline.archived), range(since, until), timeline.exact_until, job.schedule
-        if run := await node.workers.run("step", seal_ids, partition.number, *scope):
-            await partition.propose(Sealed(run))
+        sealing = Sealing(partition.number, after, timeline.archived, since, until, timeline.exact_until, job.schedule)
+        if run := await node.workers.run("step", seal_ids, sealing):
+            await partition.propose(Sealed(replace(run, file=replace(run.file, holders=partition.replica.route.nodes))))
+        await seal_parts(node, partition, sealing)
 
 
 async def _run_step(node: Host, partition: Partition, job: Step, patience: Patience) -> Cutover:
     while True:
         try:
             run = partial(node.workers.run, "step", run_step, job)
-            return await patience.run(run, lambda: bool(partition.timeline.closings))
+            return await patience.run(
+                run, lambda: bool(partition.timeline.closings) and not partition.timeline.spread.stripes
+            )
         except Fetching:
             if not (partition.timeline.closings and job.may_defer):
                 raise

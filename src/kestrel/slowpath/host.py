@@ -2,15 +2,25 @@
 
 from typing import Protocol
 
+from kestrel.cluster.leaders import Leaders
+from kestrel.cluster.view import ClusterView
 from kestrel.files.files import Files
 from kestrel.log.timing import Now
+from kestrel.net.rpc import Network
+from kestrel.partition.partition import Partition
 from kestrel.partition.replication import Replication
 from kestrel.workers.pool import Workers
 
 
 class Host(Protocol):
+    name: str
+    view: ClusterView
+    network: Network
+    leaders: Leaders
     replication: Replication
     workers: Workers
     files: Files
 
     def now(self) -> Now: ...
+
+    def leading(self, number: int) -> Partition: ...

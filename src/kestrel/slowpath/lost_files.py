@@ -70,6 +70,12 @@ async def step_without(fetch: Fetch, partition: Led, names: Sequence[str], repli
     return bool(lacking) and await partition.propose(missing(timeline, lacking, replicas, folding=not unknown))
 
 
+async def fold_without(fetch: Fetch, partition: Led, names: Sequence[str], replicas: Sequence[str]) -> None:
+    """A stripe needs these files for the open windows. It leaves them out only once the log says so."""
+    if lacking := await unfetchable(fetch, partition.timeline, names, PATIENCE_TRIES):
+        await partition.propose(missing(partition.timeline, lacking, replicas, folding=True))
+
+
 async def accept_loss(fetch: Fetch, partition: Led, name: str) -> Absence:
     timeline = partition.timeline
     if name in timeline.absent and timeline.absent[name].accepted:

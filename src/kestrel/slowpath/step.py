@@ -11,11 +11,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from kestrel.archive import index
+from kestrel.archive import index, packing
 from kestrel.archive.layout import write_archive
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.records import Packer, Records
-from kestrel.archive.refold import adopt_runs, restore_fold
+from kestrel.archive.refold import NEVER_SPREAD, adopt_runs, restore_fold
 from kestrel.archive.runs import discard_run, write_run
 from kestrel.archive.scan import Part, Selection
 from kestrel.archive.schema import EVENT_FIELDS
@@ -29,9 +29,11 @@ from kestrel.counting.fold import Fold
 from kestrel.counting.identities import own_ranges
 from kestrel.counting.ids import DamagedRun
 from kestrel.counting.schedule import epoch_ranges
+from kestrel.counting.shares import Share
 from kestrel.counting.text import Mask
 from kestrel.counting.versions import duplicates_version
 from kestrel.errors import Damaged, Unavailable
+from kestrel.log.entry import Entry
 from kestrel.settings import DAY_MINUTES, Settings
 from kestrel.slowpath.late import LateRecords
 from kestrel.slowpath.subtotals import subtotal_archive
@@ -42,6 +44,7 @@ from kestrel.timeline.absences import Absence
 from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.records import Cutover, Held
 from kestrel.timeline.revisions import ADVERTISERS
+from kestrel.timeline.stripes import Lineage, home_of
 from kestrel.timeline.timeline import Timeline
 from kestrel.workers.memory import release_freed_memory
 
@@ -59,8 +62,19 @@ RECENT_MINUTES = 60
 """A step is given the files of this many closed minutes unasked. Most late records fall there."""
 
 
+class Placed(NamedTuple):
+    """A stretch of a stripe's log, and the positions that its home gave to the events."""
+
+    through: int
+    first: int
+    events: int
+
+
 class Step(Struct, frozen=True):
+    """One log's part of a step. A stripe's part has its home's positions too, and closes no windows."""
+
     partition: int
+    """The log's number."""
     settings: Settings
     after: int
     through: int
@@ -85,16 +99,30 @@ class Step(Struct, frozen=True):
     """It leaves old late records to the next step, and so needs nothing from the bucket."""
     refolded: int = 0
     """The timeline's."""
+    lineage: Lineage = NEVER_SPREAD
+    stretches: tuple[Placed, ...] = ()
+    may_lack_events: bool = False
+    """The stripe is broken, so its log may have lost some of the stretches' events."""
+    striped_counts: bytes = b""
+    """For the home: what stripes have archived in the windows that close."""
 
     @property
     def may_defer(self) -> bool:
-        return not self.defers and (self.deferred is None or self.deferred.file.rows <= MOST_DEFERRED)
+        """A part may not, since another part's amendment would carry a window's `through` past its records."""
+        has_room = self.deferred is None or self.deferred.file.rows <= MOST_DEFERRED
+        return has_room and not (self.defers or self.is_part)
+
+    @property
+    def is_part(self) -> bool:
+        """Whether other logs take part in the step too."""
+        return self.lineage.share is not None or not self.lineage.takes_impressions
 
     def with_files(self, timeline: Timeline, older_minutes: tuple[int, ...] = ()) -> "Step":
         """With only the files that it will probably read, since a whole catalog is slow to send to a worker."""
         since, older = self.settings.dedup_start(self.closed_until) - RECENT_MINUTES, Minutes(*older_minutes)
         earliest = min((since, *older_minutes))
-        deferred = timeline.deferred and replace(timeline.deferred, file=timeline.files[timeline.deferred.file.name])
+        lineage, deferred = timeline.lineage(share := self.lineage.share), None if share else timeline.deferred
+        deferred = deferred and replace(deferred, file=timeline.files[deferred.file.name])
         without = timeline.unfoldable().union(_files_of(deferred))
         files = [
             file
@@ -102,7 +130,11 @@ class Step(Struct, frozen=True):
             for file in timeline.select(kind, earliest)
             if file.name not in without and (file.end > since or older.overlaps(file.start, file.end))
         ]
-        step = replace(self, absent=list(timeline.absent.values()), runs=list(timeline.runs), deferred=deferred)
+        if timeline.spread.serials:
+            others = {file.stem for file in files if file.kind == "archive" and not lineage.may_need(file)}
+            files = [file for file in files if file.stem not in others]
+        runs = timeline.spread.runs_of(share) if share else list(timeline.runs)
+        step = replace(self, absent=list(timeline.absent.values()), runs=runs, deferred=deferred, lineage=lineage)
         return replace(step, files=files, files_since=since, older_minutes=older_minutes, refolded=timeline.refolded)
 
 
@@ -140,7 +172,8 @@ class _Rolling:
     through: int
     epoch: int
     """The one in force when it last counted."""
-    refolded: int
+    basis: tuple[int, bool]
+    """The step's `refolded` and `may_lack_events`. With others, the fold may know too few ids or too many."""
     outdated_until: int = 0
     """Its counts of earlier minutes may be under an epoch that has been replaced since."""
     duplicate: bytearray = field(default_factory=bytearray)
@@ -175,6 +208,7 @@ def run_step(store: FileStore, step: Step) -> Cutover:
         raise NeedsOlderFiles(older)
 
     files: list[FileRef] = []
+    home = home_of(step.partition)
     amended, runs = {}, {}
     held: Held = {}
     deferred: Held = {}
@@ -187,52 +221,68 @@ def run_step(store: FileStore, step: Step) -> Cutover:
         # No fold knows the ids of these minutes, so no verdict on an open window depends on them.
         postponed = judged & (records.minute < step.settings.dedup_start(step.closed_until) * step.defers)
         if (judged := judged & ~postponed).any():
-            amendment = LateRecords(store, step.settings, step.files, records, judged)
+            earlier_files = [file for file in step.files if step.lineage.takes_impressions or not file.share]
+            amendment = LateRecords(store, step.settings, earlier_files, records, judged)
             records.duplicate[amendment.rows] = amendment.duplicate
             counts, amended = amendment.counts(step.schedule), amendment.amended()
             marks, runs = amendment.marks(through), amendment.amended_runs()
-            files += write_blocks(store, step.partition, step.schedule, {"counts": counts, "marks": marks}, step_edges)
+            files += write_blocks(store, home, step.schedule, {"counts": counts, "marks": marks}, step_edges)
         held = _held(step, records, late)
         state.waiting = {}
         if postponed.any():
-            files += write_archive(store, step.partition, records, postponed.nonzero()[0], 0, index.RICH_BITS)
+            files += write_archive(store, home, records, postponed.nonzero()[0], 0, index.RICH_BITS)
             copies = _near_duplicates(step, records, files[-2].start, files[-2].end)
             deferred = {files[-2].name: _waiting(step, records, postponed | copies)}
         files += _archive(store, step, records, late & ~postponed, ~late)
     state.waiting = {}
     close_until, digest = step.close_until if through == step.through else step.closed_until, 0
     if close_until > step.closed_until:
-        counter = (
-            state.fold if _has_counts(state, step.schedule, step.closed_until) else _count_again(store, step, files)
-        )
+        counter = _closing_counts(store, step, state, files)
         table = counter.table(step.closed_until, close_until, dictionaries=True)
         counts = Series.from_table(table, COUNT_NAMES, np.add)
         for each in step.absent:
             counts = counts.take(((counts.minute < each.uncounted_from) | (counts.minute >= each.end)).nonzero()[0])
-        files += write_blocks(store, step.partition, step.schedule, {"counts": counts})
+        files += write_blocks(store, home, step.schedule, {"counts": counts})
         digest = counter.digest(step.closed_until, close_until)
     cutover = Cutover(step.after, through, through_time, close_until, step.switched, tuple(files), digest, amended)
-    cutover = replace(cutover, amended_runs=runs)
+    cutover = replace(cutover, amended_runs=runs, held_in_stripes=_held_in_stripe(step, held))
     return replace(cutover, held=held, deferred=deferred, removed=_files_of(step.deferred), advertisers=advertisers)
 
 
-def seal_ids(
-    store: FileStore,
-    partition: int,
-    positions: tuple[int, int],
-    generations: range,
-    closed_until: int,
-    schedule: Schedule,
-) -> RunRef | None:
-    """Follows the step that ended with the positions (after, through], and takes its schedule."""
-    state = _rolling.get((store.root, partition))
-    if state is None or state.through != positions[1]:
+class Sealing(Struct, frozen=True):
+    """Follows a step that ended at `through`, and seals the ids after `after`: the generations [since, until)."""
+
+    partition: int
+    after: int
+    through: int
+    since: int
+    until: int
+    closed_until: int
+    schedule: Schedule
+    """The step's."""
+    share: Share | None = None
+
+
+def seal_ids(store: FileStore, job: Sealing) -> RunRef | None:
+    state = _rolling.get((store.root, job.partition))
+    if state is None or state.through != job.through:
         return None
-    state.fold.forget(closed_until)
-    counted_from = max(closed_until, state.outdated_until)
-    if (run := write_run(store, partition, state.fold, positions, generations, counted_from, schedule)) is None:
+    state.fold.forget(job.closed_until)
+    scope = (job.after, job.through), range(job.since, job.until), max(job.closed_until, state.outdated_until)
+    if (run := write_run(store, home_of(job.partition), state.fold, *scope, job.schedule)) is None:
         release_freed_memory()  # A busy partition's next step would only fault the same pages in again.
-    return run
+    return run and replace(run, file=replace(run.file, share=job.share))
+
+
+def _closing_counts(store: FileStore, step: Step, state: _Rolling, written: list[FileRef]) -> Counter:
+    has_counts = _has_counts(state, step.schedule, step.closed_until)
+    own = state.fold.counter if has_counts else _count_again(store, step, written)
+    if not step.striped_counts:
+        return own
+    total = Counter()
+    total.load(own.table(step.closed_until, step.close_until, dictionaries=True))
+    packing.load(step.striped_counts, total)
+    return total
 
 
 def _has_counts(state: _Rolling, schedule: Schedule, start: int) -> bool:
@@ -259,6 +309,12 @@ def _held(step: Step, records: Records, late: Mask) -> Held:
     return held
 
 
+def _held_in_stripe(step: Step, held: Held) -> dict[int, tuple[int, int]]:
+    if not (step.lineage.share and (ends := {end for entries, _ in held.values() for end in entries})):
+        return {}
+    return {entry.last: (step.partition, own_end) for own_end, entry in _placed(step) if entry.last in ends}
+
+
 def _near_duplicates(step: Step, records: Records, start: int, end: int) -> Mask:
     """Each may be the copy of a record that waits in these minutes, and then its receipt must wait too."""
     return records.duplicate & _within(records, *step.settings.dedup_reach(start, end))
@@ -270,7 +326,7 @@ def _within(records: Records, start: int, end: int) -> Mask:
 
 def _waiting(step: Step, records: Records, some: Mask) -> tuple[tuple[int, ...], tuple[str, ...]]:
     """Where the log entries of some records end, and their advertisers."""
-    ends, positions = np.array([entry.last for entry in read_located(step.entries)], np.int64), records.position[some]
+    ends, positions = np.array([entry.last for entry in _entries(step)], np.int64), records.position[some]
     entries = distinct(ends.take(ends.searchsorted(positions[positions > step.after]))).tolist()
     if step.deferred and positions[0] <= step.after:
         # All of its entries go on waiting, since it has not kept the copies for which some of them wait.
@@ -287,39 +343,42 @@ def _older_minutes(step: Step, records: Records) -> tuple[int, ...]:
 
 
 def _resume(store: FileStore, step: Step, state: _Rolling | None) -> _Rolling:
-    state = state if state and state.refolded == step.refolded else None
+    basis = step.refolded, step.may_lack_events
+    state = state if state and state.basis == basis else None
     if state and state.through == step.after and state.closed_until <= step.closed_until:
         state.fold.forget(step.closed_until)
         adopt_runs(store, state.fold, step.runs)
         reach = step.closed_until, step.after, step.after
-        return _Rolling(state.fold, *reach, state.epoch, state.refolded, state.outdated_until)
+        return _Rolling(state.fold, *reach, state.epoch, state.basis, state.outdated_until)
     if state and (state.after, state.closed_until) == (step.after, step.closed_until) and state.through <= step.through:
         return state
     fold = Fold(step.settings)
-    restore_fold(store, fold, step.files, step.closed_until, step.schedule, step.runs)
-    return _Rolling(fold, step.closed_until, step.after, step.after, step.schedule[-1][1].number, step.refolded)
+    restore_fold(store, fold, step.files, step.closed_until, step.schedule, step.runs, lineage=step.lineage)
+    return _Rolling(fold, step.closed_until, step.after, step.after, step.schedule[-1][1].number, basis)
 
 
 def _fold_log(step: Step, state: _Rolling, deferred: Sequence[Part]) -> _Folded:
     """The deferred records and the step's own, and the position and log time that it reaches."""
-    entries = (entry for entry in read_located(step.entries) if step.after < entry.position <= step.through)
-    packer = Packer(min(step.through - step.after, MOST_PACKED_BYTES // _USUAL_ROW_BYTES), step.settings.salt)
+    entries, is_stripe = _entries(step), step.lineage.share is not None
+    most = sum(each.events for each in step.stretches) if is_stripe else step.through - step.after
+    packer = Packer(min(most, MOST_PACKED_BYTES // _USUAL_ROW_BYTES), step.settings.salt)
     if deferred:
         fields = [*EVENT_FIELDS, "position"]
         table = pa.concat_tables(Selection().read(part, fields) for part in deferred).sort_by("position")
         packer.add(columns := Columns.from_arrow(table), columns.position())
     reached, through_time, size = step.after, step.through_time, 0
     while gathered := gather(entries, SLICE_BYTES):
-        if gathered[-1].last != (reached := reached + sum(entry.count for entry in gathered)):
+        if gathered[-1].last != (reached := reached + sum(entry.count for entry in gathered)) and not is_stripe:
             raise _gap(step)
         packer.add(*TailEvents.of(gathered))
         size += sum(map(size_of, gathered))
-        if size >= MOST_PACKED_BYTES and state.through <= reached < step.through:
+        if size >= MOST_PACKED_BYTES and state.through <= reached < step.through and not step.is_part:
             through_time = gathered[-1].time
             break
     else:
-        if reached != step.through:
+        if reached != step.after + most and not step.may_lack_events:
             raise _gap(step)
+        reached = step.through
     if records := packer.finish():
         # Folding comes after packing, so that a rule judges each distinct value once and not each record.
         for start in range(records.position.searchsorted(state.through, "right"), len(records), FOLD_ROWS):
@@ -327,6 +386,22 @@ def _fold_log(step: Step, state: _Rolling, deferred: Sequence[Part]) -> _Folded:
         records.duplicate[len(records) - len(state.duplicate) :] = np.frombuffer(state.duplicate, np.bool_)
     state.through = reached
     return _Folded(records, reached, through_time)
+
+
+def _entries(step: Step) -> Iterator[Entry]:
+    if step.lineage.share:
+        return (entry for _, entry in _placed(step))
+    return (entry for entry in read_located(step.entries) if step.after < entry.position <= step.through)
+
+
+def _placed(step: Step) -> Iterator[tuple[int, Entry]]:
+    """A stripe's entries of events, moved to their positions at home. Each comes with its end in the stripe's log."""
+    stretches, through, position = iter(step.stretches), 0, 0
+    for entry in (entry for entry in read_located(step.entries) if entry.events):
+        while through < entry.last:
+            through, position, _ = next(stretches)
+        yield entry.last, replace(entry, position=position)
+        position += entry.count
 
 
 def _fold(step: Step, fold: Fold, records: Records, rows: slice) -> NDArray[np.uint8]:
@@ -337,7 +412,8 @@ def _fold(step: Step, fold: Fold, records: Records, rows: slice) -> NDArray[np.u
         np.empty(len(keys), np.uint8),
     )
     flags[order] = fold.judge_keys(keys.take(order, axis=0), minute.take(order), step.closed_until)
-    fold.counter.add(records.columns(rows), step.schedule, np.logical_not(flags))
+    if step.lineage.share is None:
+        fold.counter.add(records.columns(rows), step.schedule, np.logical_not(flags))
     return flags
 
 
@@ -348,15 +424,15 @@ def _gap(step: Step) -> Damaged:
 def _archive(store: FileStore, step: Step, records: Records, late: Mask, on_time: Mask) -> list[FileRef]:
     """The records can't be used afterwards."""
     files: list[FileRef] = []
-    shares = list(_files(records.minute, late, on_time))
+    home, shares = home_of(step.partition), list(_files(records.minute, late, on_time))
     for rows, bits in shares:
         minutes = records.minute.take(rows)
         span = int(minutes.min()), int(minutes.max()) + 1
         versions = {duplicates_version(epoch.definition) for *_, epoch in epoch_ranges(step.schedule, *span)}
         judged = len(versions) == 1 and not any(each.overlaps(*span) for each in step.absent)
         definition = versions.pop() if judged else 0
-        files += write_archive(store, step.partition, records, rows, definition, bits, last_use=rows is shares[-1][0])
-    return files
+        files += write_archive(store, home, records, rows, definition, bits, last_use=rows is shares[-1][0])
+    return [replace(file, share=step.lineage.share) for file in files]
 
 
 def _files(minute: Integers, late: Mask, left: Mask) -> Iterator[tuple[Integers, int]]:

@@ -1,6 +1,6 @@
 """Counts windows that are not yet exact under other rules. Stored verdicts on duplicates are used where they hold."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from kestrel.archive.tally import count_batches, read_originals
 from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.identities import Identity, keys_under, own_ranges
+from kestrel.counting.shares import Share
 from kestrel.counting.subtotal import Subtotal, Uncapped
 from kestrel.counting.text import Keys, Mask
 from kestrel.settings import Settings
@@ -31,10 +32,14 @@ def subtotal_archive(
     start: int,
     end: int,
     through: int,
+    shares: Collection[Share | None] = (None,),
 ) -> Subtotal:
-    """Of the archived records in the minutes [start, end), up to a position. The files must reach around them."""
+    """Of the archived records in the minutes [start, end), up to a position. The files must reach around them.
+
+    It counts the files of those shares, which by default are the files of the partition's own log.
+    """
     selection = Selection(Minutes(start, end), through=through)
-    parts = selection.parts(store, files)
+    parts = selection.parts(store, [file for file in files if file.share in shares])
     again = own_ranges(schedule, start, end) or is_unjudged(parts, schedule)
     verdicts = find_duplicates(store, settings, files, selection, schedule) if again else None
     return _subtotal((read_originals(selection, part, verdicts) for part in parts), schedule)

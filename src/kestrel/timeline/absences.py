@@ -20,7 +20,7 @@ HELD_ENTRIES = 10_000
 """Once this many log entries wait for one file, further late events that need it are refused."""
 
 
-class Absence(Struct, frozen=True):
+class Absence(Struct, frozen=True, forbid_unknown_fields=True):
     file: FileRef
     start: int
     end: int

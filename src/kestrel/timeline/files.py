@@ -1,12 +1,14 @@
 """The immutable files that a partition's timeline refers to."""
 
 from collections.abc import Sequence
-from typing import Literal
+from typing import Annotated, Literal
 
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.schedule import layer_ranges
+from kestrel.counting.shares import Share
 
 RUN_SUFFIX = ".run"
 
@@ -38,6 +40,8 @@ class FileRef(Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fie
     """The nodes that have a synced copy."""
     bucket: str = ""
     """If set, the file is the verified object `<bucket>/<name>`, and no node holds it."""
+    share: Annotated[Share | None, levels.NEW] = None
+    """Archives and runs: the share of the stripes that saved its records. None if the partition's own log did."""
 
     @property
     def stem(self) -> str:

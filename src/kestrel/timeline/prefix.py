@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from kestrel import levels
 from kestrel.counting.epoch import Epoch, Exemption, Schedule
 from kestrel.counting.schedule import between
+from kestrel.counting.shares import Share
 from kestrel.errors import Expired, Unavailable
 from kestrel.log.entry import Entry
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Change, Settings
@@ -20,6 +21,7 @@ from kestrel.timeline.files import FileRef, RunRef
 from kestrel.timeline.lists import file_of, lists_of, without
 from kestrel.timeline.revisions import Revisions
 from kestrel.timeline.spans import Span
+from kestrel.timeline.stripes import Barrier, Following, Lineage, Spread
 from kestrel.timeline.table import FileTable
 from kestrel.timeline.unjudged import Accepted, Table, Unjudged, find, listed
 
@@ -138,6 +140,11 @@ class Prefix(Struct):
     """By name, what is remembered of the files whose ids an import has made. Only one partition has any."""
     sources_changed: Annotated[int, levels.NEW] = 0
     """The position of their last change."""
+    spread: Annotated[Spread, levels.NEW] = field(default_factory=Spread)
+    striped_counts: Annotated[tuple[bytes, bytes], levels.NEW] = b"", b""
+    """Only in a checkpoint: the counts of `spread.current` and `spread.pending`."""
+    following: Annotated[Following | None, levels.NEW] = None
+    """Set if this log is a stripe."""
 
     @property
     def table(self) -> FileTable:
@@ -149,6 +156,28 @@ class Prefix(Struct):
     @property
     def closed_until(self) -> int:
         return self.closings[-1].until if self.closings else self.exact_until
+
+    @property
+    def closes_by_time(self) -> bool:
+        """Otherwise windows close only at barriers."""
+        return self.following is None and not self.spread.stripes
+
+    @property
+    def as_of(self) -> int:
+        """Every event that was saved before this log time has a position here."""
+        return self.spread.as_of if self.spread.stripes else self.time
+
+    @property
+    def has_striped_windows(self) -> bool:
+        """Whether stripes may have events in windows that are not yet exact."""
+        return bool(self.spread.stripes) or self.exact_until < self.spread.counted_until
+
+    @property
+    def is_drained(self) -> bool:
+        """Whether the stripes have stopped taking events, and all that they took is archived and judged."""
+        spread = self.spread
+        has_stopped = spread.is_draining and not (spread.stripes and spread.barrier.accepting)
+        return has_stopped and not (spread.announced or spread.rounds or self.deferred)
 
     @property
     def in_force(self) -> Epoch:
@@ -167,9 +196,31 @@ class Prefix(Struct):
 
     def closed_at(self, entry: Entry) -> int:
         """The first minute that is open for the next entry, or was for an earlier one; `exact_until` at least."""
-        if entry.position > self.position:
+        if entry.position > self.position and self.closes_by_time:
             return max(self.closed_until, self.settings.closed_until(entry.time))
         return next((each.until for each in reversed(self.closings) if each.through < entry.position), self.exact_until)
+
+    def next_barrier(self) -> Barrier:
+        settings = self.settings
+        floor = max(
+            self.floor, self.change.floor if self.change else 0, (self.time - settings.retention_ms) // MINUTE_MS
+        )
+        closed_until = max(self.closed_until, settings.closed_until(self.time))
+        return Barrier(self.position, self.time, settings, floor, closed_until, not self.spread.is_draining)
+
+    def counting_basis(self) -> tuple[int, ...]:
+        """It changes whenever a stripe's next events would be screened or counted differently."""
+        pending = (self.pending.epoch.number, int(self.pending.screened)) if self.pending else (0, 0)
+        suspended = [each.first for own in self.exempt.values() for each in own if each.last > self.position]
+        return self.refolded, self.in_force.number, *pending, len(suspended), max(suspended, default=0)
+
+    def lineage(self, share: Share | None = None, opened: int | None = None) -> Lineage:
+        """Of the open stripe with that share, or of the home. For a planned stripe, give the archive's end."""
+        spread, takes_impressions = self.spread, share is not None or not self.spread.stripes
+        lineage = Lineage(share, spread.opened if opened is None else opened, takes_impressions)
+        others = [*(self.runs if share else ()), *spread.runs] if takes_impressions else []
+        inherited = (run for run in others if run.file.first <= lineage.opened and lineage.may_need(run.file))
+        return replace(lineage, runs=tuple(inherited))
 
     def has_finished(self, number: int, replays: bool) -> bool:
         """Whether an activated epoch, or a newer one, governs every window that it is to."""
@@ -243,16 +294,28 @@ class Prefix(Struct):
         lost = {name for name in self.unfoldable() if self.absent[name].file.kind == "list" and not self.holds([name])}
         return without(between(self.schedule, start), lost) if lost else self.schedule
 
-    def unsealed(self) -> tuple[int, int]:
-        """The position after which the next run begins, and its first generation."""
-        return (self.runs[-1].file.last, self.runs[-1].until) if self.runs else (0, 0)
+    def unsealed(self, share: Share | None = None) -> tuple[int, int]:
+        """The position after which the next run of the home, or of a stripe, begins, and its first generation."""
+        runs, first = (self.spread.runs_of(share), self.spread.opened) if share else (self.runs, 0)
+        return (runs[-1].file.last, runs[-1].until) if runs else (first, 0)
 
     def foldable(self, start: int, end: int = END_OF_TIME) -> list[FileRef]:
         """The archives that a fold counts these minutes from."""
         without = self.unfoldable()
         return [file for file in self.select("archive", start, end) if file.name not in without]
 
+    def own_archives(self, start: int, end: int = END_OF_TIME) -> list[FileRef]:
+        """Those of `foldable` that the home needs to judge and count the events of its own log."""
+        return [*filter(self.lineage().may_need, self.foldable(start, end))]
+
+    def uncounted(self) -> list[Range]:
+        """The minutes whose counts are unknown."""
+        hidden = [(each.uncounted_from, each.end) for each in self.absent.values()]
+        return joined([*hidden, (max(self.spread.current.owed_from, self.exact_until), END_OF_TIME)])
+
     def check_counted(self, start: int, end: int) -> None:
+        if max(start, self.spread.current.owed_from, self.exact_until) < end:
+            raise Unavailable("the open windows of this advertiser are being counted again; try again shortly")
         for each in self.absent.values():
             if each.hides(start, end):
                 raise Unavailable(f"some of these windows have no counts: {each}; see `kestrel status`")
@@ -302,11 +365,14 @@ class Prefix(Struct):
 
     def expirable(self) -> int:
         """The highest floor that retention allows. Minutes that are owed counts stay, or they would never get them."""
-        if self.archived < self.configured:  # Unarchived events may have been accepted under a longer retention.
+        spread = self.spread
+        # Unarchived events may have been accepted under a longer retention, or an earlier barrier's floor.
+        if self.archived < max(self.configured, spread.passed):
             return self.floor
         owed = (each.start for each in self.absences() if each.owes_counts)
         aged = (self.archived_time - self.settings.retention_ms) // MINUTE_MS
-        return min(self.exact_until, max(aged, self.change.floor if self.change else aged), *owed)
+        barriers = [each.floor for each in (spread.barrier, spread.announced) if each and spread.stripes]
+        return min(self.exact_until, max(aged, self.change.floor if self.change else aged), *owed, *barriers)
 
     def has_staged(self, replay: Replay, floor: int) -> bool:
         """Whether the minutes that are about to expire could be switched without their raw records."""

@@ -3,6 +3,8 @@
 A record states what it was computed from. The timeline ignores one whose basis has changed.
 """
 
+from typing import Annotated
+
 import msgspec
 from msgspec import Struct
 
@@ -10,7 +12,9 @@ from kestrel import levels
 from kestrel.counting.epoch import Epoch, Exemption
 from kestrel.errors import Invalid
 from kestrel.settings import Change
+from kestrel.timeline.absences import Absence
 from kestrel.timeline.files import FileRef, RunRef
+from kestrel.timeline.stripes import Barrier, Stamp, Stretch, Tally
 
 Held = dict[str, tuple[tuple[int, ...], tuple[str, ...]]]
 """For each absent file that late records have to wait for: where their entries end, and their advertisers."""
@@ -50,6 +54,8 @@ class Cutover(_Record, frozen=True):
     """Those of its records."""
     amended_runs: dict[str, tuple[tuple[int, int], ...]] = {}
     """Narrower ranges for some of `amended`, which leave out minutes that don't change."""
+    held_in_stripes: Annotated[dict[int, tuple[int, int]], levels.NEW] = {}
+    """For `Spread.held`."""
 
 
 class Named(_Record, frozen=True):
@@ -324,6 +330,97 @@ class Restore(_Record, frozen=True):
     state: bytes
 
 
+@levels.new
+class Planned(_Record, frozen=True):
+    """These new stripes are to take the partition's impressions. With none, its own log is."""
+
+    stripes: tuple[int, ...]
+
+
+@levels.new
+class Unplanned(_Record, frozen=True):
+    """The present logs stay after all."""
+
+
+@levels.new
+class Drained(_Record, frozen=True):
+    """The present logs stop taking impressions: the home at once, and stripes at the next barrier."""
+
+    plan: int
+    """The position of the `Planned` record."""
+
+
+@levels.new
+class Opened(_Record, frozen=True):
+    """All impressions are archived, and the planned logs take over."""
+
+    plan: int
+
+
+@levels.new
+class Gathered(_Record, frozen=True):
+    """The next stretch of every stripe. Its entry has a position for each of their events, and then one for itself."""
+
+    basis: tuple[int, ...]
+    """`Timeline.counting_basis` when they were counted."""
+    stretches: tuple[Stretch, ...]
+    as_of: int
+    """The log time before which no stripe had saved any further event, or 0."""
+    counts: bytes
+    """What the events add to the open windows."""
+    pending: bytes | None
+    """The same under the pending epoch, if all stripes could count under it."""
+
+
+@levels.new
+class Announced(_Record, frozen=True):
+    """A barrier begins, with the terms that are due at this record."""
+
+
+@levels.new
+class Passed(_Record, frozen=True):
+    """Every stripe has been gathered exactly to its copy of the barrier, so the barrier's windows close here."""
+
+
+@levels.new
+class Recounted(_Record, frozen=True):
+    """The counts that a tally lacked in the minutes before `until`, from the stripes' archives."""
+
+    is_pending: bool
+    tally: Tally
+    until: int
+    counts: bytes
+
+
+@levels.new
+class SealedStripes(_Record, frozen=True):
+    """As `Sealed`, for some of the stripes."""
+
+    runs: tuple[RunRef, ...]
+
+
+@levels.new
+class Adopted(_Record, frozen=True):
+    """In a stripe's log: the later entries are under this barrier."""
+
+    barrier: Barrier
+
+
+@levels.new
+class Released(_Record, frozen=True):
+    """In a stripe's log: its home has archived the positions up to `through`, so the stripe may drop them."""
+
+    stamp: Stamp
+    through: int
+    home_position: int
+    exact_until: int
+    runs: tuple[RunRef, ...]
+    absent: tuple[Absence, ...]
+    through_time: int = 0
+
+
+_ResizeRecord = Planned | Unplanned | Drained | Opened
+_StripeRecord = Gathered | Announced | Passed | Recounted | SealedStripes | Adopted | Released
 _EpochRecord = Lists | Prepare | Screened | Enforce | BeginEpoch | Staged | Activate | Switch | Forgo | Cancel
 _RuleRecord = Exempt | ExemptLogged | AcceptUnjudged
 _FileRecord = Rewrite | Emptied | Placed | Uploading | Uploaded | Deleted
@@ -333,6 +430,8 @@ _BackupRecord = Exported | Receive | Restore
 Record = (
     _BackupRecord
     | Level
+    | _ResizeRecord
+    | _StripeRecord
     | Cutover
     | Named
     | Sealed

@@ -13,11 +13,13 @@ from kestrel.timeline.effects import (
     books,
     catalog,
     exemptions,
+    following,
     losses,
     replays,
     retention,
     rules,
     sources,
+    stripes,
     upgrades,
 )
 from kestrel.timeline.prefix import Closing, Prefix
@@ -59,6 +61,17 @@ EFFECTS: dict[type, Callable[[Prefix, Any], bool]] = {
     records.Receive: backups.receive,
     records.Restore: backups.restore,
     records.Level: upgrades.raise_level,
+    records.Planned: stripes.plan,
+    records.Unplanned: stripes.drop_plan,
+    records.Drained: stripes.drain,
+    records.Opened: stripes.open_stripes,
+    records.Gathered: stripes.gather,
+    records.Announced: stripes.announce,
+    records.Passed: stripes.pass_barrier,
+    records.Recounted: stripes.take_recount,
+    records.SealedStripes: stripes.seal_runs,
+    records.Adopted: following.adopt,
+    records.Released: following.release,
 }
 
 
@@ -77,7 +90,7 @@ class Timeline(Prefix):
         if not entry.position <= self.position + 1 <= entry.last:
             raise ValueError(f"entry {entry.position} does not follow position {self.position}")
         closed_until = self.settings.closed_until(entry.time)
-        if closed_until > self.closed_until:
+        if closed_until > self.closed_until and self.closes_by_time:
             self.closings.append(Closing(closed_until, self.position))
         if not self.time:
             self.floor = max(0, (entry.time - self.settings.retention_ms) // MINUTE_MS)
@@ -85,6 +98,8 @@ class Timeline(Prefix):
             self.lost.append((entry.position - 1, entry.last))
             # The checkpoint may have been ahead of the log that survived, and a step can only end where an entry does.
             self.closings = [Closing(each.until, min(each.through, entry.position - 1)) for each in self.closings]
+            if self.following:  # Until its home has checked that no gathered record is gone.
+                self.following.accepting = False
         self.position, self.time = entry.last, entry.time
         if self.announced:
             exemptions.place_exemptions(self, entry)
@@ -92,4 +107,8 @@ class Timeline(Prefix):
             return None
         record: Record = records.decode_record(entry.payload)
         self.table.removed.clear()
-        return record if EFFECTS[type(record)](self, record) else None
+        if not EFFECTS[type(record)](self, record):
+            return None
+        if self.refolded == self.position and not isinstance(record, records.Opened):
+            stripes.recount_all(self)  # What made the home's folds outdated did the same to the stripes' counts.
+        return record

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from kestrel.timeline import checkpoint, records
 from kestrel.timeline.effects.common import add_files, drop_files
+from kestrel.timeline.effects.stripes import end_stripes, recount_all
 from kestrel.timeline.effects.upgrades import raise_level
 from kestrel.timeline.prefix import EXPORTS, Closing, Prefix
 
@@ -20,6 +21,8 @@ def receive(timeline: Prefix, record: records.Receive) -> bool:
 
 def restore(timeline: Prefix, record: records.Restore) -> bool:
     backup = checkpoint.decode(record.state, Prefix)
+    if timeline.spread.stripes or timeline.spread.resize:
+        return False
     if timeline.books or any(file.kind != "incoming" for file in timeline.files.values()):
         return False
     if backup.settings.fixed != timeline.settings.fixed or backup.position >= timeline.position:
@@ -38,6 +41,10 @@ def restore(timeline: Prefix, record: records.Restore) -> bool:
     reopened = backup.closed_until > max(backup.exact_until, backup.settings.closed_until(timeline.time))
     backup.closings = [Closing(backup.closed_until, timeline.position)] if reopened else []
     backup.runs, backup.restored = [], True
+    if backup.spread.serials:
+        end_stripes(backup)
+        recount_all(backup)
+    backup.spread.runs, backup.spread.serials = [], max(backup.spread.serials, timeline.spread.serials)
     raise_level(backup, records.Level(timeline.level))
     for name in timeline.__struct_fields__:
         setattr(timeline, name, getattr(backup, name))

@@ -18,7 +18,8 @@ def configure(timeline: Prefix, record: records.Configure) -> bool:
         return False
     if record.lowers_floor and timeline.has_first_floor:
         timeline.floor = min(timeline.floor, max(change.floor, (timeline.time - change.retention_ms) // MINUTE_MS))
-    timeline.settings = timeline.settings.after(change, timeline.closed_until)
+    announced = timeline.spread.announced  # Stripes close its windows under the old settings.
+    timeline.settings = timeline.settings.after(change, announced.closed_until if announced else timeline.closed_until)
     timeline.change, timeline.configured = change, timeline.position
     if timeline.replay:  # A longer retention may admit late events to those minutes again.
         timeline.replay.final_until = 0

@@ -8,6 +8,7 @@ from kestrel.timeline.effects.block_lists import end_lack_of_lists, has_lists, k
 from kestrel.timeline.effects.common import govern, note_changed
 from kestrel.timeline.effects.exemptions import add_exemptions, note_raised
 from kestrel.timeline.effects.replays import bound_replay
+from kestrel.timeline.effects.stripes import recount_pending
 from kestrel.timeline.epochs import Pending, during
 from kestrel.timeline.prefix import Prefix
 
@@ -22,6 +23,7 @@ def prepare(timeline: Prefix, record: records.Prepare) -> bool:
     needs_screening = epoch.needs_screening() if record.needs_lists else epoch.custom_rules()
     timeline.pending = Pending(epoch, screened=not needs_screening)
     timeline.last_epoch = max(timeline.last_epoch, epoch.number)
+    recount_pending(timeline)
     return True
 
 
@@ -30,6 +32,8 @@ def screen(timeline: Prefix, record: records.Screened) -> bool:
     if pending is None or pending.epoch.number != record.epoch:
         return False
     exempt = record.exempt if pending.screened else note_raised(timeline, record.epoch, record.exempt)
+    if not pending.screened:
+        recount_pending(timeline)
     return pending.screen((*timeline.exempt.get(record.epoch, ()), *exempt))
 
 
@@ -37,7 +41,9 @@ def enforce(timeline: Prefix, record: records.Enforce) -> bool:
     pending = timeline.pending
     if pending is None or pending.epoch.number != record.epoch:
         return False
-    if not (pending.screened and has_lists(timeline, record, pending.epoch)):
+    if not (pending.screened and timeline.spread.pending.is_whole and has_lists(timeline, record, pending.epoch)):
+        return False
+    if not timeline.spread.current.is_whole:
         return False
     number, start = record.epoch, timeline.closed_until
     # The epochs that it passes over begin and end here.
@@ -47,6 +53,7 @@ def enforce(timeline: Prefix, record: records.Enforce) -> bool:
     govern(timeline, start, replace(pending.epoch, continues=timeline.epoch_of(start).layer))
     end_lack_of_lists(timeline, start, END_OF_TIME)
     timeline.pending = None
+    recount_pending(timeline)
     if pending.epoch.needs_screening():
         # What its replay exempted from here on was never part of the recount.
         replayed = during(timeline.exempt.pop(number, ()), 0, start)

@@ -1,0 +1,41 @@
+"""A counter's table as bytes, for runs, records and checkpoints. Nothing here knows what its rows mean."""
+
+from collections.abc import Iterable
+
+import pyarrow as pa
+
+from kestrel.counting.definition import Counter
+
+
+def pack(table: pa.Table) -> bytes:
+    sink = pa.BufferOutputStream()
+    options = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
+    with pa.ipc.new_stream(sink, table.schema, options=options) as stream:
+        stream.write_table(table)
+    return bytes(sink.getvalue().to_pybytes())
+
+
+def unpack(packed: bytes | memoryview) -> pa.Table:
+    return pa.ipc.open_stream(packed, options=pa.ipc.IpcReadOptions(use_threads=False)).read_all()
+
+
+def export(counter: Counter) -> bytes:
+    """Empty if it has no counts."""
+    table = counter.table(dictionaries=True)
+    return pack(table) if len(table) else b""
+
+
+def load(exported: bytes, *counters: Counter) -> None:
+    if exported:
+        table = unpack(exported)
+        for counter in counters:
+            counter.load(table)
+
+
+def add_up(exports: Iterable[bytes]) -> bytes:
+    if len(some := [each for each in exports if each]) < 2:
+        return b"".join(some)
+    total = Counter()
+    for each in some:
+        load(each, total)
+    return export(total)

@@ -1,0 +1,271 @@
+"""A spread partition's step. Each stripe archives its own part, and the home joins the parts into one `Cutover`.
+
+Stripes also count their archives for the home, when windows close and when the rules change.
+"""
+
+from __future__ import annotations
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Iterable, Sequence
+from functools import partial
+from typing import TypeVar
+from weakref import WeakKeyDictionary
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from kestrel import levels
+from kestrel.archive import packing
+from kestrel.cluster import layouts
+from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.counting.identities import own_ranges
+from kestrel.counting.schedule import between
+from kestrel.counting.shares import Share, overlap
+from kestrel.errors import Damaged, Unavailable
+from kestrel.partition.partition import Partition
+from kestrel.settings import Settings
+from kestrel.slowpath.failures import REPORTED, Failure
+from kestrel.slowpath.host import Host
+from kestrel.slowpath.patience import Patience
+from kestrel.slowpath.step import NeedsOlderFiles, Placed, Sealing, Step, run_step, seal_ids
+from kestrel.slowpath.subtotals import subtotal_archive
+from kestrel.storage.store import FileStore
+from kestrel.storage.wal import Located
+from kestrel.timeline.absences import joined
+from kestrel.timeline.files import FileRef, RunRef
+from kestrel.timeline.records import Cutover, SealedStripes
+from kestrel.timeline.revisions import ADVERTISERS
+from kestrel.timeline.timeline import Timeline
+from kestrel.topics import topic
+
+T = TypeVar("T")
+
+JOB_TIMEOUT_S = 600.0
+"""A call is given up sooner if the stripe gets another leader."""
+_LOOK_EVERY_S = 0.25
+_AMENDED_RUNS = 64
+"""For each advertiser. With more, its one range in `Cutover.amended` has to do."""
+
+
+@levels.new
+@topic(0x5D1E7A30)
+class RunPart(Struct, frozen=True):
+    step: Step
+    after: int
+    """Where the part begins in the stripe's log."""
+
+
+class PartDone(Struct, frozen=True):
+    """It has one of the three."""
+
+    cutover: Cutover | None = None
+    older_minutes: tuple[int, ...] = ()
+    failure: Failure | None = None
+
+
+@levels.new
+@topic(0x9B42C6E1)
+class CountShares(Struct, frozen=True):
+    """Counts the archives of some shares. The other files only show which of their records are duplicates."""
+
+    settings: Settings
+    files: list[FileRef]
+    shares: list[Share]
+    schedule: list[tuple[int, Epoch]]
+    start: int
+    end: int
+    through: int
+
+
+class Counted(Struct, frozen=True):
+    counts: bytes = b""
+    failure: Failure | None = None
+
+
+@levels.new
+@topic(0x27F0B9D4)
+class SealPart(Struct, frozen=True):
+    sealing: Sealing
+
+
+class PartSealed(Struct, frozen=True):
+    run: RunRef | None
+
+
+def install(node: Host) -> None:
+    node.network.handle(RunPart, partial(_run_part, node, WeakKeyDictionary()))
+    node.network.handle(CountShares, partial(_count, node))
+    node.network.handle(SealPart, partial(_seal, node))
+
+
+# The home's side
+
+
+async def all_of(work: Iterable[Awaitable[T]]) -> list[T]:
+    """The first error cancels the rest."""
+    if not (tasks := [asyncio.ensure_future(each) for each in work]):
+        return []
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def _call(node: Host, timeline: Timeline, number: int, request: Struct, reply_type: type[T]) -> T:
+    """It gives up if the stripe ends, since its log is then deleted."""
+    call = asyncio.ensure_future(node.leaders.call(number, request, reply_type, JOB_TIMEOUT_S, bulk=True))
+    try:
+        while not (await asyncio.wait([call], timeout=_LOOK_EVERY_S))[0]:
+            if timeline.spread.share_of(number) is None or layouts.has_ended(node.view.documents, number):
+                raise Unavailable(f"log {number} has been replaced")
+        return call.result()
+    finally:
+        call.cancel()
+
+
+async def run_parts(node: Host, timeline: Timeline, step: Step) -> list[Cutover]:
+    """`step` is the home's own part. The files of the results have their copies already."""
+
+    async def run(request: RunPart) -> Cutover:
+        done = await _call(node, timeline, request.step.partition, request, PartDone)
+        if done.failure:
+            raise done.failure.error()
+        return done.cutover or await run(replace(request, step=request.step.with_files(timeline, done.older_minutes)))
+
+    return await all_of(map(run, [_part(timeline, step, index) for index, _ in _standing(node, timeline)]))
+
+
+def _standing(node: Host, timeline: Timeline) -> list[tuple[int, int]]:
+    """The stripes' indexes and numbers. A home that has lost records may have stripes whose logs are deleted."""
+    numbers = enumerate(stripe.number for stripe in timeline.spread.stripes)
+    return [(index, number) for index, number in numbers if not layouts.has_ended(node.view.documents, number)]
+
+
+def _part(timeline: Timeline, step: Step, index: int) -> RunPart:
+    stripes, stretches = timeline.spread.stripes, []
+    for each in timeline.spread.rounds:
+        through, events = each.stretches[index]
+        if each.position <= step.through and events:
+            first = each.position - sum(later for _, later in each.stretches[index:])
+            stretches.append(Placed(through, first, events))
+    stripe, lineage = stripes[index], timeline.lineage((index, len(stripes)))
+    own = replace(step, partition=stripe.number, close_until=step.closed_until, entries=Located(), lineage=lineage)
+    own = replace(own, stretches=tuple(stretches), may_lack_events=stripe.broken)
+    return RunPart(own.with_files(timeline), stripe.archived)
+
+
+async def count_striped(
+    node: Host,
+    timeline: Timeline,
+    schedule: Schedule,
+    minutes: range,
+    through: int,
+    unpublished: Sequence[FileRef] = (),
+) -> bytes:
+    """The counts of the records that stripes have archived, ended ones too, up to a position."""
+    start, end = minutes.start, minutes.stop
+    near = timeline.foldable(*timeline.settings.dedup_reach(start, end))
+    files = [file for file in (*near, *unpublished) if file.kind == "archive" and file.first <= through]
+    work: dict[int | None, list[Share]] = defaultdict(list)
+    for share in sorted({file.share for file in files if file.share and file.overlaps(start, end)}):
+        work[timeline.spread.keeper_of(share)].append(share)
+    joins_any_ids = bool(work and own_ranges(schedule, start, end))
+
+    async def count(keeper: int | None, shares: list[Share]) -> bytes:
+        own = [file for file in files if joins_any_ids or any(overlap(file.share, each) for each in shares)]
+        request = CountShares(timeline.settings, own, shares, between(schedule, start, end), start, end, through)
+        if keeper is None or layouts.has_ended(node.view.documents, keeper):
+            reply = await _count(node, request)
+        else:
+            reply = await _call(node, timeline, keeper, request, Counted)
+        if reply.failure:
+            raise reply.failure.error()
+        return reply.counts
+
+    counts = await all_of(count(*each) for each in work.items())
+    return await asyncio.to_thread(packing.add_up, counts)
+
+
+def join(own: Cutover, parts: Sequence[Cutover]) -> Cutover:
+    """Adds the stripes' parts to the home's."""
+    if not parts:
+        return own
+    minutes, held = defaultdict[str, list[tuple[int, int]]](list), dict(own.held)
+    for part in own, *parts:
+        for advertiser, covering in part.amended.items():
+            minutes[advertiser] += part.amended_runs.get(advertiser, (covering,))
+        for name, (ends, advertisers) in part.held.items():
+            known = held.get(name, ((), ()))
+            held[name] = tuple(sorted({*known[0], *ends})), tuple(sorted({*known[1], *advertisers}))
+    runs = {advertiser: tuple(joined(each)) for advertiser, each in minutes.items()}
+    return replace(
+        own,
+        files=tuple(file for part in (own, *parts) for file in part.files),
+        amended={advertiser: (each[0][0], each[-1][1]) for advertiser, each in runs.items()},
+        amended_runs={advertiser: each for advertiser, each in runs.items() if 1 < len(each) <= _AMENDED_RUNS},
+        held=held,
+        held_in_stripes={end: place for part in parts for end, place in part.held_in_stripes.items()},
+        advertisers=tuple(sorted({name for part in (own, *parts) for name in part.advertisers})[:ADVERTISERS]),
+    )
+
+
+async def seal_parts(node: Host, partition: Partition, own: Sealing) -> None:
+    """Publishes a run for each stripe that has enough ids. `own` is what the home seals."""
+    timeline, requests = partition.timeline, []
+    for index, number in _standing(node, timeline):
+        after, since = timeline.unsealed(share := (index, len(timeline.spread.stripes)))
+        requests.append(SealPart(replace(own, partition=number, after=after, since=since, share=share)))
+    calls = (_call(node, timeline, each.sealing.partition, each, PartSealed) for each in requests)
+    if runs := tuple(reply.run for reply in await all_of(calls) if reply.run):
+        await partition.propose(SealedStripes(runs))
+
+
+# A stripe's side
+
+
+async def _run_part(node: Host, patience: WeakKeyDictionary[Partition, Patience], request: RunPart) -> PartDone:
+    partition, step = node.leading(request.step.partition), request.step
+    async with partition.stepping:
+        state, archived = partition.state, partition.timeline.archived
+        through = step.stretches[-1].through if step.stretches else request.after
+        lacks_some = request.after < archived or state.timeline.has_lost(through)
+        if through > state.position or (lacks_some and not step.may_lack_events):
+            raise Unavailable(f"{node.name} does not hold that part of log {partition.number}")
+        entries = partition.log.locate(state.entry_end_before(request.after), state.entry_end_before(through))
+        run = partial(node.workers.run, "step", run_step, replace(step, entries=entries))
+        try:
+            cutover = await patience.setdefault(partition, Patience()).run(run, windows_wait=lambda: False)
+        except NeedsOlderFiles as error:
+            return PartDone(older_minutes=error.minutes)
+        except REPORTED as error:
+            return PartDone(failure=Failure.of(error))
+        except Damaged as error:
+            if state.timeline.archived == archived:  # Otherwise the part was outdated, and its entries are gone.
+                node.replication.rejoin(partition, error)
+            raise Unavailable(str(error)) from error
+    files = await node.files.spread_or_delete(cutover.files, partition.replica.route.nodes)
+    return PartDone(replace(cutover, files=tuple(files)))
+
+
+async def _count(node: Host, request: CountShares) -> Counted:
+    try:
+        return Counted(await node.workers.run("recount", count_shares, request))
+    except REPORTED as error:
+        return Counted(failure=Failure.of(error))
+    except Damaged as error:  # The home would take it for damage to its log.
+        raise Unavailable(str(error)) from error
+
+
+def count_shares(store: FileStore, job: CountShares) -> bytes:
+    """Stripes take no clicks, so no cap is left to apply."""
+    scope = job.start, job.end, job.through, job.shares
+    counts = subtotal_archive(store, job.settings, job.files, job.schedule, *scope).counts
+    return packing.pack(counts) if len(counts) else b""
+
+
+async def _seal(node: Host, request: SealPart) -> PartSealed:
+    nodes = node.leading(request.sealing.partition).replica.route.nodes
+    run = await node.workers.run("step", seal_ids, request.sealing)
+    return PartSealed(run and replace(run, file=replace(run.file, holders=nodes)))

@@ -1,0 +1,1 @@
+"""Spreads a busy partition's impressions over several logs. See `docs/stripes.md`."""

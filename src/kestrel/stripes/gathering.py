@@ -1,0 +1,165 @@
+"""A home's side of a round: it asks every stripe for its next stretch, and gives their events positions."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from copy import copy
+from typing import NamedTuple
+
+from kestrel.archive import packing
+from kestrel.cluster import layouts
+from kestrel.errors import Unavailable
+from kestrel.partition.partition import Partition
+from kestrel.slowpath.lost_files import fold_without
+from kestrel.slowpath.parts import all_of
+from kestrel.stripes import rules
+from kestrel.stripes.host import Host
+from kestrel.stripes.messages import AskStretch, Report, RulesVersion
+from kestrel.timeline.records import Announced, Gathered, Passed, Released
+from kestrel.timeline.stripes import Stamp, Stretch
+from kestrel.timeline.timeline import Timeline
+
+DUTY = "gathering stripes"
+EVERY_S = 0.1
+"""If no reader asks for a round sooner."""
+LEAST_S = 0.02
+"""Readers can't make rounds more frequent than this, since each costs every stripe a check and the home a commit."""
+REPEAT_AFTER_S = 1.0
+
+
+class _Told(NamedTuple):
+    rules: RulesVersion | None = None
+    stamp: Stamp | None = None
+
+
+class Gatherer:
+    """One leadership's."""
+
+    def __init__(self, node: Host, partition: Partition) -> None:
+        self._node, self._partition, self._rounds = node, partition, partition.rounds
+        self._round = partition.timeline.position, 0
+        self._told: dict[int, _Told] = {}
+        self._rules_key: object = None
+        self._schedule: object = None
+        self._rules: tuple[RulesVersion, bytes] = (0, 0), b""
+
+    async def run(self) -> None:
+        """Readers wait for it, so unlike other duties it takes no longer rest after a failure."""
+        while True:
+            began, is_behind = self._node.now().monotonic, False
+            with self._partition.trouble.attempt(DUTY):
+                is_behind = await self._advance()
+            if not is_behind:
+                await asyncio.sleep(began + LEAST_S - self._node.now().monotonic)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(began + EVERY_S - self._node.now().monotonic):
+                        await self._rounds.wanted.wait()
+
+    async def _advance(self) -> bool:
+        """Returns whether there is more to do at once."""
+        partition = self._partition
+        if not partition.timeline.spread.stripes:
+            self._rounds.end(f"partition {partition.number} has just returned to one log")
+            return False
+        if partition.timeline.spread.has_reached_barrier:
+            return await partition.propose(Passed())
+        if is_barrier_due(partition.timeline):
+            return await partition.propose(Announced())
+        self._round = self._round[0], self._rounds.begin()
+        if is_complete := await self._gather():
+            self._rounds.complete()
+        return not is_complete or partition.timeline.spread.announced is not None
+
+    async def _gather(self) -> bool:
+        partition, timeline = self._partition, self._partition.timeline
+        began, basis, switching = partition.stamp(), timeline.counting_basis(), self._rounds.switching
+        reports = await all_of(map(self._ask, [self._request(index) for index in range(len(timeline.spread.stripes))]))
+        if failure := next((each.failure for each in reports if each.failure), None):
+            await fold_without(self._node.files.fetch, partition, failure.unfetchable, partition.replica.route.nodes)
+            raise Unavailable(failure.cause)
+        if switching != self._rounds.switching:
+            return False
+        reports = _up_to_first_suspension(reports)
+        is_complete, pending = all(each.is_complete for each in reports), [each.pending for each in reports]
+        record = Gathered(
+            basis,
+            tuple(each.stretch for each in reports),
+            began if is_complete else 0,
+            packing.add_up(each.counts for each in reports),
+            None if None in pending else packing.add_up(filter(None, pending)),
+        )
+        return await partition.propose(record, 1 + sum(each.events for each in record.stretches)) and is_complete
+
+    def _request(self, index: int) -> AskStretch:
+        timeline, loss = self._partition.timeline, self._partition.replica.route.loss
+        spread, stripe = timeline.spread, copy(timeline.spread.stripes[index])
+        # The stripe may have followed records that this log has lost.
+        stripe.broken |= bool(loss and loss.accepted_term and stripe.planned < loss.resume)
+        barrier, told = spread.announced or spread.barrier, self._told.get(stripe.number, _Told())
+        (version, extracted), released = self._current_rules(), released_to(timeline, index)
+        return AskStretch(
+            self._round,
+            stripe,
+            barrier,
+            spread.announced is not None,
+            timeline.time if barrier.settings == timeline.settings else 0,
+            timeline.refolded,
+            version,
+            b"" if told.rules == version else extracted,
+            None if told.stamp == released.stamp else released,
+        )
+
+    async def _ask(self, request: AskStretch) -> Report:
+        told = self._told.pop(number := request.stripe.number, _Told())
+        report = await self._call(request)
+        stamp = request.released.stamp if request.released and report.has_released else told.stamp
+        self._told[number] = _Told(request.rules_version, stamp)
+        return report
+
+    async def _call(self, request: AskStretch) -> Report:
+        """Readers wait for it, so a silent stripe is asked again. If it is only slow, the calls share one answer."""
+        number = request.stripe.number
+        while self._partition.timeline.spread.share_of(number):
+            if layouts.has_ended(self._node.view.documents, number):  # This log has lost the records of that.
+                end = request.stripe.gathered
+                return Report(Stretch(number, end, end, barrier=request.barrier.position, broken=True), True)
+            try:
+                async with asyncio.timeout(REPEAT_AFTER_S):
+                    return await self._node.leaders.call(number, request, Report)
+            except TimeoutError:
+                self._partition.trouble.note(DUTY, Unavailable(f"log {number} is slow to answer, or has no leader"))
+        raise Unavailable(f"log {number} has been replaced")
+
+    def _current_rules(self) -> tuple[RulesVersion, bytes]:
+        timeline, switching = self._partition.timeline, self._rounds.switching
+        replay = timeline.replay and (timeline.replay.epoch.number, timeline.replay.governs)
+        key = timeline.counting_basis(), timeline.switched, timeline.closed_until, replay, switching
+        if key != self._rules_key or timeline.schedule is not self._schedule:
+            self._rules_key, self._schedule = key, timeline.schedule
+            self._rules = (timeline.position, switching), rules.extract(timeline)
+        return self._rules
+
+
+def is_barrier_due(timeline: Timeline) -> bool:
+    """The floor rises with every closing, so only a cut of retention needs a barrier for that."""
+    last, due = timeline.spread.barrier, timeline.next_barrier()
+    is_cut = timeline.change is not None and timeline.change.floor > last.floor
+    differs = (due.closed_until, due.accepting, due.settings) != (last.closed_until, last.accepting, last.settings)
+    return timeline.spread.announced is None and (differs or is_cut)
+
+
+def released_to(timeline: Timeline, index: int) -> Released:
+    stripes = timeline.spread.stripes
+    runs = tuple(timeline.spread.runs_of((index, len(stripes))))
+    stamp = timeline.archived, timeline.switched, runs[-1].file.last if runs else 0
+    absent = tuple(timeline.absent.values())
+    return Released(stamp, stripes[index].archived, timeline.archived, timeline.exact_until, runs, absent)
+
+
+def _up_to_first_suspension(reports: Sequence[Report]) -> list[Report]:
+    """A rule that one stretch suspends is suspended at all later positions, so the later stretches must wait."""
+    for index, report in enumerate(reports, 1):
+        if any(each.last >= report.stretch.events for _, each in report.stretch.exempt):
+            later = [each.stretch for each in reports[index:]]
+            return [*reports[:index], *(Report(Stretch(each.stripe, each.after, each.after)) for each in later)]
+    return list(reports)

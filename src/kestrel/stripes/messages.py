@@ -1,0 +1,41 @@
+"""A home's question to a stripe in each round, and the answer."""
+
+from msgspec import Struct
+
+from kestrel import levels
+from kestrel.slowpath.failures import Failure
+from kestrel.timeline.records import Released
+from kestrel.timeline.stripes import Barrier, Stretch, Stripe
+from kestrel.topics import topic
+
+RulesVersion = tuple[int, int]
+
+
+@levels.new
+@topic(0xE3A81C57)
+class AskStretch(Struct, frozen=True):
+    round: tuple[int, int]
+    """The home's position when its leader began to serve, and the round's number since."""
+    stripe: Stripe
+    barrier: Barrier
+    is_announced: bool
+    """The home has yet to pass the barrier, so the stretch must not go beyond the stripe's copy."""
+    time: int
+    """The home's log time, or 0 if its settings are no longer the barrier's."""
+    refolded: int
+    rules_version: RulesVersion
+    rules: bytes
+    """Empty if the stripe's last answer was under that version."""
+    released: Released | None
+    """None if the stripe has logged it."""
+
+
+class Report(Struct, frozen=True):
+    stretch: Stretch
+    is_complete: bool = False
+    """It reaches every event that the stripe had saved when it was asked."""
+    has_released: bool = False
+    counts: bytes = b""
+    pending: bytes | None = b""
+    """The counts under the pending epoch. None if the stripe can't count under it yet."""
+    failure: Failure | None = None

@@ -1,0 +1,156 @@
+"""A stripe's side of a round: it logs what its home tells it, and reports its next stretch."""
+
+import asyncio
+from collections.abc import Iterator
+from weakref import WeakKeyDictionary
+
+import numpy as np
+from msgspec.structs import replace
+
+from kestrel.counting.fold import LATE
+from kestrel.errors import Damaged, Invalid, NotLeader, Unavailable
+from kestrel.fastpath.stripe import StripeState
+from kestrel.limits import MIB
+from kestrel.log.entry import Entry
+from kestrel.partition.home_clock import HomeClock
+from kestrel.partition.partition import Partition
+from kestrel.slowpath.failures import Failure
+from kestrel.slowpath.tail import gather
+from kestrel.slowpath.untried import append_unserved
+from kestrel.storage.store import Unfetchable
+from kestrel.stripes.host import Host
+from kestrel.stripes.messages import AskStretch, Report
+from kestrel.stripes.rules import Batch, Rules
+from kestrel.timeline.records import Adopted, Released
+from kestrel.timeline.stripes import Stretch
+
+DUTY = "reporting to its partition"
+STRETCH_BYTES = 16 * MIB
+BATCH_BYTES = MIB
+"""The loop counts this much at a time."""
+
+
+class Reporter:
+    """One for each node."""
+
+    def __init__(self, node: Host) -> None:
+        self._node = node
+        self._rules: WeakKeyDictionary[Partition, Rules] = WeakKeyDictionary()
+        self._latest: WeakKeyDictionary[Partition, tuple[AskStretch, asyncio.Task[Report | str]]] = WeakKeyDictionary()
+        node.network.handle(AskStretch, self._answer)
+
+    async def _answer(self, request: AskStretch) -> Report:
+        """A repeated question gets the first one's answer, since screening a stretch may take long."""
+        partition = self._node.leading(request.stripe.number)
+        if (latest := self._latest.get(partition)) is None or latest[0] != request:
+            latest = self._latest[partition] = request, self._node.spawn(self._outcome(partition, request))
+        if isinstance(outcome := await asyncio.shield(latest[1]), str):
+            self._latest.pop(partition, None)
+            raise Unavailable(outcome)
+        return outcome
+
+    async def _outcome(self, partition: Partition, request: AskStretch) -> Report | str:
+        """The report, or why there is none."""
+        troubles = partition.trouble
+        with troubles.attempt(DUTY):
+            return await self._work(partition, request)
+        return f"log {partition.number}: {troubles[DUTY]}"
+
+    async def _work(self, partition: Partition, request: AskStretch) -> Report:
+        if not isinstance(state := partition.state, StripeState):
+            raise Invalid(f"log {partition.number} is not a stripe")
+        broken = await _follow(partition, state, request)
+        try:
+            rules = await self._rules_for(partition, request)
+            return await _report(partition, state, request, rules, broken)
+        except Unfetchable as error:
+            return Report(Stretch(partition.number, 0, 0), failure=Failure.of(error))
+
+    async def _rules_for(self, partition: Partition, request: AskStretch) -> Rules:
+        rules = self._rules.get(partition)
+        if rules is None or rules.version != request.rules_version:
+            if not request.rules:
+                raise Unavailable("its new leader has yet to be told the rules")
+            rules = Rules(self._node, request.rules_version, request.rules, rules)
+            try:
+                await rules.compile()
+            except Invalid as error:
+                partition.give_way(str(error))
+                raise
+            self._rules[partition] = rules
+        return rules
+
+
+async def _follow(partition: Partition, state: StripeState, request: AskStretch) -> bool:
+    """Logs the home's news, and confirms the leadership. Returns whether the stripe is broken."""
+    stripe, following, loss = request.stripe, state.following, partition.replica.route.loss
+    broken = stripe.broken or bool(loss and loss.accepted_term) or state.timeline.has_lost(stripe.gathered)
+    if request.released and request.released.stamp > following.stamp:
+        _release(partition, state, request.released)
+    barrier = replace(request.barrier, accepting=request.barrier.accepting and not broken)
+    is_current = barrier.position == following.barrier.position
+    if barrier.position > following.barrier.position or (is_current and barrier.accepting != following.accepting):
+        await partition.propose(Adopted(barrier), max(1, stripe.planned - partition.log.last))
+    else:
+        await partition.confirm()
+    if isinstance(clock := partition.replica.watch, HomeClock):
+        clock.heard = max(clock.heard, barrier.time, request.time)
+    state.gathered = max(state.gathered, stripe.gathered)
+    return broken
+
+
+def _release(partition: Partition, state: StripeState, released: Released) -> None:
+    """Nothing waits for it. The home repeats it until it has taken effect."""
+    end = state.mark_at(released.through)
+    append_unserved(partition, replace(released, through=end.position, through_time=end.time))
+
+
+async def _report(partition: Partition, state: StripeState, request: AskStretch, rules: Rules, broken: bool) -> Report:
+    if state.refolded < request.refolded:
+        state.fold = None
+        partition.node.replication.wake(partition)
+    if not (partition.leading and state.fold):
+        raise NotLeader(f"{partition.node.name} is not ready to lead log {partition.number}")
+    after, following = request.stripe.gathered, state.following
+    start, limit = state.mark_at(after), stretch_limit(state, request)
+    end = max(start, state.stretch_end(after, limit, STRETCH_BYTES))
+    through = max(after, end.position)
+    stretch = Stretch(
+        partition.number,
+        after,
+        through,
+        end.events - start.events,
+        end.bytes - start.bytes,
+        barrier=request.barrier.position if request.is_announced and through >= limit else 0,
+        lost=tuple(each for each in state.timeline.lost if after < each[1] <= through),
+        broken=broken,
+    )
+    has_released = request.released is None or following.stamp >= request.released.stamp
+    report = Report(stretch, end.events == state.mark_at(state.position).events, has_released)
+    if not stretch.events:
+        return report
+    verdicts, batches, late = state.verdicts(start.position), [], 0
+    entries = _events(partition, start.position, through)
+    while some := gather(entries, BATCH_BYTES):
+        flags = np.concatenate([verdicts[entry.position] for entry in some])
+        batches.append(Batch(b"".join(entry.payload for entry in some), np.logical_not(flags)))
+        late += int(np.count_nonzero(flags & LATE))
+    counts = await rules.count(batches)
+    stretch = replace(stretch, late=late, exempt=tuple(counts.exempt))
+    return replace(report, stretch=stretch, counts=counts.current, pending=counts.pending)
+
+
+def stretch_limit(state: StripeState, request: AskStretch) -> int:
+    """Events beyond the barrier were judged with its windows closed. Before the closing they would count as on time."""
+    return state.following.adopted if request.is_announced else state.position
+
+
+def _events(partition: Partition, after: int, through: int) -> Iterator[Entry]:
+    while after < through:
+        try:
+            entries = partition.log.read(after + 1, BATCH_BYTES)
+        except Damaged as error:
+            partition.node.replication.rejoin(partition, error)
+            raise NotLeader(str(error)) from error
+        yield from (entry for entry in entries if entry.events and entry.last <= through)
+        after = entries[-1].last

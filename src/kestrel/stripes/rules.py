@@ -1,0 +1,155 @@
+"""A stripe screens and counts each stretch when it is gathered, under the rules that its home has at that moment.
+
+So rules are no part of a stripe's log. If they change before the stretch is logged, it is void and is counted again.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from kestrel.archive import packing
+from kestrel.archive.scan import END_OF_LOG
+from kestrel.counting.columns import Columns
+from kestrel.counting.definition import Counter, supports_all
+from kestrel.counting.epoch import Epoch, Schedule
+from kestrel.counting.guarded import DefinitionFailed
+from kestrel.counting.schedule import between
+from kestrel.counting.text import Mask
+from kestrel.errors import Invalid, KestrelError
+from kestrel.partition.screen import Exemptions, Screen, run_job
+from kestrel.partition.submit import Part
+from kestrel.slowpath.untried import at_fault
+from kestrel.storage.store import with_files
+from kestrel.stripes.host import Host
+from kestrel.stripes.messages import RulesVersion
+from kestrel.timeline import checkpoint
+from kestrel.timeline.timeline import Timeline
+from kestrel.troubles import RETRY_S
+
+UNPLACED = END_OF_LOG // 2
+"""Stands for the position of a stretch's first event. Suspensions cover it, and no exemption of one record does."""
+
+
+class Batch(NamedTuple):
+    """Some neighbouring entries of a stretch."""
+
+    rows: bytes
+    counted: Mask
+    """Which of the events are neither late nor duplicates."""
+
+
+class Counts(NamedTuple):
+    current: bytes
+    pending: bytes | None
+    exempt: Exemptions
+
+
+def extract(timeline: Timeline) -> bytes:
+    """All that screening and counting need of a home's timeline."""
+    start, schedule = timeline.closed_until, timeline.fold_schedule()
+    if not any(epoch.needs_screening() for _, epoch in schedule):  # Otherwise late events need their minutes' epochs.
+        schedule = between(schedule, start)
+    replay = timeline.replay if timeline.replay and timeline.replay.epoch.needs_screening() else None
+    rules = Timeline(timeline.settings, exact_until=start, archived=UNPLACED - 1, exempt=timeline.exempt)
+    return checkpoint.encode(replace(rules, schedule=list(schedule), pending=timeline.pending, replay=replay))
+
+
+class Rules:
+    """One version, as a stripe's leader holds it."""
+
+    def __init__(self, node: Host, version: RulesVersion, extracted: bytes, earlier: "Rules | None") -> None:
+        self.version = version
+        self._node, self._timeline = node, checkpoint.decode(extracted, Timeline)
+        self._screen: Screen = earlier._screen if earlier else Screen()
+        self._screen.expect(version[1])
+        self._compiled = Counter()
+        self._compiling: tuple[int, asyncio.Task[Counter | None]] | None = earlier._compiling if earlier else None
+        """The pending epoch's rules. Long lists take seconds, for which no stretch waits."""
+
+    async def compile(self) -> None:
+        """Raises `Invalid` if this node lacks code that the events must pass."""
+        timeline, pending = self._timeline, self._timeline.pending
+        epochs = [epoch for _, epoch in timeline.schedule]
+        if not supports_all([*epochs, *([pending.epoch] if pending and pending.epoch.needs_screening() else [])]):
+            raise Invalid(f"{self._node.name} lacks a custom rule or a definition that this partition counts under")
+        self._compiled = await self._compile(timeline.schedule)
+
+    async def count(self, batches: Sequence[Batch]) -> Counts:
+        events = list(_decoded(batches))
+        exempt = await self._try_custom_rules(batches, events)
+        while True:
+            try:
+                return await self._count(batches, events, exempt)
+            except DefinitionFailed as error:
+                found = [(number, each) for number, each in at_fault(self._timeline, error) if each.first >= UNPLACED]
+                if not (more := [each for each in _shifted(found, -UNPLACED) if each not in exempt]):
+                    raise
+                exempt += more
+
+    async def _compile(self, schedule: Schedule) -> Counter:
+        counter, start = Counter(), self._timeline.closed_until
+        await with_files(self._node.files, lambda: asyncio.to_thread(counter.prepare, schedule, start))
+        return counter
+
+    async def _compile_pending(self, epoch: Epoch) -> Counter | None:
+        with contextlib.suppress(KestrelError, OSError):
+            if supports_all([epoch]):
+                return await self._compile([(0, epoch)])
+        await asyncio.sleep(RETRY_S)
+        return None
+
+    def _pending_if_ready(self) -> Epoch | None:
+        if not ((pending := self._timeline.pending) and pending.screened):
+            self._compiling = None
+            return None
+        if self._compiling and self._compiling[0] == pending.epoch.number:
+            if not self._compiling[1].done():
+                return None
+            if self._compiling[1].result():
+                return pending.epoch
+        self._compiling = pending.epoch.number, self._node.spawn(self._compile_pending(pending.epoch))
+        return None
+
+    async def _try_custom_rules(self, batches: Sequence[Batch], events: Sequence[Columns]) -> Exemptions:
+        timeline, now = self._timeline, self._node.now
+        times = min(int(each.time.min()) for each in events), max(int(each.time.max()) for each in events)
+        parts = [Part(0, b"", sum(map(len, events)), *times, 0)]
+        if not (scopes := self._screen.scopes(timeline, parts)):
+            return []
+        parts[0].rows = b"".join(batch.rows for batch in batches)
+        job = self._screen.job(timeline, scopes, parts, now().monotonic)
+        findings = await self._node.workers.run("rules", run_job, job)
+        return self._screen.decide(timeline, parts, findings, now().monotonic)[0]
+
+    async def _count(self, batches: Sequence[Batch], events: Sequence[Columns], exempt: Exemptions) -> Counts:
+        placed = [(number, each) for number, each in _shifted(exempt, UNPLACED) if not each.raised]
+
+        def exempting(epoch: Epoch) -> Epoch:
+            own = [each for number, each in placed if number == epoch.number]
+            return replace(epoch, exempt=(*epoch.exempt, *own)) if own else epoch
+
+        async def under(schedule: Schedule) -> bytes:
+            counter, schedule = Counter(), [(first, exempting(epoch)) for first, epoch in schedule]
+            for index, (batch, columns) in enumerate(zip(batches, events, strict=True)):
+                if index:
+                    await asyncio.sleep(0)
+                counter.add(columns, schedule, batch.counted)
+            return packing.export(counter)
+
+        pending = self._pending_if_ready()
+        current = await under(between(self._timeline.schedule, self._timeline.closed_until))
+        return Counts(current, await under([(0, pending)]) if pending else None, exempt)
+
+
+def _decoded(batches: Sequence[Batch]) -> Iterator[Columns]:
+    position = UNPLACED
+    for batch in batches:
+        yield Columns.from_rows(batch.rows, position)
+        position += len(batch.counted)
+
+
+def _shifted(exemptions: Exemptions, by: int) -> Exemptions:
+    return [(number, replace(each, first=each.first + by, last=each.last + by)) for number, each in exemptions]

@@ -1,0 +1,154 @@
+"""A home gathers its stripes, leads them through barriers, and replaces them. See `docs/stripes.md`."""
+
+from kestrel.settings import END_OF_TIME
+from kestrel.timeline import records
+from kestrel.timeline.effects.exemptions import exempt_from
+from kestrel.timeline.prefix import Closing, Prefix
+from kestrel.timeline.stripes import ENDED_STRIPES, MOST_HOMES, Resize, Round, Stripe, Tally
+
+
+def gather(timeline: Prefix, record: records.Gathered) -> bool:
+    spread, stretches = timeline.spread, record.stretches
+    starts = [(stripe.number, stripe.gathered) for stripe in spread.stripes]
+    if [(each.stripe, each.after) for each in stretches] != starts or record.basis != timeline.counting_basis():
+        return False
+    events = sum(each.events for each in stretches)
+    position = timeline.position - events
+    for stripe, stretch in zip(spread.stripes, stretches, strict=True):
+        exempt_from(timeline, position, stretch.exempt)
+        position += stretch.events
+        if stretch.broken and (stretch.events or not stripe.broken):
+            recount_all(timeline)
+        stripe.gathered, stripe.barrier = stretch.through, stretch.barrier or stripe.barrier
+        stripe.lost, stripe.broken = stripe.lost + stretch.lost, stripe.broken or stretch.broken
+    if events:
+        size = max(len(record.counts) + len(record.pending or b""), *(each.size for each in stretches))
+        ends = tuple((each.through, each.events) for each in stretches)
+        spread.rounds.append(Round(timeline.position, spread.as_of, size, sum(each.late for each in stretches), ends))
+        if record.pending is None:
+            recount_pending(timeline)
+    spread.as_of = max(spread.as_of, record.as_of)
+    return True
+
+
+def announce(timeline: Prefix, record: records.Announced) -> bool:
+    if not timeline.spread.stripes or timeline.spread.announced:
+        return False
+    timeline.spread.announced = timeline.next_barrier()
+    return True
+
+
+def pass_barrier(timeline: Prefix, record: records.Passed) -> bool:
+    spread, barrier = timeline.spread, timeline.spread.announced
+    if barrier is None or not spread.has_reached_barrier:
+        return False
+    if barrier.closed_until > timeline.closed_until:
+        timeline.closings.append(Closing(barrier.closed_until, timeline.position - 1))
+    if barrier.settings != spread.barrier.settings:
+        timeline.configured = timeline.position
+    spread.barrier, spread.announced, spread.passed = barrier, None, timeline.position - 1
+    return True
+
+
+def archive_rounds(timeline: Prefix, record: records.Cutover) -> None:
+    """The stripes' part of a cutover that has taken effect."""
+    spread = timeline.spread
+    archived = [each for each in spread.rounds if each.position <= record.through]
+    del spread.rounds[: len(archived)]
+    for index, stripe in enumerate(spread.stripes):
+        if not spread.rounds:
+            stripe.archived = stripe.gathered
+        elif archived:
+            stripe.archived = archived[-1].stretches[index][0]
+    if spread.stripes:
+        as_of = spread.rounds[0].as_of_before if spread.rounds else spread.as_of
+        timeline.archived_time = min(timeline.archived_time, as_of)
+    remembered_from = timeline.settings.dedup_start(timeline.exact_until)
+    spread.runs = [run for run in spread.runs if run.file.end > remembered_from]
+    if known := spread.held | record.held_in_stripes:
+        held = {end for absence in timeline.absent.values() for end in absence.held}
+        spread.held = {end: place for end, place in known.items() if end in held}
+
+
+def seal_runs(timeline: Prefix, record: records.SealedStripes) -> bool:
+    runs = [
+        run
+        for run in record.runs
+        if (run.file.first - 1, run.since) == timeline.unsealed(run.file.share) and run.file.last == timeline.archived
+    ]
+    timeline.spread.runs += runs
+    return bool(runs)
+
+
+def recount_all(timeline: Prefix) -> None:
+    """The stripes' counts can't be trusted. Their open windows are unknown until `Recounted` records have them."""
+    if timeline.has_striped_windows:
+        timeline.spread.current = Tally(timeline.position, timeline.exact_until)
+        timeline.switched = timeline.position
+    recount_pending(timeline)
+
+
+def recount_pending(timeline: Prefix) -> None:
+    if timeline.pending and timeline.has_striped_windows:
+        timeline.spread.pending = Tally(timeline.position, timeline.closed_until)
+    else:
+        timeline.spread.pending = Tally()
+
+
+def take_recount(timeline: Prefix, record: records.Recounted) -> bool:
+    spread, rest = timeline.spread, Tally(record.tally.since, record.until)
+    if record.tally != (spread.pending if record.is_pending else spread.current):
+        return False
+    if record.is_pending:
+        spread.pending = rest
+    else:
+        spread.current = rest
+        if record.until == END_OF_TIME:
+            timeline.switched = timeline.position
+    return True
+
+
+def plan(timeline: Prefix, record: records.Planned) -> bool:
+    spread, serials = timeline.spread, [number // MOST_HOMES for number in record.stripes]
+    if any(serial <= spread.serials for serial in serials):
+        return False
+    spread.resize = Resize(timeline.position, record.stripes, spread.is_draining)
+    spread.serials = max([spread.serials, *serials])
+    return True
+
+
+def drop_plan(timeline: Prefix, record: records.Unplanned) -> bool:
+    if timeline.spread.resize is None or timeline.spread.is_draining:
+        return False
+    timeline.spread.resize = None
+    return True
+
+
+def drain(timeline: Prefix, record: records.Drained) -> bool:
+    resize = timeline.spread.resize
+    if resize is None or resize.position != record.plan:
+        return False
+    resize.draining = True
+    return True
+
+
+def open_stripes(timeline: Prefix, record: records.Opened) -> bool:
+    spread, resize = timeline.spread, timeline.spread.resize
+    if resize is None or resize.position != record.plan or not timeline.is_drained:
+        return False
+    if spread.stripes and not resize.stripes:  # The home's folds lack the stripes' ids.
+        timeline.refolded = timeline.position
+    end_stripes(timeline)
+    spread.stripes = [Stripe(number, resize.position) for number in resize.stripes]
+    spread.barrier, spread.as_of = timeline.next_barrier(), timeline.time
+    return True
+
+
+def end_stripes(timeline: Prefix) -> None:
+    """Whatever they have not had archived is given up. Only a restore leaves any such events."""
+    spread = timeline.spread
+    if spread.stripes:
+        spread.counted_until = timeline.settings.first_unreached(timeline.time)
+    spread.ended = [*spread.ended, *spread.stripes][-ENDED_STRIPES:]
+    spread.stripes, spread.rounds, spread.resize, spread.announced = [], [], None, None
+    spread.opened = timeline.archived
