@@ -13,7 +13,7 @@ END_OF_TIME = 2**31 - 1
 """A minute later than any event's."""
 
 
-class Settings(Struct, frozen=True):
+class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     partitions: int = 6
     lateness_ms: int = 10 * MINUTE_MS
     ahead_ms: int = 2 * MINUTE_MS

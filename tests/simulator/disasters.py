@@ -38,7 +38,7 @@ async def harm(world, number, choose, seconds):
 
 
 def witnessed_beyond(world, number, images):
-    witness = world.witnesses[number]
+    witness = world.witness_of(number)
     return witness.term == world.routes[number].term and all(image.last < witness.position for image in images.values())
 
 

@@ -122,7 +122,7 @@ def _now():
 
 def _answer_of(text):
     answer = json.loads(text)
-    mark = SimpleNamespace(position=answer["cursor"], time=parse_time(answer["as_of"]), age_ms=answer["age_ms"])
+    mark = SimpleNamespace(position=answer["cursor"], as_of=parse_time(answer["as_of"]), age_ms=answer["age_ms"])
     require(answer["stale"] or mark.age_ms <= 3000, "P4: an old answer is not marked stale", answer)
     return SimpleNamespace(watermark=mark, windows=json.dumps(answer["windows"]).encode()[1:-1]), answer["windows"]
 
@@ -235,14 +235,14 @@ class Follower(Dashboard):
         asked = SimpleNamespace(confirmed=False, time=world.true_ms())
         world.oracle.answered(self, self.advertiser, answer, asked)
         world.oracle.seen["stream messages"] += 1
-        if mark.time > self.as_of:
-            self.as_of = mark.time
+        if mark.as_of > self.as_of:
+            self.as_of = mark.as_of
             self._check_held(mark)
 
     def _check_held(self, mark):
         """After any message, the windows that a reader holds include every event saved before its `as_of`."""
         oracle, number = self.world.oracle, self.partition(self.advertiser)
-        saved = next(count for time, count in reversed(self._saved) if time < mark.time - SLACK_MS)
+        saved = next(count for time, count in reversed(self._saved) if time < mark.as_of - SLACK_MS)
         due = Counter()
         for position, event, minute, is_late, duplicate in oracle.records[number]:
             if event["advertiser"] == self.advertiser and not duplicate and minute >= self.first_minute():

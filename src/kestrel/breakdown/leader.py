@@ -71,7 +71,7 @@ async def plan(node: Host, request: AskPlan) -> Plan:
     _check_readable(timeline, question)
     # An exact minute's saved events are all archived: a late one is only pending until it is.
     whole = end <= timeline.exact_until or not partition.state.unarchived_events
-    snapshot = _snapshot(timeline, question, timeline.time if whole else timeline.archived_time)
+    snapshot = _snapshot(timeline, question, timeline.as_of if whole else timeline.archived_time)
     schedule = between(timeline.schedule, start, end)
     return Plan(snapshot, timeline.settings, schedule, timeline.archived, tasks_of(timeline, start, end))
 
@@ -105,7 +105,7 @@ async def advertisers(node: Host, request: AskAdvertisers) -> Counted:
         timeline = partition.timeline
         _check_counts(timeline, question)
         timeline.check_counted(start, end)
-        snapshot, exact_until = _snapshot(timeline, question, timeline.time), timeline.exact_until
+        snapshot, exact_until = _snapshot(timeline, question, timeline.as_of), timeline.exact_until
         exact, in_force, live = (start, min(end, exact_until)), timeline.in_force.number, []
         blocks = visible(timeline.select("block", *exact), timeline.schedule, *exact)
         for minute in range(max(start, exact_until), min(end, timeline.settings.first_unreached(timeline.time))):

@@ -22,7 +22,6 @@ from kestrel.counting.explaining import OWN_RULE
 from kestrel.counting.schedule import between
 from kestrel.epochs.catches import CURRENT_MINUTES, Catches, Trial, try_rules
 from kestrel.epochs.describing import find_order
-from kestrel.epochs.following import archive_all_written
 from kestrel.epochs.host import Host
 from kestrel.epochs.staging import staged_view
 from kestrel.errors import Conflict
@@ -110,7 +109,7 @@ def _describe_catches(catches: Catches, has_history: bool) -> dict[str, object]:
 async def _of_partition(node: Host, request: AskPreview) -> Preview:
     partition = node.leading(request.partition)
     with contextlib.suppress(TimeoutError):
-        await asyncio.wait_for(archive_all_written(partition), ARCHIVING_S)
+        await asyncio.wait_for(partition.archive_all_written(), ARCHIVING_S)
     timeline, replay = partition.timeline, partition.timeline.replay
     epoch, number = request.epoch.in_partition(request.partition), request.epoch.number
     if not request.replays or (replay is None and number == timeline.last_replay and not timeline.replayed_events):

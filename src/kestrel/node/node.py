@@ -64,6 +64,7 @@ from kestrel.serving import direct, publish, source
 from kestrel.slowpath import loss_api
 from kestrel.sources import endpoint as sources
 from kestrel.storage.wal import Wal
+from kestrel.stripes import service as stripes
 from kestrel.times import until_tick
 from kestrel.troubles import Troubles
 from kestrel.workers.memory import release_now_and_then
@@ -128,7 +129,7 @@ class Node:
             area.install(self)
         if self.api is not None:
             invoices.install(self, self.api)
-        for area in breakdown, changes, epochs, staging, control_api, upgrade, dashboard, backup:
+        for area in breakdown, changes, epochs, staging, control_api, upgrade, dashboard, backup, stripes:
             area.install(self)
 
     @property

@@ -95,6 +95,7 @@ async def _lines(node: Host, searches: list[SearchIds]) -> AsyncIterator[bytes]:
 async def search_ids(node: Host, request: SearchIds) -> FoundIds:
     """Records that have expired or were given up are not found."""
     partition = await source.confirmed(node, request.partition)
+    await partition.archive_stripes(partition.timeline.position)
 
     async def attempt() -> FoundIds:
         timeline = partition.timeline

@@ -153,10 +153,10 @@ class _Answer:
         if self._stale:
             metrics.STALE_ANSWERS.inc()
         if self._is_csv:
-            kind, first = "text/csv; charset=utf-8", render.finish_csv(counts.windows, mark.time, self._stale)
+            kind, first = "text/csv; charset=utf-8", render.finish_csv(counts.windows, mark.as_of, self._stale)
             headers = {
                 "Kestrel-Cursor": str(mark.position),
-                "Kestrel-As-Of": format_time(mark.time),
+                "Kestrel-As-Of": format_time(mark.as_of),
                 "Kestrel-Stale": str(self._stale).lower(),
             }
         else:
@@ -168,7 +168,7 @@ class _Answer:
         return Response(body, 200, kind, headers, good_until=good_until, fresh_until=fresh_until)
 
     def further(self, piece: bytes, is_last: bool) -> bytes:
-        as_of = self._counts.watermark.time
+        as_of = self._counts.watermark.as_of
         return self._encoded(render.end_rows(piece, as_of, self._stale) if self._is_csv else piece, is_last)
 
     def _age_ms(self, at: float) -> int | None:

@@ -6,11 +6,12 @@ import math
 from collections.abc import Iterable, Mapping
 from functools import lru_cache
 from operator import add
+from typing import Annotated
 
 import msgspec
 from msgspec import Struct
 
-from kestrel import limits, metrics
+from kestrel import levels, limits, metrics
 from kestrel.counting.figures import Tally as Tally
 from kestrel.serving.table import Table
 from kestrel.times import format_minute, format_time, uptime
@@ -101,6 +102,12 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
     """`Timeline.lost`: the positions between each pair belong to a history that this log does not continue."""
     replayed_through: int = 0
     """Every replay up to this epoch has switched here, or was cancelled."""
+    lag_ms: Annotated[int, levels.NEW] = 0
+    """How far a spread partition's gathering trails its log time."""
+
+    @property
+    def as_of(self) -> int:
+        return self.time - self.lag_ms
 
     def age_after(self, seconds: float) -> int | None:
         return None if self.age_ms is None else int(self.age_ms + seconds * 1000) + 1
@@ -109,7 +116,7 @@ class Watermark(Struct, frozen=True, array_like=True, gc=False):
         """An answer's JSON from after the advertiser to before the first window."""
         replayed = f',"replayed_through":{self.replayed_through}' if self.replayed_through else ""
         return (
-            f',"as_of":"{format_time(self.time)}","stale":{_boolean(is_stale(age_ms))},'
+            f',"as_of":"{format_time(self.as_of)}","stale":{_boolean(is_stale(age_ms))},'
             f'"age_ms":{"null" if age_ms is None else age_ms},"cursor":{self.position},'
             f'"exact_until":"{format_minute(max(self.exact_until, self.floor))}",'
             f'"floor":"{format_minute(self.floor)}"{replayed},"windows":['
@@ -136,7 +143,7 @@ class Moment:
         """The snapshot as headers, for an answer without a body."""
         return b"Kestrel-Cursor: %d\r\nKestrel-As-Of: %b\r\n" % (
             self.mark.position,
-            format_time(self.mark.time).encode(),
+            format_time(self.mark.as_of).encode(),
         )
 
     def fields(self, now: float) -> bytes:

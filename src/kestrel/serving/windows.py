@@ -103,6 +103,7 @@ def outline(timeline: Timeline, start: int, end: int) -> Timeline:
         replay=None,
         files={},
         unheld={},
+        spread=timeline.spread.outline(),
         runs=[],
         absent=dict(timeline.absent),
         books={},

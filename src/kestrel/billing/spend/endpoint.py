@@ -73,7 +73,7 @@ async def _get(node: Host, request: Request) -> Download:
     await _all(ask(read) for read in reads if read.partition in outdated)
 
     places |= {number: each.spend.place for number, each in answers.items()}
-    oldest = min((each.spend.watermark.time for each in answers.values()), default=None)
+    oldest = min((each.spend.watermark.as_of for each in answers.values()), default=None)
     about: dict[str, object] = {
         "as_of": oldest and format_time(oldest),
         "stale": True,
@@ -126,7 +126,7 @@ class _Body:
         for index, answer in enumerate(each for each in self._answers if each.spend.advertisers.first):
             if index:
                 yield b","
-            as_of = format_time(answer.spend.watermark.time)
+            as_of = format_time(answer.spend.watermark.as_of)
             async with contextlib.aclosing(relay.fetch(node, answer.spend.advertisers)) as pieces:
                 async for piece in pieces:
                     freshness = {"as_of": as_of, "stale": is_stale(answer.age_ms(max(uptime(), self._stamped_for)))}

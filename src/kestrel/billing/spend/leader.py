@@ -197,7 +197,6 @@ def snapshot_of(
     # From a UTC midnight, or the oldest block would be cut anew, and read again by the minute, in every minute.
     start, end = max(timeline.floor, (now - KNOWN_MINUTES) // DAY_MINUTES * DAY_MINUTES), timeline.exact_until
     shown = visible(timeline.select("block", start, end), timeline.schedule, start, end) if start < end else []
-    uncounted = [(each.uncounted_from, each.end) for each in timeline.absent.values() if each.hides(0, each.end)]
     volumes = timeline.select("books")
     absent = {volume for volume in volumes if not timeline.holds([volume.name])}
     rated = _rated(timeline, 0) if absent else ()
@@ -206,7 +205,7 @@ def snapshot_of(
     return Snapshot(
         follows=follows,
         minute=now,
-        unreadable=[(0, timeline.floor), *uncounted, *timeline.incomplete],
+        unreadable=[(0, timeline.floor), *timeline.uncounted(), *timeline.incomplete],
         books=[View(name, 0, dict(timeline.books[name].entries), []) for name in changed],
         volumes=[volume for volume in volumes if volume not in absent],
         unpriced=unpriced,
