@@ -21,7 +21,7 @@ from tests.serving.world import ADVERTISERS, HISTORY, NAMES, START, World
 
 
 def large(world: World, query: Query, csv: bool = False) -> tuple[bytes, int | None]:
-    cells = world.fold.cells(query.advertiser, query.edges[0], query.edges[-1], query.campaign)
+    cells = world.fold.counter.tallies.rows(query.advertiser, query.edges[0], query.edges[-1], query.campaign)
     pieces, ranked, _ = write_large(world.store, capture(world.timeline, query, cells), csv)
     return b"".join(pieces), ranked
 

@@ -97,7 +97,7 @@ def uncounted(recounted: Series, served: Iterable[Series]) -> Series:
     whole, known = side_by_side([recounted], served)
     # A count can only exceed its recount where records were given up, and there it is the better of the two.
     rest = replace(whole, values=(whole.values - known.values).clip(0))
-    if rest.keys[-1] > MARK and rest.values.any():
+    if rest.values.any() and rest.keys[-1] > MARK:
         return rest  # A name that has only added types needs its basic row of zeros.
     return rest.take(np.flatnonzero(rest.values.any(axis=0)))
 

@@ -1,6 +1,7 @@
 """A recount by the native kernels, with a sample of its windows counted again in plain Python."""
 
 import random
+import re
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
@@ -31,6 +32,8 @@ WINDOW_EVENTS = 250_000
 SCANNED_RECORDS = 500_000
 """A sample spans no more minutes than hold this many records of all advertisers, or else one."""
 
+
+_LONGER = {r"\b": r"\u0008", r"\t": r"\u0009", r"\n": r"\u000a", r"\f": r"\u000c", r"\r": r"\u000d"}
 
 Coverage = frozenset[tuple[int, str]]
 """The epochs and kinds of window that an audit has samples of."""
@@ -76,12 +79,14 @@ def checked_recount(
     sampled: dict[Window, int] = {}
     for sample in set(samples.values()):
         for view, figures in recount_plainly(store, files, settings.dedup_minutes, sample, epoch, through).items():
-            plain = {window: msgspec.convert(each, Tally) for window, each in figures.items()}
+            plain = {
+                _respelt(window) if view else window: msgspec.convert(each, Tally) for window, each in figures.items()
+            }
             if not view:
                 sampled |= {window: each.events for window, each in plain.items()}
             spaces = sorted({Space(view), *(space for space in rows.spaces() if space.view == view)}, key=in_space)
             inside = np.concatenate([_rows(rows, sample, space) for space in spaces])
-            if _spelt_alike(plain, view) != _spelt_alike(rows.take(inside).tallies(view), view):
+            if plain != rows.take(inside).tallies(view):
                 # Arrow trusts page headers and statistics, which have no checksum.
                 for file in files:
                     if file.kind == "archive" and file.first <= through and file.overlaps(sample.start, sample.end):
@@ -107,11 +112,9 @@ def _rows(counts: Series, sample: Sample, space: Space = CAMPAIGNS) -> Integers:
     return int(begin) + ((minute >= sample.start) & (minute < sample.end)).nonzero()[0]
 
 
-def _spelt_alike(tallies: dict[Window, Tally], view: str) -> dict[Window, Tally]:
-    """A view's keys are JSON, which has two ways to write some control characters."""
-    if not view:
-        return tallies
-    return {(who, key and repr(msgspec.json.decode(key)), when): each for (who, key, when), each in tallies.items()}
+def _respelt(window: Window) -> Window:
+    """JSON has two ways to write some control characters in a view's key, and rows use the longer."""
+    return window[0], re.sub(r"\\.", lambda escape: _LONGER.get(escape[0], escape[0]), window[1]), window[2]
 
 
 def _series(plain: dict[Window, Tally], view: str) -> Series:

@@ -12,12 +12,15 @@ import argparse
 import sys
 from typing import Any
 
+import msgspec
+
 from kestrel.breakdown.as_csv import as_csv
 from kestrel.cli import options
 from kestrel.cli.output import print_json, print_table, say
 from kestrel.cli.progress import Progress
 from kestrel.client import Client
 from kestrel.serving.render import Tally
+from kestrel.serving.table import Table, types_in
 from kestrel.settings import MINUTE_MS
 
 
@@ -55,15 +58,16 @@ def run(args: argparse.Namespace) -> int:
 
 
 def print_breakdown(by: list[str], answer: dict[str, Any]) -> None:
-    counts, rows = Tally.__struct_fields__, answer["rows"]
-    lines = [([row[name] or "(none)" for name in by], [row[name] for name in counts]) for row in rows]
-    blanks, other = [""] * (len(by) - 1), [answer["other"][name] for name in counts]
-    total = [sum(column) for column in zip(other, *(numbers for _, numbers in lines), strict=True)]
-    lines += [(["(all others)", *blanks], other)] if any(other) else []
-    if any(total):
-        header = (*by, *(">" + name.replace("_", " ") for name in counts), ">raw click rate")
-        lines.append((["total", *blanks], total))
-        print_table(header, [(*names, *numbers, _click_rate(*numbers)) for names, numbers in lines])
+    lines = [([row[name] or "(none)" for name in by], row) for row in answer["rows"]]
+    blanks, table = [""] * (len(by) - 1), Table().with_types(types_in(answer))
+    lines += [(["(all others)", *blanks], answer["other"])] if any(answer["other"].values()) else []
+    if (total := sum((msgspec.convert(tally, Tally) for _, tally in lines), Tally())).events:
+        header = (*by, *(">" + name.replace("_", " ") for name in table.count_columns), ">raw click rate")
+        lines.append((["total", *blanks], msgspec.to_builtins(total)))
+        cells: list[tuple[list[str], list[Any]]] = [
+            (names, ["" if cell is None else cell for cell in table.counts(tally)]) for names, tally in lines
+        ]
+        print_table(header, [(*names, *numbers, _click_rate(*numbers[:4])) for names, numbers in cells])
     else:
         say("No events in this range.")
     epochs = f"epoch{'' if len(answer['epochs']) == 1 else 's'} {', '.join(map(str, answer['epochs']))}"

@@ -2,10 +2,10 @@
 
 from collections.abc import Callable
 from itertools import groupby
+from typing import TYPE_CHECKING
 
 import msgspec
 
-from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.figures import Tally
 from kestrel.counting.schedule import piece_ranges
@@ -15,6 +15,9 @@ from kestrel.serving.render import view_rows
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline.timeline import Timeline
 from kestrel.times import format_minute
+
+if TYPE_CHECKING:
+    from kestrel.counting.definition import Counter  # It needs NumPy, which serving processes do without.
 
 _NAMED_RANGES = 5
 
@@ -61,7 +64,7 @@ def campaign_test(fields: tuple[str, ...], campaign: str | None) -> Callable[[st
 
 
 def live_rows(
-    counter: Counter,
+    counter: "Counter",
     schedule: Schedule,
     minute: int,
     advertiser: str,

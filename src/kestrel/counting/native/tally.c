@@ -70,11 +70,9 @@ static Cell *add_cell(const Tally *self, Sheet *sheet, Key key, Slice advertiser
     Key advertiser_key = key_of(advertiser);
     Window *window = map_find(&sheet->windows, advertiser_key, sizeof *window);
     if (!window && !(window = add_window(sheet, advertiser_key, advertiser))) return NULL;
-    if (self->most_cells) {
-        if (overflow_cell(sheet, window)) return overflow_cell(sheet, window);
-        bool overflows = window->cells == self->most_cells || !campaign.size;
-        if (overflows && !buffer_append(&sheet->overflowed, &window->key, sizeof(Key))) return NULL;
-    }
+    if ((self->most_cells || self->wide) && overflow_cell(sheet, window)) return overflow_cell(sheet, window);
+    bool overflows = self->most_cells && (window->cells == self->most_cells || !campaign.size);
+    if (overflows && !buffer_append(&sheet->overflowed, &window->key, sizeof(Key))) return NULL;
     return new_cell(sheet, window, key, campaign);
 }
 
