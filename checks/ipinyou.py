@@ -11,6 +11,7 @@ import sys
 import tempfile
 import time
 from datetime import datetime
+from decimal import Decimal
 from pathlib import Path
 
 import duckdb
@@ -25,9 +26,11 @@ IPINYOU_DAY = 1_382_313_600_000  # 2013-10-21, UTC
 AVAZU_DAY = IPINYOU_DAY + 365 * DAY_MS
 IPINYOU = [
     *("--no-header", "--map", "id=1,time=2,type=3,user=4,user_agent=5,ip=6,publisher=10,campaign=19,advertiser=23"),
+    *("--map", "region=7,price=21"),
     *("--value", "type:1=impression", "--value", "type:2=click", "--null", "null", "--null", "Na"),
     *("--time-format", "%Y%m%d%H%M%S%f", "--tz", "Asia/Shanghai"),
 ]
+MEASURES = ["replay", "--sum", "impression=price", "--view", "regions=region,campaign", "--yes"]
 AVAZU = [
     *("--map", "time=hour,campaign=C17,user=device_id", "--set", "advertiser=avazu", "--click-column", "click"),
     *("--time-format", "%y%m%d%H", "--tz", "UTC"),
@@ -37,6 +40,14 @@ QUERY = """
     SELECT epoch_ms(strptime(column01[:12], '%Y%m%d%H%M') - INTERVAL 8 HOUR) AS minute, column18 AS campaign,
            count(DISTINCT column00) FILTER (column02 = '1'), count(DISTINCT column00) FILTER (column02 = '2')
     FROM read_csv(?, delim = '\t', quote = '', header = false, all_varchar = true)
+    GROUP BY ALL
+"""
+PRICES_QUERY = """
+    WITH lines AS (
+        SELECT *, row_number() OVER () AS line
+        FROM read_csv(?, delim = '\t', quote = '', header = false, all_varchar = true))
+    SELECT column06, column18, count(*), sum(column20::INTEGER) FROM lines
+    WHERE line IN (SELECT min(line) FROM lines WHERE column02 = '1' GROUP BY column00)
     GROUP BY ALL
 """
 
@@ -74,6 +85,25 @@ def check_ipinyou(cluster: Cluster, files: list[str], shift_days: int, kind: str
         )
 
 
+def check_prices(cluster: Cluster, files: list[str], shift_days: int, kind: str) -> None:
+    """The log's paid prices are in fen for a thousand impressions."""
+    start = IPINYOU_DAY + shift_days * DAY_MS
+    expected = {row[:2]: row[2:] for row in duckdb.execute(PRICES_QUERY, [files]).fetchall()}
+    with Client(Access.from_dir(cluster.dir)) as client:
+        (window,) = client.counts("2821", start, start + DAY_MS, step="total", view="regions")["windows"]
+        impressions = {tuple(row["key"]): row["types"]["impression"] for row in window["rows"] if row["impressions"]}
+        served = {key: (each["count"], Decimal(each["sum"])) for key, each in impressions.items()}
+        require(served == expected, f"these differ: {sorted(served.items() ^ expected.items())[:10]}")
+        print(f"iPinYou, {kind}: the impressions and paid prices of {len(served)} pairs of region and creative")
+        if kind == "exact":
+            client.set_rates("2821", {"currency": "CNY", "prices": {"impression": {"of_sum": "0.00001"}}})
+            invoice = client.invoice("2821", (start, start + DAY_MS))
+            for line in invoice["lines"]:
+                paid = sum(price for (_, creative), (_, price) in expected.items() if creative == line["campaign"])
+                require(Decimal(line["amount"]) == round(Decimal(paid) / 100_000, 2), f"{line} is not {paid} / 100,000")
+            print(f"iPinYou, invoiced at its own prices: {invoice['total']} CNY")
+
+
 def check_avazu(cluster: Cluster, file: Path) -> None:
     load(cluster, str(file), *AVAZU)
     ids = [line.partition(",")[0] for line in file.read_text().splitlines()[1:]]
@@ -95,9 +125,13 @@ def main() -> None:
     to_yesterday = (int(time.time() * 1000) - IPINYOU_DAY) // DAY_MS - 1
     with tempfile.TemporaryDirectory() as folder:
         with Cluster(Path(folder, "live"), "--lateness", "3d") as cluster:
+            cluster.cli(*MEASURES).check_returncode()
             check_ipinyou(cluster, files, to_yesterday, "provisional")
+            check_prices(cluster, files, to_yesterday, "provisional")
         with Cluster(Path(folder, "late"), "--retention", f"{to_yesterday + 30}d") as cluster:
             check_ipinyou(cluster, files, to_yesterday, "exact")
+            cluster.cli(*MEASURES, "--from", "3d").check_returncode()
+            check_prices(cluster, files, to_yesterday, "exact")
             check_ipinyou(cluster, files, 0, "exact")
             check_avazu(cluster, data / "avazu" / "avazu_sample.txt")
 

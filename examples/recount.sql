@@ -71,7 +71,7 @@ WITH records AS NOT MATERIALIZED (
         unnest(getvariable('block_user_agents')) AS listed(word)
     WHERE contains(translate(user_agent, upper(letters), letters), translate(word, upper(letters), letters))
 ), judged AS (
-    SELECT advertiser, campaign, minute, type, position, if(getvariable('definition') = 1
+    SELECT advertiser, campaign, minute, type, position, publisher, server, extra, if(getvariable('definition') = 1
         OR "user" NOT IN ('00000000-0000-0000-0000-000000000000', 'null', 'undefined'), "user", NULL) AS person,
         if(type = 'click', person, NULL) AS clicker, coalesce(
         publisher IN (SELECT unnest(getvariable('block_publishers')))
@@ -86,12 +86,55 @@ WITH records AS NOT MATERIALIZED (
     SELECT *, blocked OR coalesce(getvariable('max_clicks_per_user') <
         row_number() OVER (PARTITION BY advertiser, campaign, minute, clicker, blocked ORDER BY position), false)
     FROM judged WHERE clicker IS NOT NULL
+), counts AS (
+    SELECT advertiser, campaign, epoch_ms(minute * 60000) AS start,
+        count(*) FILTER (type = 'impression' AND NOT invalid) AS impressions,
+        count(*) FILTER (type = 'click' AND NOT invalid) AS clicks,
+        count(*) FILTER (type = 'impression' AND invalid) AS invalid_impressions,
+        count(*) FILTER (type = 'click' AND invalid) AS invalid_clicks
+    FROM capped
+    GROUP BY ALL
+), quoted AS (
+    -- The rest is for types, sums and views. DuckDB would round a JSON number, so each first becomes marked text.
+    SELECT *, array_to_string([
+        CASE WHEN regexp_full_match(token, '-?\d+') THEN '"' || token || '"'
+            WHEN regexp_matches(token, '^-?\d') THEN '{"a number":"' || token || '"}' ELSE token END
+        FOR token IN regexp_extract_all(coalesce(extra, '{}'), '"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*|[^"\d-]+')], '') AS doc
+    FROM capped
+), fields AS (
+    -- Of two fields with one name, the last counts.
+    SELECT *, ['type', 'advertiser', 'campaign', 'publisher', 'server'] || list_reverse(json_keys(doc)) AS names,
+        [to_json(known) FOR known IN [type, advertiser, campaign, publisher, server]]
+            || list_reverse(json_extract(doc, '$.*')) AS contents,
+        contents[list_position(names, getvariable('sums')::JSON ->> type)] AS summed,
+        regexp_extract(coalesce(summed ->> 'a number', summed ->> '$'),
+            '^(-?)(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([-+]?\d+))?$', ['sign', 'whole', 'fraction', 'exponent']) AS spelt
+    FROM quoted
+), valued AS (
+    -- `digits` has no leading zeros. In millionths, `places` of them lie before the point.
+    SELECT *, ltrim(spelt.whole || spelt.fraction, '0') AS digits,
+        len(digits) - len(spelt.fraction) + 6 + coalesce(try_cast(spelt.exponent AS DOUBLE), 0) AS places,
+        least(greatest(places, 0), 15)::INTEGER AS cut,
+        ('0' || rpad(digits, cut, '0'))::BIGINT AS kept, rtrim(digits[cut + 1:], '0') AS dropped,
+        CASE WHEN spelt.whole = '' THEN NULL WHEN digits = '' THEN 0 WHEN spelt.sign = '-' OR places > 15 THEN NULL
+            WHEN places < 0 THEN 0 ELSE kept + (dropped > '5' OR (dropped = '5' AND kept % 2 = 1))::INTEGER
+        END AS millionths,
+        coalesce([if(json_type(own) = 'VARCHAR' AND strlen(own ->> '$') BETWEEN 1 AND 128, own ->> '$', NULL)
+            FOR own IN [contents[list_position(names, name)] FOR name IN getvariable('view')::VARCHAR[]]],
+            [campaign]) AS own_key
+    FROM fields
+), keyed AS (
+    SELECT *, if(getvariable('view') IS NULL
+        OR count(DISTINCT own_key) OVER (PARTITION BY advertiser, minute) <= 10000, own_key, NULL) AS key,
+        (getvariable('sums')::JSON ->> type) IS NOT NULL AS has_sum
+    FROM valued
+), by_type AS (
+    SELECT advertiser, key, epoch_ms(minute * 60000) AS start, type,
+        count(*) FILTER (NOT keyed.invalid) AS count, count(*) FILTER (keyed.invalid) AS invalid,
+        if(has_sum, coalesce(sum(millionths) FILTER (NOT keyed.invalid), 0)::DECIMAL(31, 0) * 0.000001, NULL) AS sum,
+        if(has_sum, count(*) FILTER (NOT keyed.invalid AND millionths IS NULL), NULL) AS missing
+    FROM keyed
+    GROUP BY advertiser, key, minute, type, has_sum
 )
-SELECT advertiser, campaign, epoch_ms(minute * 60000) AS start,
-    count(*) FILTER (type = 'impression' AND NOT invalid) AS impressions,
-    count(*) FILTER (type = 'click' AND NOT invalid) AS clicks,
-    count(*) FILTER (type = 'impression' AND invalid) AS invalid_impressions,
-    count(*) FILTER (type = 'click' AND invalid) AS invalid_clicks
-FROM capped
-GROUP BY ALL
+FROM query_table(if(getvariable('sums') IS NULL AND getvariable('view') IS NULL, 'counts', 'by_type'))
 ORDER BY ALL;

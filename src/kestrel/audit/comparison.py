@@ -9,7 +9,7 @@ from typing import Annotated
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from msgspec import Struct, structs
+from msgspec import Struct, json, structs
 
 from kestrel import levels
 from kestrel.archive.block import Kind
@@ -43,6 +43,13 @@ class Difference(Struct, frozen=True):
     recounted: Tally
     view: Annotated[str, levels.NEW] = ""
     """If set, `campaign` is a key of that view, as JSON."""
+
+    @property
+    def row(self) -> dict[str, object]:
+        """How an answer names it."""
+        if not self.view:
+            return {"campaign": self.campaign}
+        return {"campaign": None, "view": self.view, "key": json.decode(self.campaign or "null")}
 
 
 class Findings(Struct):

@@ -16,6 +16,7 @@ from kestrel.cli import options
 from kestrel.cli.output import plural, print_json, print_table, say
 from kestrel.cli.progress import Progress
 from kestrel.client import Client
+from kestrel.serving.table import Table, types_in
 from kestrel.settings import DAY_MINUTES
 from kestrel.times import format_minute, parse_minute
 
@@ -78,6 +79,13 @@ def _audit(client: Client, advertiser: str | None, start: int, end: int) -> dict
     return result
 
 
+def _differing(served: dict[str, Any], recounted: dict[str, Any]) -> list[tuple[str, Any, Any]]:
+    """Each count's name, with both its values."""
+    table = Table().with_types(types_in({"rows": [served, recounted]}))
+    counts = zip(table.count_columns, table.counts(served), table.counts(recounted), strict=True)
+    return [(name, one, other) for name, one, other in counts if one != other]
+
+
 def _print_result(result: dict[str, Any], start: int, end: int) -> None:
     if result["differences"]:
         print_table(
@@ -85,16 +93,13 @@ def _print_result(result: dict[str, Any], start: int, end: int) -> None:
             (
                 (
                     each["advertiser"],
-                    each["campaign"],
+                    each["campaign"] or f"view {each['view']}: {each['key']}",
                     each["start"],
                     each["epoch"],
-                    name,
-                    served,
-                    each["recounted"][name],
+                    *counts,
                 )
                 for each in result["differences"]
-                for name, served in each["served"].items()
-                if served != each["recounted"][name]
+                for counts in _differing(each["served"], each["recounted"])
             ),
         )
     compared = f"{plural(result['rows'], 'row')} of counts, from {plural(result['events'], 'event')}"

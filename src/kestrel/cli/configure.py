@@ -18,16 +18,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--retention", metavar="TIME", help="how long events and counts are kept; a cut deletes the older ones at once")
     add("--lateness", metavar="TIME", help="how long a window stays open after its end")
+    add("--add-type", action="append", default=[], metavar="NAME", help="take another type of event, for good")
     add("--yes", action="store_true", help="cut retention without being asked")
     add("--accept-loss", action="store_true", help="cut it though raw records that have no invoice expire")
 
 
 def run(client: Client, args: argparse.Namespace) -> None:
-    if args.retention is None and args.lateness is None:
-        raise Invalid("give --retention, --lateness or both")
+    if args.retention is None and args.lateness is None and not args.add_type:
+        raise Invalid("give --retention, --lateness or --add-type")
 
     def post(version: int | None = None, **flags: bool) -> Outcome:
-        order = NewSettings(args.lateness, args.retention, **flags)
+        order = NewSettings(args.lateness, args.retention, add_types=args.add_type, **flags)
         answer = client.call("POST", "/v1/settings", order, silence=SEARCH_S + 60, version=version)
         return msgspec.convert(answer, Outcome)
 
@@ -46,6 +47,10 @@ def run(client: Client, args: argparse.Namespace) -> None:
     say(f"Retention is {after.retention}, and lateness {after.lateness}. History begins at {outcome.floor}.")
     if parse_duration(after.lateness) > parse_duration(before.lateness):
         say("No window reopens, so none closes until the new lateness has caught up.")
+    if args.add_type:
+        say(f"The types of event are {', '.join(outcome.types)}.")
+    if outcome.unreached:
+        say(f"Not reached: {', '.join(outcome.unreached)}. Each takes the new types once it is back in the cluster.")
     if outcome.held_back:
         say(f"Still to expire: partition {', '.join(map(str, outcome.held_back))}. `kestrel status` says what waits.")
 

@@ -4,19 +4,24 @@ examples:
   kestrel counts acme --dir data
   kestrel counts acme --from 7d --step day --tz America/New_York --json
   kestrel counts acme --step total --top 20
+  kestrel counts acme --view geo --step total
   kestrel counts acme --follow
 """
 
 import argparse
+from typing import Any
+
+import msgspec
 
 from kestrel.cli import options
 from kestrel.cli.output import note, print_json, print_table, say
+from kestrel.cli.types import describe_types
 from kestrel.client import Client, Counts
-from kestrel.client.answers import Tally, Window
+from kestrel.client.answers import Window
+from kestrel.counting.figures import Tally
 from kestrel.errors import Invalid
+from kestrel.serving.table import Table, has_events, types_in
 from kestrel.settings import MINUTE_MS
-
-TALLY = ("impressions", "clicks", "invalid_impressions", "invalid_clicks")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,6 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument("--offset", type=int, metavar="N", help="with --top: pass over the first N")
     parser.add_argument("--search", metavar="TEXT", help="with --top: only campaigns whose names hold this")
+    parser.add_argument("--view", metavar="NAME", help="count by this view's fields, in place of campaigns")
     parser.add_argument("--follow", action="store_true", help="keep printing minutes as they change")
     options.add_cluster(parser)
 
@@ -47,6 +53,7 @@ def run(args: argparse.Namespace) -> int:
             top=args.top,
             offset=args.offset,
             search=args.search,
+            view=args.view,
         )
     if args.json:
         print_json(answer)
@@ -55,28 +62,36 @@ def run(args: argparse.Namespace) -> int:
     return 0
 
 
-def _tallies(window: Window) -> list[tuple[str, Tally]]:
+def _tallies(window: Window, width: int = 1) -> list[tuple[list[str], Any]]:
+    """Each with its campaign, or with the `width` values of its key."""
+    named: list[tuple[list[str], Any]] = [
+        ([name], tally) for name, tally in sorted(window.get("campaigns", {}).items())
+    ]
+    named += [([value or "(none)" for value in row["key"]], row) for row in window.get("rows", ())]
     other = window.get("other")
-    return sorted(window["campaigns"].items()) + ([("(all others)", other)] if other and any(other.values()) else [])
+    return named + ([(["(all others)", *[""] * (width - 1)], other)] if other and any(other.values()) else [])
+
+
+def _total(windows: list[Window]) -> Tally:
+    return sum((msgspec.convert(tally, Tally) for window in windows for _, tally in _tallies(window)), Tally())
 
 
 def _print_counts(answer: Counts) -> None:
+    fields = answer.get("fields", ["campaign"])
+    table = Table().with_types(found for window in answer["windows"] for found in types_in(window))
+
+    def cells(tally: Any) -> list[object]:
+        return ["" if cell is None else cell for cell in table.counts(tally)]
+
     rows = [
-        (
-            window["start"],
-            campaign,
-            *(dict(tally)[name] for name in TALLY),
-            window["kind"],
-            str(window["version"]),
-            window["epoch"],
-        )
+        (window["start"], *names, *cells(tally), window["kind"], str(window["version"]), window["epoch"])
         for window in answer["windows"]
-        for campaign, tally in _tallies(window)
+        for names, tally in _tallies(window, len(fields))
     ]
     if rows:
-        total = ("total", "", *map(sum, zip(*(row[2:6] for row in rows), strict=True)), "", "", "")
-        counts = (">impressions", ">clicks", ">invalid impressions", ">invalid clicks")
-        print_table(("start", "campaign", *counts, "kind", ">version", ">epoch"), [*rows, total])
+        total = ("total", *[""] * len(fields), *cells(msgspec.to_builtins(_total(answer["windows"]))), "", "", "")
+        counts = (f">{name.replace('_', ' ')}" for name in table.count_columns)
+        print_table(("start", *fields, *counts, "kind", ">version", ">epoch"), [*rows, total])
     else:
         windows = answer["windows"]
         say(f"No events for {answer['advertiser']} from {windows[0]['start']} to {windows[-1]['end']}.")
@@ -94,7 +109,7 @@ def _follow(client: Client, args: argparse.Namespace, start: int) -> None:
         raise Invalid("--follow shows minutes without end; leave out --step and --to, and any --offset or --search")
     was_stale = False
     # The text shows only totals, which `top=0` gives for an advertiser of any size.
-    for message in client.reader(args.advertiser).stream(start, args.campaign, args.top if args.json else 0):
+    for message in client.reader(args.advertiser).stream(start, args.campaign, args.top if args.json else 0, args.view):
         if args.json:
             print_json(message, one_line=True)
             continue
@@ -103,12 +118,11 @@ def _follow(client: Client, args: argparse.Namespace, start: int) -> None:
             note(f"STALE: nothing newer than {message['as_of']} can be had" if was_stale else "Live again.")
         _note_incomplete(message)
         for window in message["windows"]:
-            tallies = [tally for _, tally in _tallies(window)]
-            if tallies or window.get("cause", "close") != "close":
+            if has_events(window) or window.get("cause", "close") != "close":
+                total = _total([window])
+                types = "".join(f", {text}" for text in describe_types(msgspec.to_builtins(total)))
                 say(
                     f"{window['start']}  {window['kind']:<11}"
-                    f"{sum(tally['impressions'] for tally in tallies):>12,} impressions"
-                    f"{sum(tally['clicks'] for tally in tallies):>10,} clicks"
-                    f"{sum(tally['invalid_impressions'] + tally['invalid_clicks'] for tally in tallies):>10,} invalid"
+                    f"{total.impressions:>12,} impressions{total.clicks:>10,} clicks{total.invalid:>10,} invalid{types}"
                     f"  version {window['version']}, epoch {window['epoch']}"
                 )

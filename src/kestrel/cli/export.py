@@ -14,7 +14,8 @@ import codecs
 import fcntl
 import sys
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import aclosing, contextmanager, suppress
+from contextlib import aclosing, contextmanager
+from datetime import datetime
 from pathlib import Path
 from typing import TypeVar
 
@@ -24,9 +25,10 @@ from kestrel.cli import options
 from kestrel.cli.output import note, plural, whole_file
 from kestrel.cli.pages import Pages
 from kestrel.cli.progress import Progress
-from kestrel.cli.writers import COLUMNS, WINDOW_COLUMNS, WRITERS, Columns, Write, rows_of
+from kestrel.cli.writers import WRITERS, Columns, Write
 from kestrel.client import AsyncClient, Window
 from kestrel.errors import Conflict, Expired, Invalid, Unavailable
+from kestrel.serving.table import Table, has_events, types_in
 from kestrel.settings import MINUTE_MS
 from kestrel.storage import disk
 
@@ -47,6 +49,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_output(parser)
     parser.add_argument("--format", choices=WRITERS, help="default: from the file's name, or csv")
     parser.add_argument("--json", dest="format", action="store_const", const="json", help="the same as --format json")
+    parser.add_argument("--view", metavar="NAME", help="a row for each key of this view, in place of each campaign")
     parser.add_argument("--bom", action="store_true", help="begin CSV with a byte-order mark, which Excel needs")
     parser.add_argument("--skip-empty", action="store_true", help="leave out windows without events")
     add = parser.add_argument_group("following changes").add_argument
@@ -88,42 +91,53 @@ def _alone_with(state: Path) -> Iterator[None]:
         yield
 
 
-class _Unmarked(Exception):
-    """A window is incomplete, and the file has no column that could say so."""
+class _NeedsColumns(Exception):
+    """The file lacks columns for what has been read. `marked` stands for the column `incomplete`."""
+
+    def __init__(self, layout: Table, marked: bool) -> None:
+        self.layout, self.marked = layout, marked
 
 
 class _Table:
-    def __init__(self, write: Write, marked: bool) -> None:
-        self._write, self._marked = write, marked
+    def __init__(self, write: Write, layout: Table, marked: bool) -> None:
+        self._write, self._layout, self._marked = write, layout, marked
         self.rows = self.provisional = 0
 
+    def check_fields(self, fields: tuple[str, ...]) -> None:
+        if fields != self._layout.fields:
+            if self._layout.fields:
+                raise Conflict("the view got other fields during the export; run it again")
+            raise _NeedsColumns(Table(fields), self._marked)
+
     def add(self, advertiser: str, window: Window, *more: object) -> None:
-        incomplete = window.get("incomplete", False)
-        if incomplete and not self._marked:
-            raise _Unmarked
-        self._write(rows := rows_of(advertiser, window, *more, *[incomplete] * self._marked))
+        incomplete, layout = window.get("incomplete", False), self._layout.with_types(types_in(window))
+        if layout != self._layout or (incomplete and not self._marked):
+            raise _NeedsColumns(layout, incomplete or self._marked)
+        self._write(rows := layout.rows(advertiser, window, *more, *[incomplete] * self._marked))
         self.rows += len(rows)
         self.provisional += len(rows) * (window["kind"] != "exact")
 
 
 async def _write(
-    args: argparse.Namespace, columns: Columns, fill: Callable[[_Table, Progress], Awaitable[T]]
+    args: argparse.Namespace, more: Columns, fill: Callable[[_Table, Progress], Awaitable[T]]
 ) -> tuple[_Table, T]:
-    """Only a file that needs the column `incomplete` has it, so the usual file fits the usual table."""
-
-    async def attempt(marked: bool) -> tuple[_Table, T]:
-        file.seek(0)
-        file.truncate()
-        file.write(codecs.BOM_UTF8 if args.bom else b"")
-        all_columns = columns | {"incomplete": bool} if marked else columns
-        with WRITERS[args.format](file, all_columns) as write, Progress("exporting") as progress:
-            return (table := _Table(write, marked)), await fill(table, progress)
-
+    """A file has only the columns that it needs, so the usual file fits the usual table. It starts anew for more."""
+    layout, marked = Table(), False
     with whole_file(args.output) as file:
-        with suppress(_Unmarked):
-            return await attempt(marked=False)
+        while True:
+            file.seek(0)
+            file.truncate()
+            file.write(codecs.BOM_UTF8 if args.bom else b"")
+            columns = layout.columns | more | ({"incomplete": bool} if marked else {})
+            try:
+                with WRITERS[args.format](file, columns) as write, Progress("exporting") as progress:
+                    result = (table := _Table(write, layout, marked)), await fill(table, progress)
+                break
+            except _NeedsColumns as need:
+                layout, marked = need.layout, need.marked
+    if marked:
         note("An accepted loss may have left some counts too low; see the incomplete column.")
-        return await attempt(marked=True)
+    return result
 
 
 async def _export_range(args: argparse.Namespace) -> None:
@@ -134,14 +148,15 @@ async def _export_range(args: argparse.Namespace) -> None:
     start, end = options.range_of(args, args.tz)
 
     async def fill(table: _Table, progress: Progress) -> bool:
-        pages = Pages(client, start, end, args.campaign, args.step or "minute", args.tz, args.skip_empty)
+        pages = Pages(client, start, end, args.campaign, args.step or "minute", args.tz, args.skip_empty, args.view)
         done, stale = 0, False
         async with aclosing(pages.of(advertisers)) as answers:
             async for answer in answers:
                 if answer is not None:
                     stale |= answer["stale"]
+                    table.check_fields(tuple(answer.get("fields", ())))
                     for window in answer["windows"]:
-                        if window["campaigns"] or window.get("incomplete") or not args.skip_empty:
+                        if has_events(window) or window.get("incomplete") or not args.skip_empty:
                             table.add(answer["advertiser"], window, answer["as_of"], answer["stale"])
                 done += 1
                 progress.show(done, len(advertisers) * pages.for_each_advertiser, plural(table.rows, "row"))
@@ -151,7 +166,7 @@ async def _export_range(args: argparse.Namespace) -> None:
         advertisers = args.advertisers or [
             each["advertiser"] for each in (await client.call("GET", "/v1/advertisers"))["advertisers"]
         ]
-        table, stale = await _write(args, COLUMNS, fill)
+        table, stale = await _write(args, {"as_of": datetime, "stale": bool}, fill)
     if args.output:
         note(f"Wrote {plural(table.rows, 'row')} to {args.output}; {table.provisional:,} of them provisional.")
     if stale:
@@ -162,6 +177,8 @@ async def _export_changes(args: argparse.Namespace) -> None:
     """The state moves on only once the file is durable, so a crash repeats changes and never skips one."""
     if args.advertisers or args.end or args.campaign or args.skip_empty or args.tz != "UTC":
         raise Invalid("--changes has every window, in UTC; leave out advertisers, --to, --campaign, --skip-empty, --tz")
+    if args.view:
+        raise Invalid("--changes has the campaigns' counts, and no views; export a view with --from and --to")
     after, start = _read_state(args.state), options.minute_of(args.start or "0", "--from") * MINUTE_MS
     if args.output and (Path(args.output).is_file() or Path(args.output).resolve() == args.state.resolve()):
         raise Invalid(f"{args.output} exists, and its changes won't come again; load and remove it, or name another")
@@ -186,7 +203,7 @@ async def _export_changes(args: argparse.Namespace) -> None:
 
     async with AsyncClient(options.access(args)) as client:
         with whole_file(str(args.state)) as state:
-            table, (cursor, expired) = await _write(args, WINDOW_COLUMNS, fill)
+            table, (cursor, expired) = await _write(args, {}, fill)
             if args.output:
                 disk.sync_path(Path(args.output).absolute().parent)
             for span in dict.fromkeys(expired):

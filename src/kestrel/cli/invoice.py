@@ -22,6 +22,7 @@ from typing import Any
 from kestrel.cli import batches, options, rates
 from kestrel.cli.output import note, plural, print_json, print_table, say
 from kestrel.cli.progress import Progress
+from kestrel.cli.types import describe_prices, describe_types
 from kestrel.client import AsyncClient
 from kestrel.client.transport import segment
 from kestrel.errors import Conflict, Invalid
@@ -49,6 +50,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     issue.add_argument("--from", dest="start", metavar="TIME", help=options.TIME_HELP)
     issue.add_argument("--to", dest="end", metavar="TIME", help="the end, not included")
     issue.add_argument("--dry-run", action="store_true", help="show what would be billed, and issue nothing")
+    issue.add_argument("--accept-missing", action="store_true", help="bill although priced sums lack some values")
     issue.add_argument(
         "--concurrency", type=options.positive, default=batches.CONCURRENCY, metavar="N", help="default: %(default)s"
     )
@@ -98,10 +100,12 @@ async def _issue(client: AsyncClient, args: argparse.Namespace) -> int:
 
 async def _issue_one(client: AsyncClient, advertiser: str, args: argparse.Namespace) -> Json:
     if args.month:
-        return await client.invoice(advertiser, args.month, dry_run=args.dry_run)
+        return await client.invoice(advertiser, args.month, dry_run=args.dry_run, accept_missing=args.accept_missing)
     zone = await rates.zone_of(client, advertiser)
     start, end = options.range_of(args, zone)
-    return await client.invoice(advertiser, (format_minute(start), format_minute(end)), dry_run=args.dry_run)
+    return await client.invoice(
+        advertiser, (format_minute(start), format_minute(end)), dry_run=args.dry_run, accept_missing=args.accept_missing
+    )
 
 
 async def _issue_all(client: AsyncClient, args: argparse.Namespace) -> int:
@@ -169,7 +173,9 @@ def _print_invoice(invoice: Json, as_json: bool) -> None:
     period = "adjustments only" if invoice["from"] == invoice["to"] else f"{invoice['from']} to {invoice['to']}"
     say(f"{title} {invoice['id']} for {invoice['advertiser']}, {period}")
     figures = "campaign", "impressions", "clicks", "amount", "cpm", "cpc"
-    rows = [(*(each.get(key, "") for key in figures), _why(each)) for each in invoice["lines"] + invoice["adjustments"]]
+    rows = [
+        (*(each.get(key, "") for key in figures), _remarks(each)) for each in invoice["lines"] + invoice["adjustments"]
+    ]
     total = ("total", "", "", invoice["total"], "", "", "")
     print_table(("campaign", ">impressions", ">clicks", f">{invoice['currency']}", ">cpm", ">cpc", ""), [*rows, total])
     if "by" in invoice:
@@ -180,6 +186,10 @@ def _print_invoice(invoice: Json, as_json: bool) -> None:
         say(f"Records from {each['from']} to {each['to']} were lost, so its counts there may be too low.")
     for other in invoice.get("other_currencies", ()):
         say(f"Invoice {other['id']} carries further adjustments in {other['currency']}: {other['total']}.")
+
+
+def _remarks(line: Json) -> str:
+    return "; ".join(filter(None, [*describe_types(line), *describe_prices(line), _why(line)]))
 
 
 def _why(line: Json) -> str:

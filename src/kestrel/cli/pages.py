@@ -8,6 +8,7 @@ from itertools import combinations, pairwise
 from kestrel.client import AsyncClient, Counts
 from kestrel.errors import Conflict
 from kestrel.serving import calendar
+from kestrel.serving.table import has_events
 from kestrel.settings import MINUTE_MS
 from kestrel.times import parse_minute
 
@@ -30,10 +31,18 @@ class Pages:
     """
 
     def __init__(
-        self, client: AsyncClient, start: int, end: int, campaign: str | None, step: str, zone: str, skip_empty: bool
+        self,
+        client: AsyncClient,
+        start: int,
+        end: int,
+        campaign: str | None,
+        step: str,
+        zone: str,
+        skip_empty: bool,
+        view: str | None = None,
     ) -> None:
         self._client, self._campaign, self._step, self._zone = client, campaign, step, zone
-        self._start, self._end = start, end
+        self._start, self._end, self._view = start, end, view
         self._spans = list(pairwise([start, *_cuts(start, end, step, zone), end]))
         self._trim = skip_empty and step == "minute" and end - start <= MINUTES_IN_PAGE * 60
         self._fetching: deque[Page] = deque()
@@ -72,7 +81,9 @@ class Pages:
 
     async def _counts(self, advertiser: str, start: int, end: int, step: str) -> Counts:
         span = start * MINUTE_MS, end * MINUTE_MS
-        answer = await self._client.counts(advertiser, *span, campaign=self._campaign, step=step, tz=self._zone)
+        answer = await self._client.counts(
+            advertiser, *span, campaign=self._campaign, step=step, tz=self._zone, view=self._view
+        )
         shown = self._epochs[answer.get("replayed_through", 0)]
         shown.update(epoch for window in answer["windows"] for epoch in window.get("epochs") or [window["epoch"]])
         for before, after in combinations(sorted(self._epochs), 2):
@@ -90,7 +101,7 @@ class Pages:
         wanted = [
             (parse_minute(window["start"]), parse_minute(window["end"]))
             for window in answer["windows"]
-            if window["campaigns"] or window.get("incomplete") or answer["stale"] or step == "total"
+            if has_events(window) or window.get("incomplete") or answer["stale"] or step == "total"
         ]
         return {epoch for window in answer["windows"] for epoch in window["epochs"]}, wanted
 

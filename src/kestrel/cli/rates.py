@@ -13,6 +13,7 @@ from kestrel.cli.batches import for_each, note_failures
 from kestrel.cli.output import note, plural, print_json, print_table, say
 from kestrel.cli.ratesfile import EXAMPLE, Edit, Json, read_edits, refuse_lookalikes
 from kestrel.cli.ratesplan import make_plan
+from kestrel.cli.types import describe_prices
 from kestrel.client import AsyncClient
 from kestrel.client.asynchronous import INVOICE_SILENCE_S
 from kestrel.client.backoff import Backoff
@@ -42,7 +43,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--tz", help="the IANA zone of the advertiser's months")
     add("--cpm", metavar="PRICE", help="for a thousand impressions")
     add("--cpc", metavar="PRICE", help="for a click")
-    add("--campaign", help="--cpm and --cpc are for this campaign only")
+    add("--each", action="append", default=[], metavar="TYPE=PRICE", help="for each valid event of a type")
+    add("--of-sum", action="append", default=[], metavar="TYPE=FACTOR", help="times a type's sum")
+    add("--campaign", help="the prices are for this campaign only")
     add("--from", dest="start", metavar="TIME", help=f"{options.TIME_HELP} (default: the next minute)")
     add("--verbatim", action="store_true", help="take names exactly as written, also if they look like others")
     add("--history", action="store_true", help="with --json, print all rates and not only the current ones")
@@ -80,8 +83,14 @@ async def run(client: AsyncClient, args: argparse.Namespace) -> int:
 def _edits(args: argparse.Namespace) -> list[Edit]:
     terms = {key: getattr(args, key) for key in ("currency", "tz") if getattr(args, key) is not None}
     prices = {key: getattr(args, key) for key in ("cpm", "cpc") if getattr(args, key) is not None}
+    for key, flag in ("each", "--each"), ("of_sum", "--of-sum"):
+        for text in getattr(args, key):
+            name, _, price = map(str.strip, text.partition("="))
+            if not price:
+                raise Invalid(f"{flag} {text!r} should look like {flag} conversion=0.5")
+            prices.setdefault("prices", {}).setdefault(name, {})[key] = price
     if args.campaign and not prices:
-        raise Invalid("--campaign needs --cpm or --cpc")
+        raise Invalid("--campaign needs --cpm or --cpc, or a type's --each or --of-sum")
     flags: Json = terms | ({"campaigns": {args.campaign: prices}} if args.campaign else prices)
     if args.file:
         edits = read_edits(args.file, args.advertiser, args.verbatim)
@@ -205,7 +214,8 @@ def _table(history: list[Json]) -> Iterator[tuple[Any, ...]]:
     for each in history:
         rates = each["rates"]
         period = each["from"] or "the beginning", each["to"] or "further notice"
-        yield *period, "(default)", rates["cpm"], rates["cpc"], rates["currency"]
+        yield *period, "(default)", rates["cpm"], rates["cpc"], "; ".join([rates["currency"], *describe_prices(rates)])
         for name, own in sorted(rates["campaigns"].items()):
             shown = name if name == clean_name(name) else ascii(name)
-            yield "", "", shown, own.get("cpm", rates["cpm"]), own.get("cpc", rates["cpc"]), rates["currency"]
+            remark = "; ".join([rates["currency"], *describe_prices(own)])
+            yield "", "", shown, own.get("cpm", rates["cpm"]), own.get("cpc", rates["cpc"]), remark

@@ -79,8 +79,14 @@ class Edit(Struct):
 
 def merge(rates: Json, changes: Json) -> Json:
     own = rates.get("campaigns", {})
-    changed = {name: own.get(name, {}) | prices for name, prices in changes.get("campaigns", {}).items()}
-    return rates | changes | {"campaigns": own | changed}
+    changed = {name: _with_prices(own.get(name, {}), prices) for name, prices in changes.get("campaigns", {}).items()}
+    return _with_prices(rates, changes) | {"campaigns": own | changed}
+
+
+def _with_prices(rates: Json, changes: Json) -> Json:
+    own = rates.get("prices", {})
+    prices = own | {name: own.get(name, {}) | price for name, price in changes.get("prices", {}).items()}
+    return rates | changes | ({"prices": prices} if prices else {})
 
 
 def read_edits(name: str, advertiser: str | None, verbatim: bool) -> list[Edit]:
@@ -144,7 +150,12 @@ def _as_text(members: Any) -> Any:
             return f"{value:f}"
         return str(value).strip() if type(value) in (str, int, Decimal) else value
 
-    return {key: text(value) for key, value in members.items()} if isinstance(members, dict) else members
+    if not isinstance(members, dict):
+        return members
+    texts = {key: text(value) for key, value in members.items()}
+    if isinstance(prices := members.get("prices"), dict):
+        texts["prices"] = {name: _as_text(price) for name, price in prices.items()}
+    return texts
 
 
 def _by_name(members: Json, source: str, verbatim: bool) -> Json:

@@ -3,6 +3,8 @@
   kestrel replay RULES --from TIME   stage a new epoch, show its preview, and ask before activating it
   kestrel replay --add RULE=FILE     the same, but add a file's values to one list; also --remove and --replace
   kestrel replay --definition V      the same, but change only the version of the counting definition
+  kestrel replay --sum TYPE=FIELD    the same, but also add up a field, as in impression=price; TYPE= ends that
+  kestrel replay --view NAME=FIELDS  the same, but also count by fields, as in geo=country,device; NAME= ends that
   kestrel replay list                every epoch
   kestrel replay show [N]            one epoch, with its rules and preview (N: the unfinished one, or else the newest)
   kestrel replay watch|resume [N]    follow an epoch through staging, the question and the switch
@@ -33,6 +35,7 @@ from kestrel.cli.listfile import as_sent, read_edits
 from kestrel.cli.output import note, plural, print_json, print_table, say
 from kestrel.cli.progress import Progress
 from kestrel.cli.rulesfile import read_rules
+from kestrel.cli.types import describe_types
 from kestrel.client import Client
 from kestrel.errors import Conflict, Expired, Invalid, KestrelError
 from kestrel.times import format_minute
@@ -77,6 +80,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--definition", type=options.positive, metavar="V", help="a version of the counting definition")
     for flag, does in EDITS.items():
         parser.add_argument(f"--{flag}", action="append", default=[], metavar="RULE=FILE", help=does)
+    parser.add_argument("--sum", action="append", default=[], metavar="TYPE=FIELD", help="add up a field of a type")
+    parser.add_argument("--view", action="append", default=[], metavar="NAME=FIELDS", help="count by up to 3 fields")
     parser.add_argument(
         "--history-only", action="store_true", help="activate a replay even if a newer epoch is in force by then"
     )
@@ -95,8 +100,10 @@ def run(args: argparse.Namespace) -> int:
     edits = {flag: read_edits(f"--{flag}", given) for flag in EDITS if (given := getattr(args, flag))}
     if edits and args.action is not None:
         raise Invalid(f"--add, --remove and --replace change the lists in force, so they don't go with {args.action}")
-    if args.action is None and not (args.definition or edits):
-        raise Invalid(f"give a rules file, --add, --definition, or one of: {', '.join(ACTIONS)}")
+    if args.action in ACTIONS and (args.sum or args.view):
+        raise Invalid(f"--sum and --view describe a new epoch, so they don't go with {args.action}")
+    if args.action is None and not (args.definition or edits or args.sum or args.view):
+        raise Invalid(f"give a rules file, --add, --sum, --view, --definition, or one of: {', '.join(ACTIONS)}")
     if args.action == "accept" and args.epoch is None:
         raise Invalid("accept needs the number of the epoch, which `kestrel status` gives")
     is_file = args.action not in (*ACTIONS, None)
@@ -165,6 +172,8 @@ def _create(client: Client, args: argparse.Namespace, body: dict[str, Any], remo
     if args.start:
         given["replay_from"] = format_minute(options.minute_of(args.start, "--from"))
     body |= {key: value for key, value in given.items() if value is not None}
+    if args.sum or args.view:
+        body = _measures(client, args) | body
     body["activate"] = args.yes and (args.no_wait or not (args.start or "undo" in body))
     answer = client.call("POST", "/v1/epochs", body, repeatable=False, silence=ORDER_S)
     number: int = answer["epoch"]
@@ -180,6 +189,23 @@ def _create(client: Client, args: argparse.Namespace, body: dict[str, Any], remo
         reach = f"recounts from {body['replay_from']}{own}"
     note(f"Epoch {number} {reach}.")
     return number
+
+
+def _measures(client: Client, args: argparse.Namespace) -> dict[str, Any]:
+    """The sums and views in force, as the flags change them. The order is refused if others are in force by then."""
+    in_force = next(epoch for epoch in reversed(_epochs(client)) if epoch["activated"])
+    body: dict[str, Any] = {"based_on": in_force["epoch"]}
+    for flag, example in ("sum", "impression=price"), ("view", "geo=country,device"):
+        for text in getattr(args, flag):
+            name, equals, fields = map(str.strip, text.partition("="))
+            if not equals:
+                raise Invalid(f"--{flag} {text!r} should look like --{flag} {example}")
+            declared = body.setdefault(f"{flag}s", dict(in_force.get(f"{flag}s", {})))
+            if fields:
+                declared[name] = fields if flag == "sum" else [*map(str.strip, fields.split(","))]
+            elif not declared.pop(name, None):
+                raise Invalid(f"there is no {flag} {name!r} to end; to add one, write it like --{flag} {example}")
+    return body
 
 
 def _warn_not_removed(removed: Lists, report: dict[str, Any]) -> None:
@@ -290,9 +316,10 @@ def _print_preview(preview: dict[str, Any], epoch: Epoch) -> None:
 
 def _print_changes(preview: dict[str, Any]) -> None:
     total = preview["total"]
+    types = "".join(f", {text}" for text in describe_types(total, "+"))
     money = "".join(f", {amount} {currency}" for currency, amount in total["money"].items())
     say(
-        f"Preview: {total['impressions']:+,} impressions, {total['clicks']:+,} clicks{money}; "
+        f"Preview: {total['impressions']:+,} impressions, {total['clicks']:+,} clicks{types}{money}; "
         f"{plural(preview['advertisers_affected'], 'advertiser')} affected."
     )
     if preview["advertisers"]:
@@ -322,6 +349,10 @@ def _show(client: Client, epoch: Epoch, as_json: bool) -> Epoch:
         if epoch["edits_history"]:
             say("             (in new windows; each replayed minute has its own rules, with the same change)")
         say(f"definition:  {epoch['definition']}")
+        for name, field in epoch.get("sums", {}).items():
+            say(f"sum:         {name}={field}")
+        for name, fields in epoch.get("views", {}).items():
+            say(f"view:        {name}={','.join(fields)}")
         say(f"replay from: {epoch['replay_from'] or 'open windows only'}")
         say(f"governs:     {epoch['from'] or '-'} to {epoch['until'] or '-'}")
         say(f"events:      {epoch['events_done']:,} of {epoch['events_total']:,}")

@@ -1,63 +1,30 @@
 """The file formats of `kestrel export`. Each is a context that gives a function for writing rows."""
 
-import csv
-import io
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from datetime import datetime
+from decimal import Decimal
 from typing import Any, BinaryIO
 
 import msgspec
 
-from kestrel.client import Tally, Window
-from kestrel.serving.render import as_text
+from kestrel.serving.render import csv_lines
 
 ROWS_IN_GROUP = 131_072
-_NOTHING = Tally(impressions=0, clicks=0, invalid_impressions=0, invalid_clicks=0)
 
 Row = tuple[Any, ...]
 Write = Callable[[list[Row]], None]
 Columns = dict[str, type]
-"""Times are text in a row, and become timestamps in Parquet."""
-
-WINDOW_COLUMNS: Columns = {
-    "advertiser": str,
-    "campaign": str,
-    "start": datetime,
-    "end": datetime,
-    "kind": str,
-    "closed": bool,
-    "version": int,
-    "epoch": int,
-    **dict.fromkeys(_NOTHING, int),
-}
-COLUMNS: Columns = {**WINDOW_COLUMNS, "as_of": datetime, "stale": bool}
-
-
-def rows_of(advertiser: str, window: Window, *more: object) -> list[Row]:
-    """An empty window is one row of zeros without a campaign, so that it can't be mistaken for a missing one."""
-    rows = []
-    about = (window["start"], window["end"], window["kind"], window["closed"], window["version"], window["epoch"])
-    tallies: list[tuple[str | None, Tally]] = [*sorted(window["campaigns"].items())]
-    for campaign, tally in tallies or [(None, _NOTHING)]:
-        counts = (tally["impressions"], tally["clicks"], tally["invalid_impressions"], tally["invalid_clicks"])
-        rows.append((advertiser, campaign, *about, *counts, *more))
-    return rows
-
-
-def _cell(value: Any) -> Any:
-    return str(value).lower() if isinstance(value, bool) else value
+"""Times and sums are text in a row, and become timestamps and decimals in Parquet."""
 
 
 @contextmanager
 def _csv(file: BinaryIO, columns: Columns) -> Iterator[Write]:
-    def write_lines(lines: list[Row]) -> None:
-        text = io.StringIO()
-        csv.writer(text).writerows(lines)
-        file.write(text.getvalue().encode())
+    def write(rows: list[Row]) -> None:
+        file.write(csv_lines(rows))
 
-    write_lines([tuple(columns)])
-    yield lambda rows: write_lines([(as_text(row[0]), as_text(row[1] or ""), *map(_cell, row[2:])) for row in rows])
+    write([tuple(columns)])
+    yield write
 
 
 @contextmanager
@@ -82,7 +49,8 @@ def _parquet(file: BinaryIO, columns: Columns) -> Iterator[Write]:
 
     kinds: dict[type, pa.DataType] = {str: pa.string(), int: pa.int64(), bool: pa.bool_()}
     plain = pa.schema((name, kinds.get(kind, pa.string())) for name, kind in columns.items())
-    schema = pa.schema((name, kinds.get(kind, pa.timestamp("ms", "UTC"))) for name, kind in columns.items())
+    kinds |= {datetime: pa.timestamp("ms", "UTC"), Decimal: pa.decimal128(38, 6)}
+    schema = pa.schema((name, kinds[kind]) for name, kind in columns.items())
     waiting: list[Row] = []
 
     def write(rows: list[Row], at_least: int = ROWS_IN_GROUP) -> None:

@@ -1,6 +1,7 @@
-"""The newest change to lateness and retention. The metadata store holds it, and each leader copies it into its log."""
+"""The newest change to the settings. The metadata store holds it, and each leader copies it into its log."""
 
 from collections.abc import Mapping
+from functools import lru_cache
 from typing import Protocol
 
 import msgspec
@@ -42,6 +43,12 @@ def newest(documents: Mapping[str, bytes]) -> Change | None:
     return _decode(documents.get(KEY))
 
 
+def added_types(view: Known) -> tuple[str, ...]:
+    """It is one object for as long as the settings stay, and quick enough to ask for with each request."""
+    change = _decode(view.documents.get(KEY))
+    return (change.types or ()) if change else ()
+
+
 def in_force(view: Known) -> Settings:
     """For display and early checks. Only a partition's timeline says which settings apply at a position."""
     change = newest(view.documents)
@@ -73,5 +80,6 @@ async def write(store: Store, change: Change, revision: int) -> bool:
     return await store.write(KEY, msgspec.json.encode(change), revision)
 
 
+@lru_cache(maxsize=4)
 def _decode(value: bytes | None) -> Change | None:
     return Change(*msgspec.structs.astuple(msgspec.json.decode(value, type=_Stored))) if value else None

@@ -1,1 +1,1 @@
-"""Changes lateness and retention on a running cluster."""
+"""Changes lateness and retention, and adds types of event, on a running cluster."""

@@ -3,13 +3,16 @@
 from functools import partial
 
 import msgspec
+from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from kestrel import limits
 from kestrel.cluster import changes
 from kestrel.cluster.issued import author_of
+from kestrel.configure import types
 from kestrel.configure.leader import WAIT_S, AskLoss, AskStanding, AwaitChange, InForce
 from kestrel.configure.wire import SEARCH_S, Durations, Loss, Made, NewSettings, Outcome
+from kestrel.counting.types import BUILT_IN_TYPES, all_types
 from kestrel.errors import Conflict, Invalid, Unavailable
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.serving.host import Host
@@ -28,6 +31,7 @@ class _Order(Change, frozen=True):
 
 
 def install(node: Host) -> None:
+    types.install(node)
     if node.api is not None:
         node.api.route("POST", "/v1/settings", partial(_post, node), body_bytes=16 * limits.KIB)
         node.api.route("GET", "/v1/settings", partial(_get, node))
@@ -36,7 +40,8 @@ def install(node: Host) -> None:
 async def _get(node: Host, request: Request) -> Response:
     last, revision = await _read(node)
     settings = last.of(node.view.settings) if last else node.view.settings
-    return json_response(asdict(_durations(settings)) | {"version": revision, "changes": last.history if last else ()})
+    about = {"types": all_types(last), "version": revision, "changes": last.history if last else ()}
+    return json_response(asdict(_durations(settings)) | about)
 
 
 async def _read(node: Host) -> tuple[_Order | None, int]:
@@ -56,8 +61,10 @@ async def _post(node: Host, request: Request) -> Response:
         last = each.change if each.change and each.change.follows(last) else last
     before = last.of(node.view.settings) if last else node.view.settings
     changes.check(after := replace(before, **given))
+    added = types.with_added(all_types(last), order.add_types, node.view.level)
+    new_types = [name for name in added if name not in all_types(last)]
     if not order.dry_run:
-        request.require_version(revision, "the settings", is_done=after == before)
+        request.require_version(revision, "the settings", is_done=after == before and not new_types)
 
     floor, loss = min(each.floor for each in standings), None
     if after.retention_ms < before.retention_ms:
@@ -65,20 +72,25 @@ async def _post(node: Host, request: Request) -> Response:
         loss = _total(await node.leaders.each(partial(AskLoss, floor=floor), Loss, SEARCH_S))
     elif last and after.retention_ms == before.retention_ms:
         floor = max(floor, last.floor)
-    outcome = Outcome(_durations(before), _durations(after), format_minute(floor), loss)
+    outcome = Outcome(
+        _durations(before), _durations(after), format_minute(floor), loss, types=[*BUILT_IN_TYPES, *added]
+    )
     if order.dry_run:
         return json_response(replace(outcome, version=revision))
     if loss:
         _require_consent(order, outcome.floor, loss)
 
     closed_until = max(each.closed_until for each in standings)
-    change = Change(last.number + 1 if last else 1, after.lateness_ms, after.retention_ms, floor, closed_until)
-    made = Made(format_time(now_ms()), await author_of(node.view, request), outcome.before, outcome.after)
+    change = Change(
+        last.number + 1 if last else 1, after.lateness_ms, after.retention_ms, floor, closed_until, added or UNSET
+    )
+    made = Made(format_time(now_ms()), await author_of(node.view, request), outcome.before, outcome.after, new_types)
     history = (*(stored.history if stored else ()), made)[-KEPT_CHANGES:]
     if not await changes.write(node.view, _Order(**asdict(change), history=history), revision):
         request.require_version((await _read(node))[1], "the settings")
         raise Conflict("the settings were changed meanwhile; look at them, and try again")
     try:
+        outcome = replace(outcome, unreached=await types.tell_gateways(node, added) if order.add_types else [])
         floors = await node.leaders.each(partial(AwaitChange, change=change), int, 2 * WAIT_S)
     except Unavailable as error:
         raise Unavailable(f"the change stands, and each partition takes it up as soon as it can: {error}") from error
@@ -90,9 +102,9 @@ async def _post(node: Host, request: Request) -> Response:
 def _given(order: NewSettings) -> dict[str, int]:
     texts = {"lateness": order.lateness, "retention": order.retention}
     given = {f"{name}_ms": parse_duration(text, name) for name, text in texts.items() if text is not None}
-    if not given:
-        raise Invalid("give a lateness, a retention or both")
-    if max(given.values()) > LONGEST_MS:
+    if not (given or order.add_types):
+        raise Invalid("give a lateness, a retention or add_types")
+    if max(given.values(), default=0) > LONGEST_MS:
         raise Invalid(f"lateness and retention may be {format_duration(LONGEST_MS)} at most")
     return given
 

@@ -1,20 +1,24 @@
 """What `kestrel cluster set` and its endpoint say to each other."""
 
+from typing import Annotated
+
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.http.tokens import Author
 
 SEARCH_S = 600.0
 """The longest that a cut may look for traffic without an invoice."""
 
 
-class NewSettings(Struct, frozen=True, forbid_unknown_fields=True):
+class NewSettings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     lateness: str | None = None
     retention: str | None = None
     dry_run: bool = False
     cut: bool = False
     """Confirms a shorter retention."""
     accept_loss: bool = False
+    add_types: list[str] = []
 
 
 class Durations(Struct, frozen=True):
@@ -22,13 +26,14 @@ class Durations(Struct, frozen=True):
     retention: str
 
 
-class Made(Struct, frozen=True):
+class Made(Struct, frozen=True, omit_defaults=True):
     """One change in the history of the settings."""
 
     at: str
     by: Author | None
     before: Durations
     after: Durations
+    added_types: Annotated[list[str], levels.NEW] = []
 
 
 class Loss(Struct, frozen=True):
@@ -53,3 +58,7 @@ class Outcome(Struct, frozen=True):
     """None for a dry run."""
     version: int | None = None
     """For a dry run: that of the settings which it saw."""
+    types: list[str] = []
+    """All the types of event that the cluster takes afterwards."""
+    unreached: list[str] = []
+    """The gateways that could not be told of added types. Each takes them once it hears from the metadata store."""

@@ -15,11 +15,13 @@ from kestrel.cluster.issued import author_of
 from kestrel.counting.definition import check
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.lists import without_lists
+from kestrel.counting.types import all_types
 from kestrel.epochs import lists, orders, repeats
 from kestrel.epochs.describing import all_orders, describe
 from kestrel.epochs.editing import Edited
 from kestrel.epochs.holding import require_lists
 from kestrel.epochs.host import Host
+from kestrel.epochs.measures import check_measures
 from kestrel.epochs.ordering import NewEpoch, draft, in_force_among, rules_since
 from kestrel.epochs.orders import Order
 from kestrel.epochs.progress import AskBeginnings, AskListlessSince, AskTime, with_open_minutes
@@ -100,11 +102,14 @@ def _other_code(epoch: Epoch, past: Iterable[Epoch]) -> list[Epoch]:
 
 async def _admit(node: Host, new: NewEpoch, earlier: list[Order]) -> list[Beginnings]:
     """Raises unless the order can be taken now. Returns where each partition's epochs began, if it needs that."""
+    if new.sums or new.views:
+        change, _ = await changes.read(node.view)
+        check_measures(new.sums or {}, new.views or {}, all_types(change), node.view.level)
     if new.start is not None:
         await _require_in_reach(node, new.start)
     if new.start is not None or new.undo is not None:
         await _require_ended(node, [order for order in earlier if order.replay_from is not None][-1:])
-    if not new.needs_history:
+    if not new.needs_history(earlier):
         return []
     await _require_ended(node, [in_force_among(earlier)])
     return await node.leaders.each(AskBeginnings, Beginnings)

@@ -127,6 +127,8 @@ def describe_rules(order: Order, epoch: Epoch) -> dict[str, Any]:
         "custom_json": custom,
         "list_sizes": {rule: size for rule in LISTS if (size := len(getattr(rules, rule)))},
         "definition": epoch.definition,
+        "sums": epoch.sums,
+        "views": epoch.views,
     }
 
 

@@ -104,6 +104,8 @@ def _differences(old: Epoch, new: Epoch) -> Iterator[tuple[str, str, str]]:
 def _settings(epoch: Epoch) -> dict[str, str]:
     settings = {f"custom rule {name}": value for name, value in epoch.rules.custom.items()}
     settings["definition"] = epoch.definition
+    settings |= {f"sum of {name}": field for name, field in epoch.sums.items()}
+    settings |= {f"view {name}": fields for name, fields in epoch.views.items()}
     if epoch.rules.max_clicks_per_user is not None:
         settings["max_clicks_per_user"] = epoch.rules.max_clicks_per_user
     return {name: msgspec.json.encode(value, order="sorted").decode() for name, value in settings.items()}

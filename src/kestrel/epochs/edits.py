@@ -1,10 +1,13 @@
 """What an order changes in each minute's own rules, in the form in which it is stored. Pure."""
 
+from typing import Annotated
+
 from msgspec import Struct, json
 from msgspec.structs import replace
 from xxhash import xxh3_128_hexdigest
 
-from kestrel.counting.epoch import Epoch, StoredList
+from kestrel import levels
+from kestrel.counting.epoch import Epoch, StoredList, Sums, Views
 
 
 class BlockList(Struct, frozen=True, array_like=True):
@@ -34,9 +37,19 @@ class Edit(Struct, frozen=True):
     lists: dict[str, dict[str, BlockList]] = {}
     """By rule, and then by the fingerprint of the list that each replaces."""
     definition: int | None = None
+    sums: Annotated[Sums | None, levels.NEW] = None
+    views: Annotated[Views | None, levels.NEW] = None
+    whole: Annotated[Epoch | None, levels.NEW] = None
+    """Rules and a definition that replace each minute's. Only its sums and views then stay its own."""
 
     def apply(self, epoch: Epoch) -> Epoch:
+        epoch = with_measures(self.whole or epoch, epoch, self.sums, self.views)
         for rule, replacements in self.lists.items():
             if (new := replacements.get(BlockList.of(epoch, rule).fingerprint)) is not None:
                 epoch = new.put(epoch, rule)
         return epoch if self.definition is None else replace(epoch, definition=self.definition)
+
+
+def with_measures(epoch: Epoch, kept: Epoch, sums: Sums | None = None, views: Views | None = None) -> Epoch:
+    """With the sums and the views that are given, and otherwise with those of `kept`."""
+    return replace(epoch, sums=kept.sums if sums is None else sums, views=kept.views if views is None else views)

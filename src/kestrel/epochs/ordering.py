@@ -1,7 +1,7 @@
 """From the body of `POST /v1/epochs` to an order. Rules are lifted only by an order that says so."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Any
 
 import msgspec
@@ -9,9 +9,9 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from kestrel import limits, times
-from kestrel.counting.epoch import LISTS, Epoch, Rules, with_digits
+from kestrel.counting.epoch import LISTS, Epoch, Rules, Sums, Views, with_digits
 from kestrel.epochs import undo
-from kestrel.epochs.edits import Edit
+from kestrel.epochs.edits import Edit, with_measures
 from kestrel.epochs.orders import Order, Past, Source, check_parameters, resolve
 from kestrel.epochs.undo import Beginnings
 from kestrel.errors import Conflict, Invalid
@@ -39,6 +39,9 @@ class NewEpoch(Struct, forbid_unknown_fields=True):
     remove: dict[str, list[str]] = {}
     replace: dict[str, list[str]] = {}
     """By rule, a whole list. The other rules stay."""
+    sums: Sums | None = None
+    views: Views | None = None
+    """By default, new windows keep the sums and the views in force, and replayed minutes their own."""
 
     @property
     def start(self) -> int | None:
@@ -51,11 +54,13 @@ class NewEpoch(Struct, forbid_unknown_fields=True):
     @property
     def edits(self) -> bool:
         """Whether it names a change to the rules that are there, rather than a whole set."""
-        return self.rules is None and (self.definition is not None or bool(self.edited_lists))
+        named = self.definition, self.sums, self.views
+        return self.rules is None and (named != (None, None, None) or bool(self.edited_lists))
 
-    @property
-    def needs_history(self) -> bool:
-        return self.undo is not None or (self.rules is None and self.replay_from is not None)
+    def needs_history(self, earlier: Sequence[Order]) -> bool:
+        """Whether what it gives to past minutes depends on what they have had."""
+        keeps_measures = None in (self.sums, self.views) and any(order.epoch.has_measures() for order in earlier)
+        return self.undo is not None or (self.replay_from is not None and (self.rules is None or keeps_measures))
 
 
 class Activation(Struct, forbid_unknown_fields=True):
@@ -79,6 +84,8 @@ def read_order(body: bytes, document: dict[str, Any]) -> NewEpoch:
         check_parameters(new.rules.custom)
     if new.undo is not None and (new.rules is not None or new.definition is not None):
         raise Invalid("undo brings back the earlier rules and definitions, so it does not go with rules or definition")
+    if new.undo is not None and (new.sums is not None or new.views is not None):
+        raise Invalid("undo brings back the earlier sums and views, so it does not go with sums or views")
     if edited := new.edited_lists:
         if unknown := [rule for rule in edited if rule not in LISTS]:
             raise Invalid(f"{unknown[0][:100]!r} is not a list; the lists are {', '.join(LISTS)}")
@@ -119,19 +126,32 @@ def draft(
         )
     asked = asked or (in_force if new.rules is None else Epoch(0, new.rules))
     definition = in_force.definition if new.definition is None else new.definition
-    epoch = Epoch(number, asked.rules, definition, new.note, lists=asked.lists)
+    epoch = with_measures(
+        Epoch(number, asked.rules, definition, new.note, lists=asked.lists), in_force, new.sums, new.views
+    )
     order = Order(epoch, new.start, new.activate, notice=new.notice, based_on=in_force.number, format=3)
     order = replace(order, keeps_rules=False)
     if new.undo is not None:
         order = _undoing(order, new.undo, earlier, history)
-    elif new.rules is None and new.start is not None:
-        order, past = replace(order, keeps_rules=True), _present(new.start, earlier, history)
+    elif new.start is not None and new.needs_history(earlier):
+        past = _present(new.start, earlier, history)
         if edit is None:
-            _require_one_rule_set(_resolved(past, earlier), in_force)
-        elif any(len(each.sources) > 1 for each in past):
+            found = _resolved(past, earlier)
+            if new.rules is None:
+                _require_one_rule_set(found, in_force)
+            edit = _keeping_measures(epoch, new, found.values())
+        order = replace(order, keeps_rules=new.rules is None or edit is not None)
+        if edit is not None and any(len(each.sources) > 1 for each in past):
             order = replace(order, edit=edit, past=tuple(each.edited_by(number) for each in past))
     _check_size(order, earlier)
     return order
+
+
+def _keeping_measures(epoch: Epoch, new: NewEpoch, past: Iterable[Epoch]) -> Edit | None:
+    """For an order with one set of rules. None if that leaves all its minutes with the same sums and views, too."""
+    if all(with_measures(epoch, each, new.sums, new.views) == epoch for each in past):
+        return None
+    return Edit(sums=new.sums, views=new.views, whole=Epoch(0, epoch.rules, epoch.definition, lists=epoch.lists))
 
 
 def in_force_among(everything: Sequence[Order]) -> Order:
@@ -214,7 +234,7 @@ def _undoing(order: Order, number: int, earlier: Sequence[Order], history: Seque
         start = undo.reach(activated, known, number) if order.replay_from is None else order.replay_from
         past.append(undo.before(activated, known, partition, number, max(start, known.floor)))
     last = resolve(past[0].sources[-1][1:], lambda number: earlier[number - 1])
-    epoch = replace(order.epoch, rules=last.rules, definition=last.definition, lists=last.lists)
+    epoch = with_measures(replace(order.epoch, rules=last.rules, definition=last.definition, lists=last.lists), last)
     return replace(order, epoch=epoch, replay_from=min(p.start for p in past), undo=number, past=tuple(past))
 
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from kestrel import levels, limits
 from kestrel.cluster.records import SHARED
 from kestrel.counting.epoch import Epoch, Rules
-from kestrel.epochs.edits import Edit
+from kestrel.epochs.edits import Edit, with_measures
 from kestrel.errors import Invalid, Unavailable
 from kestrel.http.tokens import Author
 from kestrel.meta import codec
@@ -204,6 +204,6 @@ def opening(view: ClusterView, order: Order, partition: int) -> BeginEpoch:
     earlier = []
     for each in order.past[partition].sources[:-1]:
         source = resolve(each[1:], order_of)
-        piece = Epoch(epoch.number, source.rules, source.definition, lists=source.lists)
+        piece = with_measures(Epoch(epoch.number, source.rules, source.definition, lists=source.lists), source)
         earlier.append((each[0], piece.in_partition(partition)))
     return BeginEpoch(replace(epoch, earlier=tuple(earlier)), order.past[partition].start, needs_lists=True)

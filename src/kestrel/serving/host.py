@@ -8,23 +8,35 @@ if TYPE_CHECKING:
     import asyncio
     from collections.abc import Coroutine
 
-    from kestrel.cluster.leaders import Leaders, Routing
+    from kestrel.cluster.leaders import Leaders
     from kestrel.cluster.view import ClusterView
     from kestrel.files.files import Files
     from kestrel.http.api import Api
+    from kestrel.log.route import Route
     from kestrel.net.rpc import Network
     from kestrel.partition.partition import Partition
     from kestrel.partition.replication import Replication
+    from kestrel.settings import Settings
     from kestrel.workers.pool import Workers
 
 T = TypeVar("T")
+
+
+class Known(Protocol):
+    """What readers need of a `ClusterView`."""
+
+    settings: Settings
+    routes: dict[int, Route]
+
+    @property
+    def level(self) -> int: ...
 
 
 class Asker(Protocol):
     """What it takes to ask replicas. A node has it, and so does a serving process."""
 
     @property
-    def view(self) -> Routing: ...
+    def view(self) -> Known: ...
 
     @property
     def network(self) -> Network: ...

@@ -90,3 +90,7 @@ def types_in(window: Json) -> Iterator[tuple[str, bool]]:
     for tally in *window.get("campaigns", {}).values(), *window.get("rows", ()), window.get("other", {}):
         if "types" in tally:
             yield from ((name, "sum" in each) for name, each in tally["types"].items())
+
+
+def has_events(window: Json) -> bool:
+    return bool(window.get("campaigns") or window.get("rows") or window.get("other", _NO_EVENTS) != _NO_EVENTS)

@@ -1,0 +1,18 @@
+"""Added and summed types, and their prices, in words."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+
+def describe_types(counts: Mapping[str, Any], sign: str = "") -> Iterator[str]:
+    """Such as `3 conversion (sum 12.500000, 1 missing)`. With the sign `+`, the counts read as differences."""
+    for name, each in counts.get("types", {}).items():
+        missing = f", {each['missing']:{sign},} missing" if each.get("missing") else ""
+        yield f"{each['count']:{sign},} {name}" + (f" (sum {each['sum']}{missing})" if "sum" in each else "")
+
+
+def describe_prices(rates: Mapping[str, Any]) -> Iterator[str]:
+    """Such as `conversion at 5 each + 0.1 of the sum`."""
+    for name, price in rates.get("prices", {}).items():
+        parts = [f"{price[key]} {words}" for key, words in (("each", "each"), ("of_sum", "of the sum")) if key in price]
+        yield f"{name} at {' + '.join(parts) or 0}"

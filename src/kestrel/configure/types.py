@@ -1,0 +1,78 @@
+"""Adds types of event: checks their names, and makes sure that every gateway has heard of them."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+from functools import partial
+
+from msgspec import Struct
+
+from kestrel import levels
+from kestrel.cluster import changes
+from kestrel.cluster.config import Role
+from kestrel.cluster.records import MEMBERS, Member
+from kestrel.counting.types import BUILT_IN_TYPES, MOST_ADDED_TYPES, TYPE_BYTES, TYPE_NAME
+from kestrel.errors import Invalid, Unavailable
+from kestrel.http.api import Access
+from kestrel.http.messages import Request, Response, json_response
+from kestrel.meta import codec
+from kestrel.serving.host import Host
+from kestrel.topics import topic
+
+WAIT_S = 5.0
+_LOOK_EVERY_S = 0.02
+
+
+@levels.new
+@topic(0x5D1C7A92)
+class AwaitTypes(Struct, frozen=True):
+    """Answered once the node takes events of these types."""
+
+    types: tuple[str, ...]
+
+
+def install(node: Host) -> None:
+    node.network.handle(AwaitTypes, partial(_await_types, node), stoppable=True)
+    if node.api is not None:
+        node.api.route("GET", "/v1/types", partial(_get, node), Access.ANY_TOKEN)
+
+
+async def _get(node: Host, request: Request) -> Response:
+    return json_response({"types": [*BUILT_IN_TYPES, *changes.added_types(node.view)]})
+
+
+def with_added(known: Sequence[str], names: Sequence[str], level: int) -> tuple[str, ...]:
+    """The added types, once those names are among them. To name one again changes nothing."""
+    if names:
+        levels.require(level, "adding a type of event")
+    for name in names:
+        if not TYPE_NAME.fullmatch(name):
+            raise Invalid(
+                f"{name[:64]!r} can't name a type; use up to {TYPE_BYTES} small letters, digits and _, "
+                "beginning with a letter, such as video_view"
+            )
+    added = tuple(name for name in dict.fromkeys([*known, *names]) if name not in BUILT_IN_TYPES)
+    if len(added) > MOST_ADDED_TYPES:
+        raise Invalid(f"a cluster may add {MOST_ADDED_TYPES} types, and this would make {len(added):,}")
+    return added
+
+
+async def tell_gateways(node: Host, types: tuple[str, ...]) -> list[str]:
+    """Returns those that have not confirmed it. A stopped one reads the types when it starts."""
+
+    async def confirms(name: str) -> bool:
+        with contextlib.suppress(Unavailable):
+            return await node.network.call(name, AwaitTypes(types), bool, WAIT_S)
+        return False
+
+    members = [codec.decode(item.value, Member, item.key) for item in await node.view.meta.list(MEMBERS)]
+    names = sorted(member.name for member in members if Role.GATEWAY in member.roles)
+    return [name for name, heard in zip(names, await asyncio.gather(*map(confirms, names)), strict=True) if not heard]
+
+
+async def _await_types(node: Host, request: AwaitTypes) -> bool:
+    for _ in range(round(WAIT_S / _LOOK_EVERY_S)):
+        if {*changes.added_types(node.view)}.issuperset(request.types):
+            return True
+        await asyncio.sleep(_LOOK_EVERY_S)
+    return False

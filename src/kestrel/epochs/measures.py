@@ -1,0 +1,54 @@
+"""Checks the sums and views that an order declares. Pure."""
+
+import re
+from collections.abc import Sequence
+
+from kestrel import levels, limits
+from kestrel.counting.epoch import Sums, Views
+from kestrel.counting.text import utf8
+from kestrel.errors import Invalid
+
+MOST_VIEWS, VIEW_FIELDS = 8, 3
+
+_VIEW_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,31}")
+_NOT_IN_VIEWS = ("id", "time", "user", "ip", "user_agent")
+_NOT_SUMMED = (*_NOT_IN_VIEWS, "type", "advertiser", "campaign", "publisher", "server")
+
+
+def check_measures(sums: Sums, views: Views, types: Sequence[str], level: int) -> None:
+    """`types` are all those of the cluster."""
+    if sums or views:
+        levels.require(level, "a sum or a view")
+    for name, field in sums.items():
+        if name not in types:
+            raise Invalid(
+                f"the sums name the type {name[:64]!r}, and this cluster has only {', '.join(types)}; "
+                "add it first with `kestrel cluster set --add-type`"
+            )
+        _check_field(field, f"the sum of {name}")
+        if field in _NOT_SUMMED:
+            raise Invalid(f"the sum of {name} can't be of {field}, which holds no amount; name a field such as price")
+    if len(views) > MOST_VIEWS:
+        raise Invalid(f"an epoch may have {MOST_VIEWS} views, and this one would have {len(views):,}")
+    for name, fields in views.items():
+        _check_view(name, fields)
+
+
+def _check_view(name: str, fields: Sequence[str]) -> None:
+    if not _VIEW_NAME.fullmatch(name):
+        raise Invalid(f"{name[:64]!r} can't name a view; use up to 32 letters, digits, _ and -, such as geo")
+    if not 1 <= len(fields) <= VIEW_FIELDS:
+        raise Invalid(f"the view {name} has {len(fields):,} fields; give it 1 to {VIEW_FIELDS}")
+    for field in fields:
+        _check_field(field, f"the view {name}")
+        if field in _NOT_IN_VIEWS:
+            raise Invalid(
+                f"the view {name} can't count by {field}, which would show advertisers single events or people"
+            )
+        if fields.count(field) > 1:
+            raise Invalid(f"the view {name} has the field {field!r} twice")
+
+
+def _check_field(field: str, whose: str) -> None:
+    if not 1 <= len(utf8(field)) <= limits.NAME_BYTES:
+        raise Invalid(f"{whose} has the field {field[:64]!r}; a field's name takes 1 to {limits.NAME_BYTES} bytes")
