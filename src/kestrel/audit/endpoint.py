@@ -89,7 +89,7 @@ async def _post(node: Host, request: Request) -> Response:
     differences = [
         {
             "advertiser": difference.advertiser,
-            "campaign": difference.campaign,
+            **difference.row,
             "start": format_minute(difference.minute),
             "epoch": difference.epoch,
             "served": difference.served,

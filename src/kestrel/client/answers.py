@@ -10,11 +10,23 @@ Time = datetime | int | str
 """A datetime with a zone, epoch milliseconds, or RFC 3339."""
 
 
+class TypeTally(TypedDict):
+    count: int
+    invalid: int
+    sum: NotRequired[str]
+    missing: NotRequired[int]
+
+
 class Tally(TypedDict):
     impressions: int
     clicks: int
     invalid_impressions: int
     invalid_clicks: int
+    types: NotRequired[dict[str, TypeTally]]
+
+
+class ViewRow(Tally):
+    key: list[str | None]
 
 
 class Window(TypedDict):
@@ -29,6 +41,9 @@ class Window(TypedDict):
     through: NotRequired[int]
     incomplete: NotRequired[bool]
     campaigns: dict[str, Tally]
+    rows: NotRequired[list[ViewRow]]
+    """With `view`, it takes the place of `campaigns`."""
+    overflow: NotRequired[bool]
     other: NotRequired[Tally]
 
 
@@ -41,6 +56,7 @@ class Counts(TypedDict):
     exact_until: str
     floor: NotRequired[str]
     ranked: NotRequired[int]
+    fields: NotRequired[list[str]]
     replayed_through: NotRequired[int]
     windows: list[Window]
 
@@ -72,6 +88,7 @@ class CountsOptions(TypedDict, total=False):
     top: int | None
     offset: int | None
     search: str | None
+    view: str | None
 
 
 class BreakdownOptions(TypedDict, total=False):
@@ -87,6 +104,8 @@ class Prices(TypedDict, total=False):
 
     cpm: str
     cpc: str
+    prices: dict[str, dict[str, str]]
+    """By type of event: `each`, `of_sum` or both."""
 
 
 class Rates(Prices):

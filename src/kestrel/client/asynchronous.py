@@ -154,9 +154,13 @@ class AsyncClient:
     async def rate_history(self, advertiser: str) -> dict[str, Any]:
         return dict(await self.call("GET", f"/v1/advertisers/{segment(advertiser)}/rates/history"))
 
-    async def invoice(self, advertiser: str, period: Period, *, dry_run: bool = False) -> dict[str, Any]:
+    async def invoice(
+        self, advertiser: str, period: Period, *, dry_run: bool = False, accept_missing: bool = False
+    ) -> dict[str, Any]:
         """Issues the period's invoice, or gives the one that it has. With `dry_run` nothing is issued."""
         body: dict[str, object] = {"advertiser": advertiser, "dry_run": dry_run}
+        if accept_missing:
+            body["accept_missing"] = True
         if isinstance(period, str):
             body["month"] = period
         else:

@@ -155,9 +155,9 @@ class Reader:
         return self._thread.run(self._inner.counts(start, end, **options))
 
     def stream(
-        self, start: Time | None = None, campaign: str | None = None, top: int | None = None
+        self, start: Time | None = None, campaign: str | None = None, top: int | None = None, view: str | None = None
     ) -> Generator[Counts]:
-        return self._thread.iterate(self._inner.stream(start, campaign, top))
+        return self._thread.iterate(self._inner.stream(start, campaign, top, view))
 
 
 class Client:
@@ -239,8 +239,10 @@ class Client:
     def rate_history(self, advertiser: str) -> dict[str, Any]:
         return self._thread.run(self._inner.rate_history(advertiser))
 
-    def invoice(self, advertiser: str, period: Period, *, dry_run: bool = False) -> dict[str, Any]:
-        return self._thread.run(self._inner.invoice(advertiser, period, dry_run=dry_run))
+    def invoice(
+        self, advertiser: str, period: Period, *, dry_run: bool = False, accept_missing: bool = False
+    ) -> dict[str, Any]:
+        return self._thread.run(self._inner.invoice(advertiser, period, dry_run=dry_run, accept_missing=accept_missing))
 
     def call(
         self,

@@ -101,13 +101,13 @@ class AsyncReader:
             return self._seen(await ask() if self._is_behind(answer) else answer)
 
     async def stream(
-        self, start: Time | None = None, campaign: str | None = None, top: int | None = None
+        self, start: Time | None = None, campaign: str | None = None, top: int | None = None, view: str | None = None
     ) -> AsyncGenerator[Counts]:
         """The minutes from `start` (by default the last hour), then those that change, without end.
 
         It reconnects through any gateway. While it can't, it yields messages that are stale and hold no windows.
         """
-        query = {"advertiser": self.advertiser, "campaign": campaign, "top": top, "advice": "true"}
+        query = {"advertiser": self.advertiser, "campaign": campaign, "top": top, "view": view, "advice": "true"}
         first = None if start is None else time_text(start)
         last: Counts | None = None
         heard_at, seeks_floor = 0.0, False

@@ -9,6 +9,7 @@ from typing import Generic, TypeVar, cast
 import msgspec
 from msgspec import Struct
 
+from kestrel import levels
 from kestrel.cluster.config import TlsFiles
 from kestrel.log.route import Route
 from kestrel.net.admission import Origin
@@ -56,6 +57,7 @@ class Briefing(Struct, frozen=True):
     has_old_secrets: bool = False
     """The node has had no time to look for a newer one."""
     with_metrics: bool = False
+    level: int = levels.PREVIOUS
 
 
 class Report(Struct, frozen=True):

@@ -53,6 +53,7 @@ _WHO = {
 _ADVERTISER = {"advertiser": said(NAME, "Required, unless the token is this advertiser's.")}
 _MINUTE = said(GIVEN_TIME, "A whole minute, as RFC 3339 or epoch milliseconds. Ranges are half-open.")
 _RANGE = {"from": _MINUTE, "to": _MINUTE}
+_VIEW = said(NAME, "Count by the fields of this view. Windows then have `rows` in place of `campaigns`.")
 _DELTA = said(FLAG, "A window marked `delta` then holds only the campaigns that changed.")
 _LENIENT = said(FLAG, "Rejected events then leave the status at 200 or 202.")
 _RANK = COUNT | {"maximum": 999_999_999}
@@ -97,6 +98,7 @@ OPERATIONS = {
             "format": choice("json", "csv"),
             "top": _TOP,
             "offset": said(_RANK, "With `top`: how many of the campaigns with the most events to pass over."),
+            "view": _VIEW,
             "search": said(NAME, "With `top`: rank only the campaigns whose names hold this text, in any case."),
         },
     ),
@@ -109,6 +111,7 @@ OPERATIONS = {
             "from": _MINUTE,
             "after": _AFTER,
             "delta": _DELTA,
+            "view": _VIEW,
             "top": _TOP,
             "advice": said(FLAG, "The comment `: avoid` then says when other gateways are better."),
         },
@@ -240,27 +243,41 @@ OPERATIONS = {
     "POST /v1/partitions/{partition}/trust-disks": Operation(
         "Restart a partition from what is left, which may lose events", record(partition=COUNT, term=COUNT), 202
     ),
+    "GET /v1/types": Operation("List the types of event that the cluster takes", record(types=array(TEXT))),
     "GET /v1/settings": Operation(
         "Read lateness and retention, and who changed them",
         record(
             lateness=TEXT,
             retention=TEXT,
+            types=array(TEXT),
             version=COUNT,
             changes=array(record(at=TIME, by=nullable(AUTHOR), before=mapping(TEXT), after=mapping(TEXT))),
         ),
     ),
     "POST /v1/settings": Operation(
-        "Change lateness or retention; a cut of retention deletes history",
+        "Change lateness or retention, or add types of event; a cut of retention deletes history",
         record(
             before=mapping(TEXT),
             after=mapping(TEXT),
             floor=TIME,
             loss=nullable(record(files=COUNT, bytes=COUNT, events=COUNT, unbilled=array(TEXT))),
             held_back=array(COUNT),
+            types=array(TEXT),
+            unreached=said(array(TEXT), "The gateways that have yet to hear of added types."),
             version=nullable(COUNT),
             by=nullable(AUTHOR),
         ),
-        body=record({}, {"lateness": TEXT, "retention": TEXT, "dry_run": FLAG, "cut": FLAG, "accept_loss": FLAG}),
+        body=record(
+            {},
+            {
+                "lateness": TEXT,
+                "retention": TEXT,
+                "dry_run": FLAG,
+                "cut": FLAG,
+                "accept_loss": FLAG,
+                "add_types": array(TEXT),
+            },
+        ),
     ),
     "POST /v1/lost-files/accept": Operation(
         "Give up a file of which no copy is left",

@@ -116,7 +116,9 @@ class Readers:
         takes_polls = process in (self._polling.processes or self._streaming.processes)
         advice = self._server.avoided, self._node.overload.level, takes_polls, self._node.pulse.clock_bounds
         routes, is_stale = list(view.routes.values()), self._node.keyring.is_stale()
-        return Briefing(view.settings, routes, addresses, secrets, view.revoked, *advice, has_old_secrets=is_stale)
+        return Briefing(
+            view.settings, routes, addresses, secrets, view.revoked, *advice, has_old_secrets=is_stale, level=view.level
+        )
 
     def _send(self, connection: socket.socket, request: bytes, delay: Delay) -> bool:
         first = self._streaming.processes[0]

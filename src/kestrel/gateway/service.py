@@ -12,6 +12,7 @@ from itertools import starmap
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4, Metric, generate_latest
 
 from kestrel.cluster.acknowledged import Acknowledged
+from kestrel.cluster.changes import added_types
 from kestrel.cluster.config import Role
 from kestrel.errors import Conflict, Unavailable
 from kestrel.gateway import issuing, openapi, retiring
@@ -72,7 +73,7 @@ class Front:
         self._readers = Readers(node, self.server)
         receipts = Receipts(node.keyring, node.leaders, view.cluster.id, node.restore_lock.source)
         notes, server = (self._acknowledged.note, self._stated_clocks.note), self.server
-        context = Context(view.settings, receipts.issue, node.rejections, *notes)
+        context = Context(view.settings, receipts.issue, node.rejections, *notes, lambda: added_types(view))
         self._ingest = Ingest(node, context, SocketBatch(server), lambda: len(server.connections) - server.streams)
         server.is_backed_up = self._ingest.is_backed_up
         server.arrivals.is_swamped, server.arrivals.has_room = self._ingest.is_swamped, self._ingest.has_room

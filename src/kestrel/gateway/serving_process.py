@@ -47,7 +47,7 @@ class BriefedView:
         self.follow(first)
 
     def follow(self, briefing: Briefing) -> None:
-        self.settings, self.clock_bounds = briefing.settings, briefing.clock_bounds
+        self.settings, self.clock_bounds, self.level = briefing.settings, briefing.clock_bounds, briefing.level
         self.keyring.is_stale = lambda: briefing.has_old_secrets
         self.keyring.replace(briefing.secrets)
         self._addresses |= briefing.addresses

@@ -8,6 +8,7 @@ from kestrel import limits
 from kestrel.billing.books import Cause
 from kestrel.billing.edits import RatesEdits
 from kestrel.billing.money import NewRates, Rates
+from kestrel.billing.usage import TypeUsage
 from kestrel.breakdown.messages import FIELDS
 from kestrel.control.status import Status
 from kestrel.epochs.ordering import Activation, NewEpoch
@@ -62,19 +63,23 @@ _MONEY: Schema = {"type": "string", "pattern": r"^-?\d+(\.\d+)?$"}
 _RANGE = {"from": TIME, "to": TIME}
 _EVENTS = record(impressions=COUNT, clicks=COUNT)
 _RESTATED = {"before": _EVENTS, "after": _EVENTS}
+_TYPES = {"types": mapping(ref("TypeUsage"))}
+_PRICES = {"prices": mapping(ref("TypePrice"))}
 _LINE = {"campaign": TEXT, "impressions": INTEGER, "clicks": INTEGER, "amount": _MONEY}
 _PRICED_LINE = record(
-    _LINE, {"cpm": _MONEY, "cpc": _MONEY, "unpriced": said(FLAG, "Traffic from before the first rates.")}
+    _LINE,
+    {**_TYPES, **_PRICES, "cpm": _MONEY, "cpc": _MONEY, "unpriced": said(FLAG, "Traffic from before the first rates.")},
 )
 _BY = {"by": said(AUTHOR, "The token that did it. For admins only.")}
 _DRY_RUN = {"dry_run": said(FLAG, "The invoice is only shown, and not issued.")}
+_ISSUING = _DRY_RUN | {"accept_missing": said(FLAG, "Bill although events that `of_sum` prices have no value.")}
 _HEADING = {"id": TEXT, **_RANGE, "issued_at": TIME, "currency": TEXT, "total": _MONEY}
 _CLAIMS = {"id": TEXT, "kind": choice(*Kind), "advertiser": nullable(TEXT), "expires": nullable(TEXT)}
 _CUT_SHORT = said(FLAG, "It expires with the token that issued it, sooner than was asked for.")
 _LISTED_TOKEN = record(
     _CLAIMS | dict.fromkeys(("name", "issued", "issued_by", "secret", "state"), TEXT), cut_short=_CUT_SHORT
 )
-_DERIVED = [Rates, NewRates, RatesEdits, Status, NewEpoch, Activation, Tally]
+_DERIVED = [Rates, NewRates, RatesEdits, Status, NewEpoch, Activation, Tally, TypeUsage]
 
 SCHEMAS: dict[str, Schema] = {
     **msgspec.json.schema_components(_DERIVED, ref_template="#/components/schemas/{name}")[1],
@@ -86,7 +91,7 @@ SCHEMAS: dict[str, Schema] = {
                 for field in ("user", "ip", "user_agent", "publisher", "server")
             },
             id=_GIVEN_NAME,
-            type=choice("impression", "click"),
+            type=said(TEXT | {"examples": ["impression", "click"]}, "One of those that `GET /v1/types` lists."),
             advertiser=_GIVEN_NAME,
             campaign=_GIVEN_NAME,
             time=GIVEN_TIME,
@@ -107,7 +112,10 @@ SCHEMAS: dict[str, Schema] = {
             "through": said(COUNT, "An exact minute equals a recount of the log up to this position."),
             "incomplete": said(FLAG, "An accepted loss of records may have left its counts too low."),
             "epochs": said(array(COUNT), "All the epochs of a roll-up's minutes."),
-            "other": said(ref("Tally"), "With `top`: the sum of the campaigns that are not listed."),
+            "other": said(ref("Tally"), "With `top` or `view`: the sum of all that is not listed."),
+            "campaigns": said(mapping(ref("Tally")), "Without `view`."),
+            "rows": said(array({"allOf": [ref("Tally"), record(key=array(nullable(TEXT)))]}), "With `view`."),
+            "overflow": said(FLAG, "A minute had too many keys in the view, so all its events are in `other`."),
         },
         start=TIME,
         end=TIME,
@@ -115,10 +123,10 @@ SCHEMAS: dict[str, Schema] = {
         closed=FLAG,
         version=said(COUNT, "A log position. It never falls."),
         epoch=COUNT,
-        campaigns=mapping(ref("Tally")),
     ),
     "Counts": record(
         optional={
+            "fields": said(array(TEXT), "With `view`: the fields of its keys."),
             "ranked": said(COUNT, "With `top`: how many campaigns have events in the range and match `search`."),
             "replayed_through": said(
                 COUNT, "Every replay up to this epoch has switched for this advertiser, or was cancelled."
@@ -138,7 +146,7 @@ SCHEMAS: dict[str, Schema] = {
         as_of=said(TIME, "Every event saved before this is included."),
         epochs=array(COUNT),
         rows=said(
-            array(record(dict.fromkeys(Tally.__struct_fields__, COUNT), dict.fromkeys(FIELDS, nullable(TEXT)))),
+            array({"allOf": [ref("Tally"), record({}, dict.fromkeys(FIELDS, nullable(TEXT)))]}),
             "Most events first. Each has the fields of `by`.",
         ),
         other=said(ref("Tally"), "The sum of the rows that are not listed."),
@@ -169,6 +177,8 @@ SCHEMAS: dict[str, Schema] = {
         custom_json=said(mapping(TEXT), "The custom rules' parameters as text, since JavaScript rounds long numbers."),
         list_sizes=mapping(COUNT),
         definition=COUNT,
+        sums=mapping(TEXT),
+        views=mapping(array(TEXT)),
         replay_from=nullable(TIME),
         **{"from": said(nullable(TIME), "The first minute that it governs.")},
         until=said(nullable(TIME), "Where a newer epoch begins."),
@@ -180,13 +190,18 @@ SCHEMAS: dict[str, Schema] = {
         switch_after=nullable(TIME),
     ),
     "Preview": record(
-        total=record(impressions=INTEGER, clicks=INTEGER, money=mapping(_MONEY)),
+        total=record(optional=_TYPES, impressions=INTEGER, clicks=INTEGER, money=mapping(_MONEY)),
         rules=array(record(rule=TEXT, history=nullable(_EVENTS), current=_EVENTS, in_force=_EVENTS)),
         current=record({"from": TIME}, impressions=COUNT, clicks=COUNT),
         advertisers_affected=COUNT,
         advertisers=array(
             record(
-                advertiser=TEXT, impressions=INTEGER, clicks=INTEGER, currency=nullable(TEXT), amount=nullable(_MONEY)
+                optional=_TYPES,
+                advertiser=TEXT,
+                impressions=INTEGER,
+                clicks=INTEGER,
+                currency=nullable(TEXT),
+                amount=nullable(_MONEY),
             )
         ),
     ),
@@ -217,7 +232,7 @@ SCHEMAS: dict[str, Schema] = {
         },
     ),
     "RatesSet": record(
-        optional={"from": TIME, "until": said(TIME, "Where a later change ends them.")},
+        optional={**_PRICES, "from": TIME, "until": said(TIME, "Where a later change ends them.")},
         **dict.fromkeys(("currency", "tz", "cpm", "cpc"), TEXT),
         campaigns=mapping(ref("CampaignRates")),
     ),
@@ -242,7 +257,10 @@ SCHEMAS: dict[str, Schema] = {
                 stale=FLAG,
                 campaigns=mapping(
                     record(
-                        optional={"other_currencies": mapping(_MONEY)}, impressions=COUNT, clicks=COUNT, amount=_MONEY
+                        optional={"other_currencies": mapping(_MONEY), "missing": COUNT, **_TYPES},
+                        impressions=COUNT,
+                        clicks=COUNT,
+                        amount=_MONEY,
                     )
                 ),
             )
@@ -250,8 +268,8 @@ SCHEMAS: dict[str, Schema] = {
     ),
     "NewInvoice": {
         "anyOf": [
-            record({"from": GIVEN_TIME, "to": GIVEN_TIME}, _DRY_RUN, advertiser=_GIVEN_NAME),
-            record(optional=_DRY_RUN, advertiser=_GIVEN_NAME, month={"type": "string", "pattern": r"^\d{4}-\d\d$"}),
+            record({"from": GIVEN_TIME, "to": GIVEN_TIME}, _ISSUING, advertiser=_GIVEN_NAME),
+            record(optional=_ISSUING, advertiser=_GIVEN_NAME, month={"type": "string", "pattern": r"^\d{4}-\d\d$"}),
         ]
     },
     "InvoiceList": record(advertiser=TEXT, invoices=array(record(_HEADING))),
@@ -269,7 +287,9 @@ SCHEMAS: dict[str, Schema] = {
         lines=array(_PRICED_LINE),
         adjustments=array(
             record(
-                _LINE | _RANGE, {"causes": array(choice(*get_args(Cause))), "lines": array(_PRICED_LINE)}, invoice=TEXT
+                _LINE | _RANGE,
+                {**_TYPES, "causes": array(choice(*get_args(Cause))), "lines": array(_PRICED_LINE)},
+                invoice=TEXT,
             )
         ),
         rates=ref("Rates"),
@@ -293,7 +313,15 @@ SCHEMAS: dict[str, Schema] = {
         skipped=array(record(_RANGE, file=TEXT)),
         different=COUNT,
         differences=array(
-            record(advertiser=TEXT, campaign=TEXT, start=TIME, epoch=COUNT, served=ref("Tally"), recounted=ref("Tally"))
+            record(
+                optional={"view": TEXT, "key": nullable(array(nullable(TEXT)))},
+                advertiser=TEXT,
+                campaign=nullable(TEXT),
+                start=TIME,
+                epoch=COUNT,
+                served=ref("Tally"),
+                recounted=ref("Tally"),
+            )
         ),
     ),
     "Files": record(files=array(record(_RANGE, name=TEXT, bytes=COUNT, records=COUNT, holders=array(TEXT)))),

@@ -39,6 +39,7 @@ class Context(NamedTuple):
     note_committed: Callable[[int, int, int], None] = lambda partition, position, time: None
     note_date: Callable[[str], None] = lambda date: None
     """Takes the `Date` of a request whose events were not all taken."""
+    added_types: Callable[[], tuple[str, ...]] = tuple
 
 
 @dataclass(slots=True)

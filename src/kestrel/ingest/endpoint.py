@@ -72,7 +72,7 @@ class Ingest:
         self._runnable_s = runnable_s
         self._linger, self._window, self._admission = Linger(), Window(), Admission(self._decode)
         self._large = LargeBodies(context, node.overload, self._start_group, self._offer, self.dispatcher.overdue)
-        self._router = Router(context.settings.partitions)
+        self._router = Router(context.settings.partitions, context.added_types)
         self._arrived: tuple[list[Exchange], list[bytes]] = [], []
         self._parsed = 0
         """Requests from the parser since the last turn."""
