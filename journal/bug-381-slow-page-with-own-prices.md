@@ -38,6 +38,9 @@ turn.
 The table of campaigns follows one round trip later, at worst after 2.02 s. The new page is live as soon as it has figures,
 and its amounts equal those of 0.4.0.
 
+A second run of all 24 visits, with every core busy, took 1.5 to 1.9 s but for one. That took 2.5 s, for 7 days with etcd
+frozen, and its cause was not found.
+
 ## Test
 
 `tests/dashboard/test_proxy.py` goes the same way, and counts the reads and scripts rather than the time.

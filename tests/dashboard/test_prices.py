@@ -1,5 +1,6 @@
 """The estimate and the invoices under dated rates."""
 
+import re
 from datetime import UTC, datetime
 
 import pytest
@@ -103,3 +104,28 @@ def test_a_new_invoice_replaces_only_the_one_shown_by_default(cluster, dashboard
     expect(page.locator("#invoice-title")).to_have_text(issue(1))
     expect(column(chosen, "invoice-list")).to_have_count(2)
     expect(chosen.locator("#invoice-title")).to_have_text(first)
+
+
+def test_the_estimate_has_the_prices_of_types_and_sums(cluster, dashboard):
+    """The answers are given their types and prices on the way, since only the page's arithmetic is tested."""
+    set_rates(cluster, "seller", cpc="1")
+    save(cluster, [events(1, "seller", name, type="click", time=minutes_ago(90))[0] for name in ("c1", "c2")])
+    board, types = (
+        dashboard(cluster, "seller", range="24h"),
+        {"sale": {"count": 3, "invalid": 0, "sum": "250", "missing": 1}},
+    )
+
+    def amend(route):
+        answer = route.fetch().json()
+        for entry in answer.get("history", ()):
+            entry["rates"] |= {"prices": {"sale": {"each": "5", "of_sum": "0.1"}}}
+            entry["rates"]["campaigns"] = {"c2": {"prices": {"sale": {"each": "2"}}}}
+        for window in answer.get("windows", ()):
+            for name, counts in window["campaigns"].items():
+                counts |= {"types": types, "clicks": int(name == "c1")}
+        route.fulfill(json=answer)
+
+    board.page.route(re.compile("/v1/counts|/rates/history"), amend)
+    expect(column(board.page, "campaigns", 5)).to_have_text(["$41.00 (1 event without a value)", "$6.00"])
+    board.expect_tiles(spend="$47.00")
+    board.page.unroute_all(behavior="ignoreErrors")

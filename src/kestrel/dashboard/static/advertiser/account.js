@@ -2,7 +2,7 @@
 
 import { moneyIn, timesIn } from "../shared/format.js";
 import { Cursor } from "./cursor.js";
-import { COUNTS, hasEvents } from "./ledger.js";
+import { hasCounts, hasEvents } from "./ledger.js";
 import { STEP_MS, roundDown } from "./ranges.js";
 
 export class Account {
@@ -95,7 +95,7 @@ export class Account {
 
   /** The campaigns that have prices of their own at a window's end, and may be hidden in its `other`. */
   pricedApartIn(window) {
-    if (!COUNTS.some((name) => window.other?.[name])) return [];
+    if (!hasCounts(window.other)) return [];
     const own = this.#inForceAt(Date.parse(window.end) - 1)?.own.keys() ?? [];
     return [...own].filter((campaign) => !Object.hasOwn(window.campaigns, campaign));
   }
@@ -112,14 +112,22 @@ export class Account {
   }
 
   /**
-   * Gives `price(campaign, counts)` at the rates of that time, unrounded. That is null if there are no rates, and 0 if
-   * they were in another currency.
+   * Gives `price(campaign, counts)` at the rates of that time. That has the unrounded `spend`, and how many events were
+   * `missing` a value that is priced. Both are 0 without rates in that currency.
    */
-  pricesAt(time, currency = this.currency) {
-    if (!this.rates) return () => null;
+  pricesAt(time, currency) {
     const { rates, own } = this.#inForceAt(time) ?? {};
-    if (rates?.currency !== currency) return () => 0;
-    return (campaign, { impressions, clicks }) =>
-      (impressions * (own.get(campaign)?.cpm ?? rates.cpm)) / 1000 + clicks * (own.get(campaign)?.cpc ?? rates.cpc);
+    if (!rates || rates.currency !== currency) return () => ({ spend: 0, missing: 0 });
+    return (campaign, { impressions, clicks, types = {} }) => {
+      const { cpm, cpc, prices } = own.get(campaign) ?? {};
+      let [spend, missing] = [(impressions * (cpm ?? rates.cpm)) / 1000 + clicks * (cpc ?? rates.cpc), 0];
+      for (const [type, { each, of_sum: ofSum }] of Object.entries({ ...rates.prices, ...prices })) {
+        const typed = Object.hasOwn(types, type) ? types[type] : { count: 0 };
+        const count = type === "impression" ? impressions : type === "click" ? clicks : typed.count;
+        spend += count * (each ?? 0) + (typed.sum ?? 0) * (ofSum ?? 0);
+        if (Number(ofSum)) missing += typed.missing ?? count;
+      }
+      return { spend, missing };
+    };
   }
 }

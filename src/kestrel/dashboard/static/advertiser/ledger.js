@@ -3,23 +3,41 @@
 import { STEP_MS } from "./ranges.js";
 
 export const COUNTS = ["impressions", "clicks", "invalid_impressions", "invalid_clicks"];
+const ADDED_UP = [...COUNTS, "typed", "spend", "missing"];
 
-/** `spend` is in the account's currency, and `otherSpend` has an amount for each other one that priced some minute. */
-const zero = () => ({ impressions: 0, clicks: 0, invalid_impressions: 0, invalid_clicks: 0, spend: 0, otherSpend: {} });
+/**
+ * `spend` is in the account's currency, and `otherSpend` has an amount for each other one that priced some minute.
+ * `missing` counts the events that are priced by a value which they lack.
+ */
+const zero = () => ({
+  impressions: 0,
+  clicks: 0,
+  invalid_impressions: 0,
+  invalid_clicks: 0,
+  typed: 0,
+  spend: 0,
+  otherSpend: {},
+  missing: 0,
+});
 
 /** Stands for the campaigns outside the top. No campaign has an empty name, so it gets the standard prices. */
 export const OTHER = "";
 
+/** Of added and summed types. A row may have only such events. */
+const typedEvents = ({ types = {} }) => Object.values(types).reduce((sum, each) => sum + each.count + each.invalid, 0);
+
+export const hasCounts = (counts) =>
+  Boolean(counts) && (COUNTS.some((name) => counts[name]) || typedEvents(counts) > 0);
+
 const entriesOf = ({ campaigns, other }) => [
   ...Object.entries(campaigns),
-  ...(other && COUNTS.some((name) => other[name]) ? [[OTHER, other]] : []),
+  ...(hasCounts(other) ? [[OTHER, other]] : []),
 ];
 
 export const hasEvents = (window) => entriesOf(window).length > 0;
 
 function add(sum, counts, sign = 1) {
-  for (const name of COUNTS) sum[name] += sign * counts[name];
-  sum.spend += sign * counts.spend;
+  for (const name of ADDED_UP) sum[name] += sign * counts[name];
   for (const currency in counts.otherSpend) {
     sum.otherSpend[currency] = (sum.otherSpend[currency] ?? 0) + sign * counts.otherSpend[currency];
   }
@@ -99,8 +117,9 @@ export class Ledger {
   #withSpend(window) {
     const rows = this.#pricedIn(this.#account.currency, window);
     for (const currency of this.#account.omittedCurrencies(window.start, window.end)) {
-      for (const [name, { spend }] of this.#pricedIn(currency, window)) {
+      for (const [name, { spend, missing }] of this.#pricedIn(currency, window)) {
         (rows.get(name).otherSpend ??= {})[currency] = spend;
+        rows.get(name).missing += missing;
       }
     }
     return rows;
@@ -110,13 +129,19 @@ export class Ledger {
   #pricedIn(currency, window) {
     const { end, earlier = [], apart = [] } = window;
     const last = this.#account.pricesAt(end - 1, currency);
-    const rows = new Map(entriesOf(window).map(([name, each]) => [name, { ...each, spend: last(name, each) }]));
-    for (const [name, counts] of apart) rows.get(OTHER).spend += last(name, counts) - last(OTHER, counts);
+    const rows = new Map(
+      entriesOf(window).map(([name, each]) => [name, { ...each, typed: typedEvents(each), ...last(name, each) }]),
+    );
+    const correct = (row, right, wrong) => {
+      row.spend += right.spend - wrong.spend;
+      row.missing += right.missing - wrong.missing;
+    };
+    for (const [name, counts] of apart) correct(rows.get(OTHER), last(name, counts), last(OTHER, counts));
     for (const part of earlier) {
       const own = this.#account.pricesAt(Date.parse(part.start), currency);
       for (const [name, counts] of entriesOf(part)) {
         const listed = rows.has(name) ? name : OTHER;
-        if (rows.has(listed)) rows.get(listed).spend += own(name, counts) - last(name, counts);
+        if (rows.has(listed)) correct(rows.get(listed), own(name, counts), last(name, counts));
       }
     }
     return rows;
@@ -142,7 +167,7 @@ export class Ledger {
       if (!this.#campaigns.has(campaign)) this.#campaigns.set(campaign, zero());
       const sum = this.#campaigns.get(campaign);
       add(sum, counts, sign);
-      if (!COUNTS.some((name) => sum[name])) this.#campaigns.delete(campaign);
+      if (!sum.typed && !hasCounts(sum)) this.#campaigns.delete(campaign);
     }
   }
 }

@@ -17,9 +17,11 @@ export function measuresFor(account) {
     const spent = Object.entries({ [account.currency]: spend, ...otherSpend }).filter(([, amount]) => amount > SPECK);
     return (spent.length ? spent : [[account.currency, 0]]).map(money);
   };
+  const unvalued = ({ missing }) => `${plural(missing, "event")} without a value`;
   const estimate = (row) => {
     const further = row ? amounts(row).slice(1) : [];
-    return further.length ? `and ${further.join(" and ")}; estimates` : "an estimate; invoices are final";
+    const note = further.length ? `and ${further.join(" and ")}; estimates` : "an estimate; invoices are final";
+    return row?.missing ? `${note}; ${unvalued(row)}` : note;
   };
   const counted = { show: count, tick: compact, whole: true };
   return [
@@ -43,7 +45,7 @@ export function measuresFor(account) {
     {
       id: "spend",
       title: "Est. spend",
-      show: (_, row) => amounts(row).join(" + "),
+      show: (_, row) => amounts(row).join(" + ") + (row.missing ? ` (${unvalued(row)})` : ""),
       headline: (_, row) => amounts(row)[0],
       tick: (amount) => account.shortMoney(amount),
       value: (row) => row.spend,
