@@ -58,6 +58,12 @@ def test_leaders_are_spread_again_while_all_nodes_are_on_probation():
     assert next_plans(hosts, [moving, *standings[1:]]) == []
 
 
+def test_two_fit_nodes_share_the_lead_while_the_third_is_on_probation():
+    hosts = changed(cluster(3), "m2-0", condition=Condition.SUSPECT)
+    standings, _ = settle(hosts, [carried_out(Plan(number, ("m0-0", "m1-0", "m2-0"))) for number in range(6)])
+    assert ranks(standings, 0)["m1-0"] >= 2 and ranks(standings, 2) == {"m2-0": 6}
+
+
 def test_too_few_machines_get_no_plans():
     assert first_plans(cluster(2, nodes_each=8), [], range(6)) == []
 

@@ -1,5 +1,7 @@
 from types import SimpleNamespace
 
+import pytest
+
 from kestrel.cluster.config import Role
 from kestrel.cluster.records import Member
 from kestrel.cluster.reports import NodeReport, PartitionReport
@@ -33,6 +35,17 @@ def test_silence_means_down_and_then_gone():
     assert roster.health("n2") == "gone" and roster.hosts(70)[2].retired
     live(roster, 70, 71, [0, 1, 2])
     assert roster.health("n2") == "up" and roster.hosts(71)[2].condition == Condition.SUSPECT
+
+
+@pytest.mark.parametrize(("orderly", "condition"), [(True, Condition.FIT), (False, Condition.SUSPECT)])
+def test_only_restarts_without_notice_lengthen_probation(orderly, condition):
+    roster = roster_of(1)
+    for now in range(0, 60, 10):
+        roster.hear(CheckIn("n0", f"run {now}", NodeReport()), 1.0, now)
+        roster.hear(CheckIn("n0", f"run {now}", NodeReport(), leaving=orderly), 1.0, now + 8)
+    roster.hear(CheckIn("n0", "last", NodeReport()), 1.0, 60)
+    assert roster.hosts(60)[0].condition == Condition.SUSPECT
+    assert roster.hosts(60 + PROBATION_S)[0].condition == condition
 
 
 def test_a_new_coordinator_of_thousands_gives_them_time_to_report():

@@ -272,21 +272,23 @@ def _best_move(layout: Layout, movable: Sequence[Standing]) -> tuple[Standing, N
     best, best_score = None, (0, 0.0)
     for standing in movable:
         nodes = standing.plan.nodes
-        fit = layout.all_are(nodes, Condition.FIT)
-        # After a power cut every node is suspect, and the first one back may lead everything.
-        if fit or layout.all_are(nodes, Condition.SUSPECT):
-            for option in _options(nodes, takers if fit else ()):
-                # A new order costs next to nothing, while a new replica copies data.
-                weight = 1.0 if set(option) == set(nodes) else 0.5
-                score = layout.zones(option) - layout.zones(nodes), weight * layout.gain(nodes, option, standing.load)
-                if score > best_score and layout.apart(option):
-                    best, best_score = (standing, option), score
+        for option in _options(layout, nodes, takers):
+            # A new order costs next to nothing, while a new replica copies data.
+            weight = 1.0 if set(option) == set(nodes) else 0.5
+            score = layout.zones(option) - layout.zones(nodes), weight * layout.gain(nodes, option, standing.load)
+            if score > best_score and layout.apart(option):
+                best, best_score = (standing, option), score
     return best
 
 
-def _options(nodes: Nodes, takers: Sequence[str]) -> Iterator[Nodes]:
-    yield from permutations(nodes)
-    for taker in takers:
+def _options(layout: Layout, nodes: Nodes, takers: Sequence[str]) -> Iterator[Nodes]:
+    """Nodes in the same condition may change places, also suspect ones: after a power cut, all of them are."""
+    conditions = [layout.host(name).condition for name in nodes]
+    if max(conditions) <= Condition.SUSPECT:
+        for order in permutations(nodes):
+            if [layout.host(name).condition for name in order] == conditions:
+                yield order
+    for taker in takers if max(conditions) == Condition.FIT else ():
         if taker not in nodes:
             for rank in range(len(nodes)):
                 yield (*nodes[:rank], taker, *nodes[rank + 1 :])

@@ -85,7 +85,10 @@ class Roster:
         if record.check_in is None:
             self.last_arrival = now
         elif record.check_in.run != check_in.run or record.liveness != Liveness.UP:
-            self.blame(check_in.node, now)
+            if record.check_in.leaving:  # An orderly stop is no failure, however often an operator repeats it.
+                record.suspect_until = max(record.suspect_until, now + PROBATION_S)
+            else:
+                self.blame(check_in.node, now)
         record.check_in, record.heard_at, record.interval_s, record.liveness = check_in, now, interval_s, Liveness.UP
 
     def blame(self, name: str, now: float) -> None:
