@@ -10,7 +10,6 @@ if TYPE_CHECKING:
     from kestrel.cluster.config import NodeConfig
     from kestrel.cluster.leaders import Leaders
     from kestrel.cluster.view import ClusterView
-    from kestrel.files.files import Files
     from kestrel.net.rpc import Network
     from kestrel.partition.partition import Partition
     from kestrel.storage.wal import Wal
@@ -31,7 +30,6 @@ class Host(Protocol):
     leaders: Leaders
     wal: Wal
     pacer: Pacer
-    files: Files
     partitions: dict[int, Partition]
 
     @property

@@ -10,7 +10,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Protocol
 
 from msgspec.structs import replace
 
@@ -29,7 +29,8 @@ from kestrel.files.ownership import Ownership
 from kestrel.files.rereading import ANSWER_S, Reread
 from kestrel.files.slices import in_slices, summaries
 from kestrel.files.strays import expired_until
-from kestrel.files.transfer import Urgency
+from kestrel.files.transfer import Transfers, Urgency
+from kestrel.files.uploads import Uploads
 from kestrel.limits import MIB
 from kestrel.log.route import Voter
 from kestrel.settings import END_OF_TIME
@@ -63,7 +64,19 @@ _ASSESSED_PER_S = 10_000
 """Unasked, the shortfall of a long list is worked out more seldom."""
 
 
-async def replicate(node: Host, partition: Partition) -> None:
+class LocalFiles(Protocol):
+    replicators: dict[int, FileReplicator]
+    spreading: set[str]
+    transfers: Transfers
+    uploads: Uploads
+
+
+class LeadingHost(Host, Protocol):
+    @property
+    def files(self) -> LocalFiles: ...
+
+
+async def replicate(node: LeadingHost, partition: Partition) -> None:
     replicator = node.files.replicators[partition.number] = FileReplicator(node, partition)
     partition.observers.append(replicator.follow)
     try:
@@ -75,7 +88,7 @@ async def replicate(node: Host, partition: Partition) -> None:
 
 
 class FileReplicator:
-    def __init__(self, node: Host, partition: Partition) -> None:
+    def __init__(self, node: LeadingHost, partition: Partition) -> None:
         self._node = node
         self._partition = partition
         self._catalog = Catalog(partition.number)
