@@ -22,7 +22,7 @@ class Rig:
     def __init__(self, folder):
         self.folder = folder
         self.nodes = {}
-        self.machines = {}
+        self.machines, self.trips_s = {}, {}
         self.states = {}
         self.history_nodes = ()
         self.paused = self.deposed = False
@@ -99,6 +99,9 @@ class Rig:
 
     def holders(self, ref):
         return "".join(sorted(self.timeline.files[ref.name].holders))
+
+    def trip_s(self, name):
+        return self.trips_s.get(name, 0.0)
 
     async def confirm(self):
         if self.deposed:

@@ -481,3 +481,31 @@ async def test_no_file_is_lost_if_disks_are_emptied_as_soon_as_a_census_is_clean
         await rig.stop(victim)
         shutil.rmtree(rig.folder / victim, ignore_errors=True)
         await rig.start(victim)
+
+
+@pytest.mark.parametrize(("trip_s", "at_once"), [(0.0, 1), (0.1, 6)])
+async def test_a_distant_source_is_asked_for_several_chunks_at_once(rig, monkeypatch, trip_s, at_once):
+    ref, network, waiting = await rig.publish(rig.write(size=25 * copies.CHUNK_BYTES)), rig.nodes["d"].network, [0]
+    call, rig.trips_s = network.call, dict.fromkeys("abc", trip_s)
+
+    async def counted(*request, **options):
+        waiting.append(waiting[-1] + 1)
+        try:
+            return await call(*request, **options)
+        finally:
+            waiting.append(waiting[-1] - 1)
+
+    monkeypatch.setattr(network, "call", counted)
+    with pytest.raises(Unavailable):  # Sources that fail must give their part of the window back.
+        await rig.nodes["d"].files.fetch([replace(ref, name="0/absent")])
+    await until(lambda: not waiting[-1])
+    del waiting[:-1]
+    await rig.nodes["d"].files.fetch([replace(ref, holders=("b",))])
+    assert "d" in rig.copies(ref) and max(waiting) == at_once
+
+
+async def test_a_copy_comes_from_the_nearest_region(rig):
+    refs = [await rig.publish(rig.write()) for _ in range(8)]
+    rig.trips_s = {"a": 0.07, "c": 0.03}
+    await rig.nodes["d"].files.fetch(refs)
+    assert {node for node, _ in rig.nodes["d"].network._links} == {"b"}

@@ -14,6 +14,7 @@ from kestrel.cluster import identity, recovery, revocations
 from kestrel.cluster.checked_store import PROBE, CheckedStore
 from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.directory import Directory
+from kestrel.cluster.distances import Distances
 from kestrel.cluster.membership import Membership, register
 from kestrel.cluster.records import (
     CLUSTER,
@@ -58,6 +59,7 @@ class ClusterView:
         self.documents: dict[str, bytes] = {}
         self.tenure: CoordinatorTerm | None = None
         self.directory = Directory(self.meta)
+        self.distances = Distances()
         self._items: dict[str, Item] = {}
         self._witnesses: dict[int, tuple[Witness, int]] = {}
         """As last read or written, with their revisions. The next write tries these first, which saves a request."""
@@ -109,6 +111,11 @@ class ClusterView:
         """Known for every replica, and for each node that was resolved or given as a home. Otherwise `name`."""
         member = self.me if name == self.me.name else self.directory.known(name)
         return member.machine if member else name
+
+    def trip_s(self, name: str) -> float:
+        """The usual round trip to that node's zone. 0 within this node's own."""
+        member = self.directory.known(name)
+        return self.distances.trip_s(member.zone) if member else 0.0
 
     def voting(self) -> set[str]:
         """The nodes that a route or a plan names."""

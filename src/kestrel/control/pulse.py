@@ -84,7 +84,10 @@ class Pulse:
             self._tick(Tick(now, max(0.0, now - began - pause_s), computed_s, self._sync_s(), pause_s))
 
     def _hear(self, sender: str, pong: Pong) -> None:
-        self._comparison.answered(sender, pong, now := time.monotonic())
+        view, now = self._view, time.monotonic()
+        if (member := view.directory.known(sender)) and member.zone != view.me.zone:
+            view.distances.hear(member.zone, now - pong.sent, now)
+        self._comparison.answered(sender, pong, now, view.trip_s(sender))
         self._clocks.hear(sender, pong.wall_ms, now - pong.sent, uptime())
 
     def _tick(self, tick: Tick) -> None:

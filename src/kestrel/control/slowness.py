@@ -1,7 +1,8 @@
 """Whether this node's machine is slow or cut off, by comparison with its peers. Pure: ticks and answers go in.
 
 Time that a node spends on its own work never counts against it, and neither does what its peers suffer too. So
-overload, whether of all nodes or of one, moves nothing.
+overload, whether of all nodes or of one, moves nothing. Nor does distance: a link to another zone is judged by what it
+adds to its usual round trip.
 """
 
 from collections import deque
@@ -96,6 +97,13 @@ class _Peer:
     missed: int = 0
     pong: Pong | None = None
     trip_s: float = 0.0
+    """Beyond the usual one."""
+    usual_s: float = 0.0
+    asked_at: float = 0.0
+    """When the first of the missed pings left."""
+
+    def is_overdue(self, now: float) -> bool:
+        return self.missed > 0 and now > self.asked_at + 2 * self.usual_s
 
 
 class Comparison:
@@ -124,9 +132,10 @@ class Comparison:
                 worst[resource] = max(wait_s, worst.get(resource, 0.0))
         return Pong(ping.sent, worst, max(self._lates), self.slow is not None, wall_ms)
 
-    def answered(self, name: str, pong: Pong, now: float) -> None:
+    def answered(self, name: str, pong: Pong, now: float, usual_s: float = 0.0) -> None:
         if peer := self._peers.get(name):
-            peer.missed, peer.pong, peer.trip_s = 0, pong, now - pong.sent - pong.late_s
+            peer.missed, peer.pong, peer.usual_s = 0, pong, usual_s
+            peer.trip_s = now - pong.sent - pong.late_s - usual_s
 
     def tick(self, tick: Tick) -> list[str]:
         """Returns the peers to ping: one in turn, or all while anything looks amiss."""
@@ -148,13 +157,14 @@ class Comparison:
 
         names = list(self._peers)
         harmless_s = TOLERANCES[Resource.NETWORK].harmless_s
-        amiss = any(peer.missed or peer.trip_s > harmless_s for peer in self._peers.values())
+        amiss = any(peer.is_overdue(tick.now) or peer.trip_s > harmless_s for peer in self._peers.values())
         amiss = amiss or any(wait_s > TOLERANCES[resource].harmless_s for resource, wait_s in waits.items())
         if names and not amiss:
             self._turn += 1
             names = [names[self._turn % len(names)]]
-        for name in names:
-            self._peers[name].missed += 1
+        for peer in map(self._peers.__getitem__, names):
+            peer.asked_at = peer.asked_at if peer.missed else tick.now
+            peer.missed += 1
         return names
 
     def _judge(self, pongs: Sequence[Pong], now: float) -> None:

@@ -25,6 +25,7 @@ from kestrel.errors import (
     Unreadable,
 )
 from kestrel.files.host import Host
+from kestrel.files.pipeline import Pipeline, Window
 from kestrel.limits import FREE_DISK_BYTES, MIB
 from kestrel.storage.bucket import PART_BYTES, Bucket, BucketTrouble
 from kestrel.storage.copies import CHUNK_BYTES, Copies
@@ -42,6 +43,8 @@ REPAIR_BYTES_PER_S = 4 * MIB
 UNPACED_BYTES = 3 * CHUNK_BYTES
 """Asked for at once where no budget applies. A request and its wake-ups cost as much as a chunk's bytes."""
 _SHUN_S = 60.0
+_EQUALLY_NEAR_S = 0.005
+"""A source in a nearer region is asked first. The zones of one region share the work."""
 _SLOWEST_BYTES_PER_S = MIB // 2
 _MOST_WAITING = 65_536
 
@@ -106,6 +109,7 @@ class Transfers:
         self._bucket_turns = asyncio.Semaphore(_AT_ONCE[Urgency.REPAIR])
         """Apart from the others, so that a bucket that hangs holds up no copy that closing needs."""
         self._silent: dict[str, float] = {}
+        self._window = Window()
         node.network.handle(ReadChunk, self._serve)
         node.network.handle(Store, self._store)
 
@@ -158,7 +162,7 @@ class Transfers:
             await self._pace_briefly(urgency, size)
             return await Bucket(ref.bucket).read(ref, offset, size)
         errors: dict[str, KestrelError] = {}
-        for holder in sorted(ref.holders, key=lambda name: self._silent.get(name, 0.0) > time.monotonic()):
+        for holder in sorted(ref.holders, key=self._rank):
             try:
                 request = ReadChunk(ref, offset, urgency)
                 return await self._node.network.call(holder, request, memoryview, CHUNK_TIMEOUT_S, bulk=True)
@@ -291,7 +295,7 @@ class Transfers:
                 source = self._best_of(sources)
                 sources.remove(source)
                 try:
-                    await self._copies.write(ref, partial(self._pull, source, ref, urgency))
+                    await self._copy_from(source, ref, urgency)
                     return None
                 except Damaged:
                     failures.append(f"{source}: its copy is damaged")
@@ -312,13 +316,22 @@ class Transfers:
     def _best_of(self, sources: set[str]) -> str:
         now = time.monotonic()
         self._silent = {name: until for name, until in self._silent.items() if until > now}
-        return min(sources, key=lambda name: (name in self._silent, random.random()))
+        return min(sources, key=lambda name: (self._rank(name), random.random()))
 
-    async def _pull(self, source: str, ref: FileRef, urgency: Urgency, offset: int) -> memoryview:
+    def _rank(self, source: str) -> tuple[bool, float]:
+        return self._silent.get(source, 0.0) > time.monotonic(), self._node.view.trip_s(source) // _EQUALLY_NEAR_S
+
+    async def _copy_from(self, source: str, ref: FileRef, urgency: Urgency) -> None:
+        is_slow = source in self._silent
+        size = UNPACED_BYTES if urgency is Urgency.NOW and not is_slow else CHUNK_BYTES
+        read, trip_s = partial(self._pull, source, ref, urgency, size), 0 if is_slow else self._node.view.trip_s(source)
+        with contextlib.closing(Pipeline(read, ref.size, size, trip_s, self._window)) as pipeline:
+            await self._copies.write(ref, pipeline.chunk_at)
+
+    async def _pull(self, source: str, ref: FileRef, urgency: Urgency, size: int, offset: int) -> memoryview:
         if urgency is not Urgency.NOW and not self.has_room(ref.size - offset):
             raise Overloaded(f"the disk of node {self._node.name} is nearly full")
-        is_quick = urgency is Urgency.NOW and source not in self._silent
-        request = ReadChunk(ref, offset, urgency, UNPACED_BYTES if is_quick else CHUNK_BYTES)
+        request = ReadChunk(ref, offset, urgency, size)
         await self.pace(urgency, min(request.size, ref.size - offset))
         timeout = LAST_RESORT_TIMEOUT_S if source in self._silent else CHUNK_TIMEOUT_S
         chunk = await self._node.network.call(source, request, memoryview, timeout, bulk=True)

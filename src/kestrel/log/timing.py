@@ -1,4 +1,7 @@
-"""The protocol's pace, in seconds. Only progress depends on these; safety never does."""
+"""The protocol's pace, in seconds. Only progress depends on these; safety never does.
+
+They leave room for round trips of 100 ms, at which a takeover or a handover still takes one term: `journal/regions.md`.
+"""
 
 from msgspec import Struct
 

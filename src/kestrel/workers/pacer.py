@@ -16,17 +16,21 @@ import signal
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from enum import Enum, auto
-from typing import BinaryIO
+from typing import TYPE_CHECKING, BinaryIO
 
 from msgspec import Struct
 
 from kestrel import metrics
 from kestrel.errors import Invalid
+from kestrel.log.timing import Now
 from kestrel.python import cpu_s
 from kestrel.times import TICK_S, until_tick
 from kestrel.topics import topic
 from kestrel.workers.budget import HARMLESS_DELAY_S, MIB, Budget
 from kestrel.workers.host import Host
+
+if TYPE_CHECKING:
+    from kestrel.partition.partition import Partition
 
 WARN_EVERY_S = 0.2
 BYTES_FOR_CPU_SECOND = 32 * MIB
@@ -145,7 +149,7 @@ class Pacer:
         while True:
             await asyncio.sleep(until_tick(2 * TICK_S if self.budget.available else TICK_S))
             now, overload = self.node.now(), self.node.overload
-            commits = (partition.intake.waited(now) for partition in self.node.partitions.values())
+            commits = (self._commit_delay_s(partition, now) for partition in self.node.partitions.values())
             own = Strain(max((self.node.wal.sync_seconds, *commits)), bool(overload.level) and overload.standing)
             self._own, worst = self._own.worst_with(own), own.worst_with(self._heard)
             self._heard = Strain(0.0, self._heard.overloaded and now.monotonic < self._heard_until)
@@ -158,6 +162,13 @@ class Pacer:
                 with contextlib.suppress(OSError):
                     self.budget.spend(paced.newly_moved())
                     paced.allow(self._allows(paced.pace) or (paced.pace is Pace.SLOWS and is_guaranteed))
+
+    def _commit_delay_s(self, partition: Partition, now: Now) -> float:
+        """Less the round trip to the nearest follower, which no pause of background work would shorten."""
+        if not (waited_s := partition.intake.waited(now)):
+            return 0.0
+        followers = (name for name in partition.replica.route.nodes if name != self.node.name)
+        return waited_s - min(map(self.node.view.trip_s, followers), default=0.0)
 
     def _allows(self, pace: Pace) -> bool:
         return not self.budget.paused if pace is Pace.PAUSES else self.budget.available
