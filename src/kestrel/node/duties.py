@@ -57,7 +57,7 @@ async def lead(node: Node, partition: Partition) -> None:
             tasks.create_task(_repeat(node, partition, "listing advertisers", Census().work, 2.0))
             tasks.create_task(_repeat(node, partition, "retention", _expire, 1.0))
             if partition.timeline.level < levels.NEWEST:
-                tasks.create_task(_repeat(node, partition, upgrading.DUTY, upgrading.log_level, 0.1))
+                tasks.create_task(_repeat(node, partition, upgrading.DUTY, upgrading.log_level, upgrading.LOOK_EVERY_S))
             if partition.number == 0:
                 tasks.create_task(
                     _repeat(node, partition, expiring.DUTY, expiring.OrderExpirer().work, expiring.EVERY_S)

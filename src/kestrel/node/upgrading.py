@@ -8,23 +8,23 @@ from typing import TYPE_CHECKING
 from kestrel import levels
 from kestrel.cluster import identity
 from kestrel.timeline.records import Level
+from kestrel.times import until_tick
 
 if TYPE_CHECKING:
     from kestrel.node.node import Node
     from kestrel.partition.partition import Partition
 
 DUTY = "finishing the upgrade"
+LOOK_EVERY_S = 0.1
 
 
 async def shut_out_previous_release(node: Node) -> None:
-    """A node that starts at the newest level has done this while joining."""
-    changed = asyncio.Event()
-    node.view.on_change(changed.set)
+    """A duty of the node. It never returns, since it would then be run again."""
     while node.view.level < levels.NEWEST:
-        await changed.wait()
-        changed.clear()
+        await asyncio.sleep(until_tick(LOOK_EVERY_S))
     node.network.drop_peers_below(node.view.level)
     await asyncio.to_thread(identity.claim_folder, node.config, node.view.cluster)
+    await asyncio.Event().wait()
 
 
 async def log_level(node: Node, partition: Partition) -> bool:
