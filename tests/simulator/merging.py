@@ -1,10 +1,11 @@
 """The oracle's account of stripes. It merges their logs into their home's, so that all other checks see one order."""
 
+import math
 from collections import Counter, defaultdict, deque
 from typing import NamedTuple
 
 from kestrel.timeline import records
-from kestrel.timeline.stripes import home_of
+from kestrel.timeline.stripes import home_of, is_stripe
 from tests.simulator.checking import Broken, require
 
 
@@ -23,6 +24,9 @@ class Merger:
         self._closed_until = Counter()
         self._gathered = defaultdict(lambda: [(0, 0)])
         """For each stripe: how far it has been gathered, and by which position of its home."""
+        self._places = defaultdict(dict)
+        """For each stripe: by an event's position there, its position at home."""
+        self._released = Counter()
         self._acknowledged = defaultdict(list)
         """For each home: the true time, the stripe and its position."""
 
@@ -37,6 +41,8 @@ class Merger:
         match record:
             case records.Adopted():
                 self._closed_until[log] = record.barrier.closed_until
+            case records.Released():
+                self._released[log] = record.through
             case records.Gathered():
                 self._gather(log, entry, record)
             case records.Announced():
@@ -59,6 +65,7 @@ class Merger:
                 require(saved.closed_until == closed_until, "P6: a stripe closed elsewhere than its home", saved)
                 self._oracle.record(home, position, saved.event, entry.time)
                 self._oracle.seen["gathered events"] += 1
+                self._places[stretch.stripe][saved.position] = position
                 position += 1
         require(position == entry.last, "P1: gathered events and positions differ in number", record)
 
@@ -77,6 +84,20 @@ class Merger:
         for time, stripe, position in self._acknowledged[home]:
             require(time >= as_of or position <= reached.get(stripe, 0), "P4: as_of has passed a saved event", stripe)
 
+    def lose_after(self, log, end):
+        """An operator has given up the log's later records. Returns the home's positions of a stripe's lost events."""
+        self._acknowledged[home_of(log)].clear()
+        if is_stripe(log):
+            self._ungathered[log] = deque(each for each in self._ungathered[log] if each.position <= end)
+            return {place for position, place in self._places[log].items() if position > end}
+        for stripe, gathered in self._gathered.items():
+            if home_of(stripe) == log:
+                gathered[:] = [each for each in gathered if each[1] <= end]
+                after = max(gathered[-1][0], self._released[stripe])
+                self._ungathered[stripe] = deque(each for each in self._logged[stripe] if each.position > after)
+        return set()
+
     def deleted(self, stripe):
+        self._released[stripe] = math.inf
         if self._ungathered[stripe]:
             self._oracle.world.fail(Broken(f"P1: log {stripe} was deleted before its events had positions"))

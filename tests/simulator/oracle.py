@@ -7,7 +7,7 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.decode import partition_of
 from kestrel.counting.epoch import Rules
 from kestrel.timeline.records import Configure, decode_record
-from kestrel.timeline.stripes import is_stripe
+from kestrel.timeline.stripes import home_of, is_stripe
 from kestrel.times import parse_minute
 from tests.simulator.checking import Broken, require
 from tests.simulator.merging import Merger
@@ -57,10 +57,14 @@ class Oracle:
         partition, end = route.partition, route.start - 1
         if lossy:
             self.entries[partition] = {at: key for at, key in self.entries[partition].items() if at <= end}
-            while self.records[partition] and self.records[partition][-1][0] > end:
-                self._namesakes[identity(self.records[partition].pop()[1])].pop()
+            home, places = home_of(partition), self.merger.lose_after(partition, end)
+            for lost in [
+                each for each in self.records[home] if each[0] in places or (home == partition and each[0] > end)
+            ]:
+                self.records[home].remove(lost)
+                self._namesakes[identity(lost[1])].remove(lost)
             self.settings.lose_after(partition, end)
-            self.saved[partition], self._last_provisional, self._by_version = [], {}, {}
+            self.saved[home], self._last_provisional, self._by_version = [], {}, {}
         elif max(self.entries[partition], default=0) > end:
             self.world.fail(Broken(f"P1: a term was sealed before a committed record: {route}"))
         self._ends[partition, route.term - 1] = end

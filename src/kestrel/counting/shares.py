@@ -1,5 +1,7 @@
 """How a spread partition divides its impressions among its stripes: by a hash of the id alone, so that resends meet."""
 
+from collections.abc import Mapping, Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -26,3 +28,14 @@ def overlap(one: Share | None, other: Share | None) -> bool:
     if one is None or other is None:
         return True
     return one[0] * other[1] < (other[0] + 1) * one[1] and other[0] * one[1] < (one[0] + 1) * other[1]
+
+
+class Logs:
+    """Every partition's own log and its stripes, in one list for the router. It never changes."""
+
+    def __init__(self, partitions: int, stripes: Mapping[int, Sequence[int]]) -> None:
+        self.numbers = [number for home in range(partitions) for number in (home, *stripes.get(home, ()))]
+        self.indexes = {number: index for index, number in enumerate(self.numbers)}
+        firsts = [*(self.indexes[home] for home in range(partitions)), len(self.numbers)]
+        self.firsts = np.array(firsts, np.uint32) if len(self.numbers) > partitions else None
+        """Where each partition's logs begin in `numbers`, and where the last one's end. None without stripes."""

@@ -21,7 +21,7 @@ from kestrel.partition.screen import run_job
 from kestrel.slowpath.duties import backfill, compact_once, expire, step
 from kestrel.slowpath.patience import Patience
 from kestrel.slowpath.step import forget_partition
-from kestrel.stripes import recounting, resizing
+from kestrel.stripes import compacting, recounting, resizing
 from kestrel.stripes.gathering import Gatherer
 from kestrel.timeline.stripes import is_stripe
 from kestrel.times import until_tick
@@ -78,6 +78,7 @@ async def _lead_stripes(node: Node, partition: Partition) -> None:
         tasks.create_task(_repeat(node, partition, resizing.DUTY, resizing.resize, 0.1))
         tasks.create_task(_repeat(node, partition, resizing.PUBLISHING, resizing.publish, 0.1))
         tasks.create_task(_repeat(node, partition, recounting.DUTY, recounting.recount_stripes, 0.1))
+        tasks.create_task(_repeat(node, partition, compacting.DUTY, compacting.compact_stripes, 2.0))
 
 
 async def _repeat(node: Node, partition: Partition, name: str, duty: Duty, idle_s: float) -> None:

@@ -83,17 +83,8 @@ class Job(Struct, frozen=True):
 
 
 def plan_compaction(timeline: Timeline) -> Job | None:
+    """The next job for the partition's own leader."""
     quiet, overdue = _position_before(timeline, QUIET_MINUTES), _position_before(timeline, SCATTERED_MINUTES)
-    absent = timeline.set_aside()
-
-    def at_hand(files: list[FileRef]) -> list[FileRef]:
-        return [file for file in files if file.stem not in absent] if absent else files
-
-    def with_indexes(archives: list[FileRef]) -> Job:
-        indexes = [timeline.files[index.index_name(file.name)] for file in archives]
-        start = timeline.settings.dedup_start(timeline.floor)
-        return Job((*archives, *indexes), start, END_OF_TIME, timeline.settings.salt)
-
     layers = layer_ranges(timeline.schedule, timeline.kept, END_OF_TIME)
 
     def of_blocks(blocks: list[FileRef]) -> Job:
@@ -106,26 +97,65 @@ def plan_compaction(timeline: Timeline) -> Job | None:
         return Job(tuple(blocks), shown[0][0], shown[-1][1]) if shown else Job(tuple(blocks), 0, 0)
 
     served = [file for file in timeline.select("block") if not _is_staged(timeline, file)]
-    blocks, scattered = _apart(at_hand(served), BLOCK_PERIOD)
+    blocks, scattered = _apart(_at_hand(timeline, served), BLOCK_PERIOD)
     if chosen := _due(scattered, overdue):
         return of_blocks(chosen)
-    archives = [file for day in timeline.table.days("archive") for file in day.summary(worth_a_look)]
-    archives, scattered = _apart(at_hand(sorted(archives, key=lambda file: file.version)), ARCHIVE_PERIOD)
-    if chosen := _due(scattered, overdue):
-        return with_indexes(chosen)
+    archives = _archives_by_keeper(timeline)[None]
+    if job := _sort_scattered(timeline, archives):
+        return job
     for shared, files in pools(blocks, BLOCK_PERIOD, timeline.exact_until):
         tiers = _SHARED_BLOCKS if shared else _BLOCKS
         own = [(start, end) for start, end, layer in layers if layer == files[0].epoch]
         hidden = [file for file in files if not any(file.overlaps(*minutes) for minutes in own)]
         if chosen := hidden or _choose(files, tiers, quiet):
             return of_blocks(chosen)
-    # Shares stay apart, so that a stripe needs only its own files to judge late events and to count.
-    for share in dict.fromkeys(file.share for file in archives):
-        alike = [file for file in archives if file.share == share]
+    return _merge_alike(timeline, archives)
+
+
+def plan_for_stripes(timeline: Timeline) -> dict[int, Job]:
+    """The next job of each stripe that has one."""
+    kept = _archives_by_keeper(timeline).items()
+    return {
+        stripe: job
+        for stripe, archives in kept
+        if stripe and (job := _sort_scattered(timeline, archives) or _merge_alike(timeline, archives))
+    }
+
+
+def _at_hand(timeline: Timeline, files: list[FileRef]) -> list[FileRef]:
+    absent = timeline.set_aside()
+    return [file for file in files if file.stem not in absent] if absent else files
+
+
+def _archives_by_keeper(timeline: Timeline) -> dict[int | None, list[FileRef]]:
+    archives = [file for day in timeline.table.days("archive") for file in day.summary(worth_a_look)]
+    kept = defaultdict(list)
+    for file in _at_hand(timeline, sorted(archives, key=lambda file: file.version)):
+        kept[timeline.spread.keeper_of(file.share)].append(file)
+    return kept
+
+
+def _sort_scattered(timeline: Timeline, archives: list[FileRef]) -> Job | None:
+    chosen = _due(_apart(archives, ARCHIVE_PERIOD)[1], _position_before(timeline, SCATTERED_MINUTES))
+    return _with_indexes(timeline, chosen) if chosen else None
+
+
+def _merge_alike(timeline: Timeline, archives: list[FileRef]) -> Job | None:
+    """Shares stay apart, so that a stripe needs only its own files to judge late events and to count."""
+    by_share, quiet = defaultdict(list), _position_before(timeline, QUIET_MINUTES)
+    for file in _apart(archives, ARCHIVE_PERIOD)[0]:
+        by_share[file.share].append(file)
+    for alike in by_share.values():
         for shared, files in pools(alike, ARCHIVE_PERIOD, timeline.exact_until):
             if chosen := _choose(files, _SHARED_ARCHIVES if shared else _ARCHIVES, quiet):
-                return with_indexes(chosen)
+                return _with_indexes(timeline, chosen)
     return None
+
+
+def _with_indexes(timeline: Timeline, archives: list[FileRef]) -> Job:
+    indexes = [timeline.files[index.index_name(file.name)] for file in archives]
+    start = timeline.settings.dedup_start(timeline.floor)
+    return Job((*archives, *indexes), start, END_OF_TIME, timeline.settings.salt)
 
 
 def worth_a_look(day: Iterable[FileRef]) -> list[FileRef]:

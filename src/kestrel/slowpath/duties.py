@@ -14,7 +14,7 @@ from kestrel.files.transfer import Urgency
 from kestrel.limits import MIB
 from kestrel.partition.partition import Partition
 from kestrel.settings import END_OF_TIME, MINUTE_MS, Settings
-from kestrel.slowpath.compaction import compact, plan_compaction, worth_a_look
+from kestrel.slowpath.compaction import Job, compact, plan_compaction, worth_a_look
 from kestrel.slowpath.host import Host
 from kestrel.slowpath.lost_files import Backfiller, missing, step_without
 from kestrel.slowpath.parts import count_striped, join, run_parts, seal_parts
@@ -24,7 +24,7 @@ from kestrel.slowpath.untried import at_fault, exempting
 from kestrel.storage.missing import Fetching
 from kestrel.storage.store import Unfetchable
 from kestrel.timeline.files import FileRef
-from kestrel.timeline.records import Cutover, Expire, Missing, Sealed
+from kestrel.timeline.records import Cutover, Expire, Missing, Rewrite, Sealed
 from kestrel.timeline.timeline import Timeline
 
 LONGEST_HOLD_MS = 7 * 86_400_000
@@ -111,12 +111,15 @@ async def compact_once(node: Host, partition: Partition) -> bool:
     job = plan_compaction(partition.timeline)
     if job is None:
         return False
+    return await partition.propose(await run_compaction(node, partition, job, partition.timeline.table.size()))
+
+
+async def run_compaction(node: Host, partition: Partition, job: Job, held_bytes: int) -> Rewrite:
+    """Merges on this node, and copies the result to the log's replicas."""
     if size := sum(file.size for file in job.files if file.overlaps(job.start, job.end)):
-        held = partition.timeline.table.size()
-        node.files.require_room(size + min(held // 4, COMPACTION_MARGIN_BYTES))
+        node.files.require_room(size + min(held_bytes // 4, COMPACTION_MARGIN_BYTES))
     rewrite = await node.workers.run("compact", compact, job)
-    added = await _spread(node, partition, rewrite.added, Urgency.REPAIR)
-    return await partition.propose(replace(rewrite, added=added))
+    return replace(rewrite, added=await _spread(node, partition, rewrite.added, Urgency.REPAIR))
 
 
 async def backfill(node: Host, partition: Partition) -> bool:

@@ -113,7 +113,7 @@ async def all_of(work: Iterable[Awaitable[T]]) -> list[T]:
             task.cancel()
 
 
-async def _call(node: Host, timeline: Timeline, number: int, request: Struct, reply_type: type[T]) -> T:
+async def call_stripe(node: Host, timeline: Timeline, number: int, request: Struct, reply_type: type[T]) -> T:
     """It gives up if the stripe ends, since its log is then deleted."""
     call = asyncio.ensure_future(node.leaders.call(number, request, reply_type, JOB_TIMEOUT_S, bulk=True))
     try:
@@ -129,7 +129,7 @@ async def run_parts(node: Host, timeline: Timeline, step: Step) -> list[Cutover]
     """`step` is the home's own part. The files of the results have their copies already."""
 
     async def run(request: RunPart) -> Cutover:
-        done = await _call(node, timeline, request.step.partition, request, PartDone)
+        done = await call_stripe(node, timeline, request.step.partition, request, PartDone)
         if done.failure:
             raise done.failure.error()
         return done.cutover or await run(replace(request, step=request.step.with_files(timeline, done.older_minutes)))
@@ -179,7 +179,7 @@ async def count_striped(
         if keeper is None or layouts.has_ended(node.view.documents, keeper):
             reply = await _count(node, request)
         else:
-            reply = await _call(node, timeline, keeper, request, Counted)
+            reply = await call_stripe(node, timeline, keeper, request, Counted)
         if reply.failure:
             raise reply.failure.error()
         return reply.counts
@@ -217,7 +217,7 @@ async def seal_parts(node: Host, partition: Partition, own: Sealing) -> None:
     for index, number in _standing(node, timeline):
         after, since = timeline.unsealed(share := (index, len(timeline.spread.stripes)))
         requests.append(SealPart(replace(own, partition=number, after=after, since=since, share=share)))
-    calls = (_call(node, timeline, each.sealing.partition, each, PartSealed) for each in requests)
+    calls = (call_stripe(node, timeline, each.sealing.partition, each, PartSealed) for each in requests)
     if runs := tuple(reply.run for reply in await all_of(calls) if reply.run):
         await partition.propose(SealedStripes(runs))
 

@@ -92,20 +92,43 @@ static PyObject *pack_rows(const Buffer *rows, const Located *located, size_t co
                                         packed.weight, count, packed.earliest, packed.latest, ordinals, type, count);
 }
 
+/* As `share_indexes` in `shares.py`. */
+static uint32_t stripe_of(const uint8_t *row, uint32_t stripes) {
+    Key key = key_of((Slice){row + ROW_HEADER, row_length(row, ID)});
+    return (uint32_t)(((key.low ^ key.high) * 0x9fb21c651e98df25ull >> 32) * stripes >> 32);
+}
+
+/* Replaces each row's partition by the index of its log. Partition p has those from firsts[p] to before firsts[p + 1]:
+ * its own, and then its stripes. */
+static void assign_logs(Intake *intake, const uint32_t *firsts) {
+    const uint8_t *row = intake->rows.at;
+    Placement *each = (Placement *)intake->placements.at;
+    for (size_t left = intake->placements.size / sizeof(Placement); left; left--, row += each++->size) {
+        uint32_t own = firsts[each->partition], stripes = firsts[each->partition + 1] - own - 1;
+        each->partition = stripes && (row[0] & ROW_TYPE) != CLICK ? own + 1 + stripe_of(row, stripes) : own;
+    }
+}
+
 static PyObject *router_pack(Router *self, PyObject *args) {
     Intake *intake = &self->intake;
-    PyObject *first_bytes;
+    PyObject *first_bytes, *layout;
     size_t max_bytes, count = intake->placements.size / sizeof(Placement);
-    size_t starts_size = (intake->partitions + 1) * sizeof(uint32_t);
     SCOPED_BUFFER sorted = {0}, counts = {0};
     SCOPED_OBJECT *batches = PyList_New(0);
-    if (!batches || !PyArg_ParseTuple(args, "nO!", &max_bytes, &PyDict_Type, &first_bytes) || !check_idle(self->busy)) return NULL;
+    if (!batches || !PyArg_ParseTuple(args, "nO!O", &max_bytes, &PyDict_Type, &first_bytes, &layout)) return NULL;
+    SCOPED_VIEWS(views);
+    const uint32_t *firsts = layout == Py_None ? NULL : view_array(&views, layout, (intake->partitions + 1) * sizeof(uint32_t));
+    if (views.failed || !check_idle(self->busy)) return NULL;
+    for (int partition = 0; firsts && partition < intake->partitions; partition++)
+        if (firsts[partition] >= firsts[partition + 1]) return PyErr_Format(PyExc_ValueError, "a partition has no log");
+    size_t logs = firsts ? firsts[intake->partitions] : (size_t)intake->partitions, starts_size = (logs + 1) * sizeof(uint32_t);
     if (!buffer_reserve(&sorted, count * sizeof(Located)) || !buffer_reserve(&counts, starts_size)) return NULL;
+    if (firsts) assign_logs(intake, firsts);
     const Placement *placements = (const Placement *)intake->placements.at;
     Located *located = (Located *)sorted.at;
     uint32_t *starts = memset(counts.at, 0, starts_size);
     for (size_t i = 0; i < count; i++) starts[placements[i].partition + 1]++;
-    for (int partition = 0; partition < intake->partitions; partition++) starts[partition + 1] += starts[partition];
+    for (size_t log = 0; log < logs; log++) starts[log + 1] += starts[log];
     for (uint32_t i = 0, offset = 0; i < count; offset += placements[i++].size) {
         Placement each = placements[i];
         located[starts[each.partition]++] = (Located){offset, each.ordinal, each.size, each.partition};

@@ -1,0 +1,330 @@
+"""Partitions that are spread over stripes and gathered again, through the same faults as every other seed."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from kestrel.errors import Conflict
+from kestrel.fastpath.striped_counts import StripedCounts
+from kestrel.partition.partition import Partition
+from kestrel.partition.submit import Archived, Outcome, Part, Submit
+from kestrel.stripes import gathering, reporting
+from kestrel.timeline import records
+from kestrel.timeline.timeline import EFFECTS, Timeline
+from tests.simulator import run, stripes
+from tests.simulator.analyst import Analyst
+from tests.simulator.checking import Broken, require
+from tests.simulator.clients import Reader
+from tests.simulator.disasters import images_of, kill_all, restart_on
+from tests.simulator.process import Session, call
+from tests.simulator.run import simulate
+from tests.simulator.test_named_failures import SEED, Scene
+
+PATIENCE_S = 40
+
+
+@pytest.mark.parametrize("seed", [0, 1, 8, 12, 27, 412])
+def test_the_promises_hold_while_partitions_are_spread_and_gathered(seed):
+    seen = simulate(seed, spread=True).oracle.seen
+    assert seen["gathered events"] and seen["Passed"] and seen["provisional"] and seen["amendment"]
+
+
+def test_polls_and_streams_keep_them_too():
+    assert simulate(0, serving=True, spread=True).oracle.seen["gathered events"]
+
+
+async def changing_rules(world):
+    world.custom_rule = world.random.random() < 0.4
+    await run._story(world, lambda world: Analyst(world).run())
+
+
+def test_rules_keep_changing_on_a_spread_partition():
+    seen = simulate(0, changing_rules, spread=True).oracle.seen
+    assert seen["Recounted"] > 10 and seen["Enforce"] > 5
+
+
+def test_a_partition_without_stripes_logs_nothing_for_them():
+    world = simulate(0)
+    assert not world.oracle.seen.keys() & {"Planned", "Gathered", "Announced", "Recounted"}
+    assert not any(key.startswith("layouts/") for key in world.documents)
+
+
+# Planted bugs
+
+
+def gathering_twice():
+    gather = EFFECTS[records.Gathered]
+
+    def forgetful(timeline, record):
+        if took_effect := gather(timeline, record):
+            for stripe, stretch in zip(timeline.spread.stripes, record.stretches, strict=True):
+                stripe.gathered = stretch.after if stretch.events and timeline.position % 2 else stripe.gathered
+        return took_effect
+
+    return patch.dict(EFFECTS, {records.Gathered: forgetful})
+
+
+def closing_alone():
+    return patch.object(Timeline, "closes_by_time", property(lambda self: self.following is None))
+
+
+def opening_before_draining():
+    drain, open_stripes = EFFECTS[records.Drained], EFFECTS[records.Opened]
+
+    def hasty(timeline, record):
+        with patch.object(Timeline, "is_drained", True):
+            return drain(timeline, record) and open_stripes(timeline, record)
+
+    return patch.dict(EFFECTS, {records.Drained: hasty})
+
+
+def dropping_a_log_early():
+    released_to = gathering.released_to
+
+    def generous(timeline, index):
+        return replace(released_to(timeline, index), through=timeline.spread.stripes[index].gathered)
+
+    return patch.object(gathering, "released_to", generous)
+
+
+def reading_without_a_round():
+    return patch.object(Partition, "confirm", Partition.confirm_leadership)
+
+
+def an_as_of_that_ignores_the_stripes():
+    return patch.object(Timeline, "as_of", property(lambda self: self.time))
+
+
+def new_stripes_that_inherit_no_ids():
+    return patch("kestrel.stripes.warming.inherit_ids", lambda *_: None)
+
+
+def a_checkpoint_without_the_stripes_counts():
+    return patch.object(StripedCounts, "export", lambda self: (b"", b""))
+
+
+FIRST_SEED = {
+    gathering_twice: 0,
+    closing_alone: 2,
+    opening_before_draining: 2,
+    dropping_a_log_early: 0,
+    reading_without_a_round: 0,
+    an_as_of_that_ignores_the_stripes: 1,
+    new_stripes_that_inherit_no_ids: 0,
+    a_checkpoint_without_the_stripes_counts: 0,
+}
+"""An outdated entry costs only time."""
+
+
+@pytest.mark.parametrize("bug", FIRST_SEED, ids=lambda bug: bug.__name__)
+def test_a_planted_bug_is_caught(bug):
+    with bug(), pytest.raises(Broken, match="no progress" if bug is dropping_a_log_early else r"P\d"):
+        for turn in range(40):
+            simulate((FIRST_SEED[bug] + turn) % 40, spread=True)
+
+
+# Scripts
+
+
+class SpreadScene(Scene):
+    @property
+    def timeline(self):
+        return self.leader.partitions[self.number].timeline
+
+    async def settle(self):
+        async with asyncio.timeout(PATIENCE_S):
+            while not (self._is_led() and stripes.is_settled(self.world, self.number, self.timeline)):
+                await asyncio.sleep(0.05)
+
+    async def spread(self, count):
+        stripes.wish(self.world, self.number, count)
+        await self.settle()
+
+    async def end_with(self, impressions):
+        async with asyncio.timeout(PATIENCE_S + 60):
+            assert (await self.watch_until_exact())[-1][2] == impressions
+        assert not self.leader.partitions[self.number].state.differences
+
+    async def trust_disks(self, log, images):
+        """The log's disks all go back to these images, and the operator accepts the loss."""
+        world = self.world
+        await asyncio.sleep(2)  # So that the metadata store has witnessed more.
+        kill_all(world)
+        restart_on(world, log, images)
+        await asyncio.sleep(2)
+        world.plans[log] = replace(world.plans[log], trust_disks_in_term=world.routes[log].term)
+        world.announce()
+        async with asyncio.timeout(PATIENCE_S):
+            while not (world.routes[log].loss and world.routes[log].loss.accepted_term):
+                await asyncio.sleep(0.1)
+        self.reader = Reader(world)
+        await asyncio.sleep(5)
+        await self.settle()
+
+    def _is_led(self):
+        partition = self.world.routes[self.number].leader and self.leader.partitions.get(self.number)
+        return bool(partition and self.leader.alive and partition.leading)
+
+
+def test_a_resend_is_a_duplicate_across_every_resize():
+    async def story(world):
+        scene, ids = SpreadScene(world), []
+        for count in 2, 3, 1, 0, 4, 0:  # The window closes on the way, so the later ones are late.
+            ids += [f"{len(ids)}-{index}" for index in range(6)]
+            await scene.send(*ids)
+            assert (await scene.window())[2] == len(ids)
+            await scene.spread(count)
+        await scene.end_with(len(ids))
+        assert (await scene.window())[1] == "amendment"
+
+    simulate(SEED, story)
+
+
+MOVES = ["Planned", "Drained", "Announced", "Adopted", "Passed", "Cutover", "Opened"]
+
+
+@pytest.mark.parametrize("victim", ["leader", "everyone", "metadata"])
+@pytest.mark.parametrize("move", MOVES)
+def test_a_resize_goes_on_after_a_failure_at_any_move(move, victim):
+    async def fail(world, log):
+        if victim == "metadata":
+            world.meta_down = True
+        elif victim == "leader":
+            world.processes[world.routes[log].leader].crash()
+        else:
+            kill_all(world)
+        await asyncio.sleep(3)
+        world.meta_down = False
+        world.announce()
+        for name in world.names:
+            world.start(name)
+
+    async def story(world):
+        scene, reached, observe = SpreadScene(world), asyncio.Future(), world.oracle.merger.took_effect
+
+        def watch(log, entry, record, timeline):
+            observe(log, entry, record, timeline)
+            if type(record).__name__ == move and not reached.done():
+                reached.set_result(log)
+
+        await scene.spread(2)
+        await scene.send(*"abcdef")
+        world.oracle.merger.took_effect = watch
+        stripes.wish(world, scene.number, 3)
+        await asyncio.gather(fail(world, await reached), scene.send(*"defghi"))
+        await scene.settle()
+        await scene.send(*"abcghijk")
+        await scene.end_with(11)
+
+    simulate(SEED, story)
+
+
+def gathering_past_a_barrier():
+    return patch.object(reporting, "stretch_limit", lambda state, request: state.position)
+
+
+def a_barrier_that_binds_only_once_it_is_applied():
+    return patch.object(Partition, "_adopting", property(lambda self: None, lambda self, value: None), create=True)
+
+
+@pytest.mark.parametrize("bug", [None, gathering_past_a_barrier, a_barrier_that_binds_only_once_it_is_applied])
+def test_events_that_arrive_just_behind_a_stripes_copy_of_a_barrier_obey_it(bug):
+    async def story(world):
+        scene, propose, sent = SpreadScene(world), Partition.propose, []
+
+        async def with_an_event_behind(partition, record, *positions):
+            if isinstance(record, records.Adopted):
+                (chunk,) = scene.sender._route([scene.event(f"behind-{len(sent)}", world.start_ms)])
+                part = Part(partition.number, chunk.rows, 1, chunk.min_time, chunk.max_time, chunk.size)
+                sent.append(session := Session("g"))
+                partition.node.network.handlers[Submit](session, Submit([part]))
+            return await propose(partition, record, *positions)
+
+        await scene.spread(1)
+        await scene.send("a")
+        with patch.object(Partition, "propose", with_an_event_behind):
+            await scene.watch_until_exact()
+            await scene.spread(0)
+        outcomes = [each.reply.result().replies[0][1].outcomes for each in sent]
+        require(outcomes[0] == bytes([Outcome.PENDING]), "P6: an event was saved in a closed window")
+        require(outcomes[1] == bytes([Outcome.REFUSED]), "P1: a drained stripe took an event")
+        await scene.end_with(2)
+
+    if bug is None:
+        simulate(SEED, story)
+    else:
+        with bug(), pytest.raises(Broken, match=r"P[16]"):
+            simulate(SEED, story)
+
+
+def test_a_silent_stripe_stops_as_of_and_closings_and_nothing_is_lost():
+    async def story(world):
+        scene = SpreadScene(world)
+        await scene.spread(2)
+        await scene.send(*"abcdef")
+        await scene.window()
+        silent, answer = scene.timeline.spread.stripes[0].number, reporting.Reporter._work
+
+        async def unless_silent(self, partition, request):
+            while partition.number == silent:
+                await asyncio.sleep(0.1)
+            return await answer(self, partition, request)
+
+        with patch.object(reporting.Reporter, "_work", unless_silent):
+            since = world.true_ms()
+            await scene.send(*"ghijkl")
+            await scene.until(scene.closes_at + 5000)
+            assert await scene.reader.read("acme", confirmed=True) is None
+            stale = await scene.reader.read("acme", confirmed=False, node=scene.leader.name)
+            assert stale.watermark.as_of <= since and scene.timeline.closed_until == scene.minute
+            silent = None
+        await scene.end_with(12)
+        assert (await scene.window())[1] == "close"
+
+    simulate(SEED, story)
+
+
+def test_a_stripe_that_has_lost_records_is_replaced_and_its_receipts_say_so():
+    async def story(world):
+        scene = SpreadScene(world)
+        await scene.spread(1)
+        await scene.send("a", "b")
+        await asyncio.sleep(0.5)
+        log = scene.timeline.spread.stripes[0].number
+        old = images_of(world, log)
+        async with scene.leader.partitions[scene.number].stepping:
+            await scene.send("c", "d", "e")
+            (chunk,) = scene.sender._route([scene.event("late", world.start_ms - 120_000)])
+            late = await scene.sender._submit(replace(chunk, partition=log))
+            assert list(late.outcomes) == [Outcome.PENDING] and (await scene.window())[2] == 5
+            await scene.trust_disks(log, old)
+        assert scene.timeline.spread.stripes[0].number != log and (await scene.window())[2] == 2
+        with pytest.raises(Conflict, match="lost"):
+            await call(world, "client", scene.leader.name, Archived(log, late.position), 2)
+        await scene.send("a", "c")
+        await scene.end_with(3)
+
+    simulate(SEED, story)
+
+
+@pytest.mark.parametrize("resized", [False, True])
+def test_a_home_that_has_lost_records_keeps_what_its_stripes_still_hold(resized):
+    async def story(world):
+        scene = SpreadScene(world)
+        await scene.spread(2)
+        await scene.send("a", "b")
+        await scene.window()
+        await scene.leader.partitions[scene.number].archive_all_written()
+        await asyncio.sleep(0.5)
+        old, first = images_of(world, scene.number), scene.timeline.spread.stripes[0].number
+        await scene.send(*"cdef")
+        if resized:  # That archives those four, in files that the home then forgets.
+            await scene.spread(3)
+        await scene.trust_disks(scene.number, old)
+        assert scene.timeline.spread.stripes[0].number != first
+        await scene.send("a", "c", "g")
+        await scene.end_with(4 if resized else 7)
+
+    simulate(SEED, story)
