@@ -21,7 +21,7 @@ class Router:
     def drain(self) -> tuple[bytes, bytes]:
         """The rows in order of arrival, and for each a `Placement` of `native/body.h`."""
     def pack(
-        self, max_bytes: int, first_bytes: dict[int, int], /
+        self, max_bytes: int, first_bytes: dict[int, int], firsts: NDArray[np.uint32] | None, /
     ) -> list[tuple[int, bytes, int, int, int, int, int, bytes, bytes]]:
         """`drain` as batches: the partition, the body, where its long texts begin, the rows' size, number, earliest and
         latest times, their ordinals, and their types' numbers."""

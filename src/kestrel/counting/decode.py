@@ -13,6 +13,7 @@ from kestrel import limits
 from kestrel.counting import _native
 from kestrel.counting.batches import TEXT_FIELDS, frame, frame_types, scan_rows
 from kestrel.counting.columns import Columns
+from kestrel.counting.shares import Logs
 from kestrel.counting.text import INT64, UINT32
 from kestrel.counting.types import TYPE_BYTES, Types
 from kestrel.errors import Invalid
@@ -90,6 +91,7 @@ class Router:
     def __init__(self, partitions: int, added_types: Callable[[], Sequence[str]] = tuple) -> None:
         """`added_types` is asked before each body, and should return the same object for as long as they hold."""
         self._added_types, self._added = added_types, list[str]()
+        self._unspread = Logs(partitions, {})
         self._admitted: Sequence[str] = ()
         self._router = _native.Router(
             partitions, limits.EVENT_BYTES, limits.EVENT_NESTING, limits.NAME_BYTES, limits.EVENTS_IN_BODY
@@ -127,17 +129,21 @@ class Router:
             raise (Malformed if "not valid JSON" in str(error) else Invalid)(str(error)) from None
         return self._add(_mended(body, flawed), document) if flawed else (events, rejected)
 
-    def drain(self, max_bytes: int = sys.maxsize, first_bytes: dict[int, int] | None = None) -> list[Chunk]:
-        """By partition. One whose `size` would be over `max_bytes` gets several chunks, in order.
+    def drain(
+        self, max_bytes: int = sys.maxsize, first_bytes: dict[int, int] | None = None, logs: Logs | None = None
+    ) -> list[Chunk]:
+        """By log. One whose `size` would be over `max_bytes` gets several chunks, in order.
 
         `first_bytes` may give some partitions another limit for their first chunk. A chunk has at least one row.
         """
-        chunks, packed = [], self._router.pack(max_bytes, first_bytes or {})
-        for partition, body, plain, size, count, earliest, latest, places, types in packed:
+        logs = logs or self._unspread
+        by_index = {logs.indexes[log]: size for log, size in (first_bytes or {}).items() if log in logs.indexes}
+        chunks, packed = [], self._router.pack(max_bytes, by_index, logs.firsts)
+        for index, body, plain, size, count, earliest, latest, places, types in packed:
             rows = frame(body, plain, count, size)
             if self._added:
                 rows = frame_types(self._added, types) + rows
-            chunks.append(Chunk(partition, rows, size, count, earliest, latest, places))
+            chunks.append(Chunk(logs.numbers[index], rows, size, count, earliest, latest, places))
         return chunks
 
     def drain_columns(self) -> tuple[Columns, NDArray[np.uint32]]:
