@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from kestrel.archive import packing
 from kestrel.cluster import layouts
+from kestrel.counting.definition import Counter
 from kestrel.errors import Unavailable
 from kestrel.partition.partition import Partition
 from kestrel.slowpath.lost_files import fold_without
@@ -24,6 +25,8 @@ EVERY_S = 0.1
 """If no reader asks for a round sooner."""
 LEAST_S = 0.02
 """Readers can't make rounds more frequent than this, since each costs every stripe a check and the home a commit."""
+LOOP_SHARE = 0.25
+"""With many campaigns, rounds are also spaced so that adding up their counts takes only this much of the loop."""
 REPEAT_AFTER_S = 1.0
 
 
@@ -38,6 +41,7 @@ class Gatherer:
     def __init__(self, node: Host, partition: Partition) -> None:
         self._node, self._partition, self._rounds = node, partition, partition.rounds
         self._round = partition.timeline.position, 0
+        self._busy_s = 0.0
         self._told: dict[int, _Told] = {}
         self._rules_key: object = None
         self._schedule: object = None
@@ -46,11 +50,13 @@ class Gatherer:
     async def run(self) -> None:
         """Readers wait for it, so unlike other duties it takes no longer rest after a failure."""
         while True:
-            began, is_behind = self._node.now().monotonic, False
+            began, is_behind, self._busy_s = self._node.now().monotonic, False, 0.0
             with self._partition.trouble.attempt(DUTY):
                 is_behind = await self._advance()
             if not is_behind:
-                await asyncio.sleep(began + LEAST_S - self._node.now().monotonic)
+                await asyncio.sleep(
+                    began + min(max(LEAST_S, self._busy_s / LOOP_SHARE), 2 * EVERY_S) - self._node.now().monotonic
+                )
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(began + EVERY_S - self._node.now().monotonic):
                         await self._rounds.wanted.wait()
@@ -77,18 +83,30 @@ class Gatherer:
         if failure := next((each.failure for each in reports if each.failure), None):
             await fold_without(self._node.files.fetch, partition, failure.unfetchable, partition.replica.route.nodes)
             raise Unavailable(failure.cause)
-        if switching != self._rounds.switching:
-            return False
         reports = _up_to_first_suspension(reports)
         is_complete, pending = all(each.is_complete for each in reports), [each.pending for each in reports]
         record = Gathered(
             basis,
             tuple(each.stretch for each in reports),
             began if is_complete else 0,
-            packing.add_up(each.counts for each in reports),
-            None if None in pending else packing.add_up(filter(None, pending)),
+            await self._add_up([each.counts for each in reports if each.counts]),
+            None if None in pending else await self._add_up([*filter(None, pending)]),
         )
+        if switching != self._rounds.switching:
+            return False
         return await partition.propose(record, 1 + sum(each.events for each in record.stretches)) and is_complete
+
+    async def _add_up(self, exports: list[bytes]) -> bytes:
+        """The leader does this once, so that the log and the other replicas get each row only once."""
+        if len(exports) < 2:
+            return b"".join(exports)
+        total = Counter()
+        for each in exports:
+            began = self._node.now().monotonic
+            packing.load(each, total)
+            self._busy_s += self._node.now().monotonic - began
+            await asyncio.sleep(0)
+        return packing.export(total)
 
     def _request(self, index: int) -> AskStretch:
         timeline, loss = self._partition.timeline, self._partition.replica.route.loss

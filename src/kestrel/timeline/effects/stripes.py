@@ -1,5 +1,7 @@
 """A home gathers its stripes, leads them through barriers, and replaces them. See `docs/stripes.md`."""
 
+from msgspec.structs import replace
+
 from kestrel.settings import END_OF_TIME
 from kestrel.timeline import records
 from kestrel.timeline.effects.exemptions import exempt_from
@@ -140,7 +142,8 @@ def open_stripes(timeline: Prefix, record: records.Opened) -> bool:
         timeline.refolded = timeline.position
     end_stripes(timeline)
     spread.stripes = [Stripe(number, resize.position) for number in resize.stripes]
-    spread.barrier, spread.as_of = timeline.next_barrier(), timeline.time
+    # A closing that has fallen due since the last barrier needs a barrier of its own.
+    spread.barrier, spread.as_of = replace(timeline.next_barrier(), closed_until=timeline.closed_until), timeline.time
     return True
 
 
