@@ -81,7 +81,7 @@ groups:
       - alert: KestrelRejectingEvents
         expr: >-
           sum(rate(kestrel_ingest_events_total{outcome="rejected"}[5m]))
-          > 0.01 * sum(rate(kestrel_ingest_events_total[5m]))
+          > clamp_max(0.01 * sum(rate(kestrel_ingest_events_total[5m])), 1)
           or sum(rate(kestrel_ingest_failed_requests_total[5m])) > 0.1
         for: 10m
         labels: {severity: warning}

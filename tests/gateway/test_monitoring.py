@@ -77,6 +77,9 @@ def test_each_alert_fires_on_its_trouble_and_on_no_other(tmp_path):
         }
 
     cases = [case({}, [])] + [case({series: ill}, [name]) for name, (series, _, ill) in TRIGGERS.items()]
+    events = 'kestrel_ingest_events_total{{outcome="{}"}}'.format
+    during_an_import = {events("saved"): "0+6e7x70", events("rejected"): "0+6000x70"}
+    cases.append(case(during_an_import, ["KestrelRejectingEvents"]))
     for values, others in ("0x70", ["KestrelNodeDown"]), ("1x10 stale", []):
         cases.append(
             case({name: values for name in healthy if name.startswith("up{")}, ["KestrelClusterDown", *others])
