@@ -35,7 +35,7 @@ def answer_to(node, sent):
     with first, its_client, ours, theirs:
         server.arrivals.add = lambda take, *_: take(False)
         server.adopt(first, PROBE)
-        server.adopt = lambda _, data: adopted.append(data)
+        server._open = lambda _, data: adopted.append(data)
         theirs.sendall(sent)
         server._take_plain(ours)
         if adopted:
