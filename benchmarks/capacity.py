@@ -53,7 +53,7 @@ def add_cluster_flags(parser: argparse.ArgumentParser) -> None:
 
 
 @contextmanager
-def three_nodes(args: argparse.Namespace) -> Iterator[Nodes]:
+def three_nodes(args: argparse.Namespace, lateness: str = "10s") -> Iterator[Nodes]:
     """Also moves this process off the nodes' cores."""
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) <= args.cores:
@@ -64,7 +64,7 @@ def three_nodes(args: argparse.Namespace) -> Iterator[Nodes]:
         (folder / "secret").touch(0o600)
         (folder / "secret").write_text(secret)
         shared = [f"--secret-file={folder}/secret", f"--sqlite={folder}/meta", "--expected-nodes=3"]
-        shared += ["--lateness=10s", "--ahead=5s", *(tls.certify_loopback(folder) if args.tls else ())]
+        shared += [f"--lateness={lateness}", "--ahead=5s", *(tls.certify_loopback(folder) if args.tls else ())]
         log, nodes = cleanup.enter_context((folder / "log").open("w")), Nodes([], Tokens(secret).mint(Kind.ADMIN), [])
         os.sched_setaffinity(0, cores[: args.cores])
         for number, port in enumerate(range(args.port, args.port + 30, 10)):

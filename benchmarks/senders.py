@@ -15,6 +15,7 @@ import msgspec
 from kestrel.bench.api import Api, decode_campaigns
 from kestrel.bench.plan import Access
 from kestrel.bench.sender import Outcome
+from kestrel.bench.tls import client_context
 from kestrel.bench.wire import Exchanges, Gateway
 from kestrel.errors import KestrelError
 
@@ -53,11 +54,11 @@ class Account:
     def doubt(self, batch: "Batch") -> None:
         self._doubtful.add(batch)
 
-    async def check(self) -> None:
+    async def check(self, connections: int = 500) -> None:
         """Sends again what may or may not have been written, and then wants exactly the saved events counted."""
         batches = iter(list(self._doubtful))
         async with asyncio.timeout(_RESEND_S):
-            await asyncio.gather(*(self._resend(batches, number) for number in range(500)))
+            await asyncio.gather(*(self._resend(batches, number) for number in range(connections)))
         deadline = time.time() + _COUNTED_S
         expected: Counter[tuple[str, str]] = Counter()
         for row, events in self.saved.items():
@@ -132,8 +133,10 @@ class Sender:
     async def _connect(self) -> Exchanges:
         if self._connection is None or self._connection.transport.is_closing():
             url, factory = urlsplit(self._gateway.url), partial(Exchanges, self._settle, self._gateway)
-            loop = asyncio.get_running_loop()
-            _, made = await loop.create_connection(factory, url.hostname, url.port, local_addr=(self._source, 0))
+            loop, tls = asyncio.get_running_loop(), client_context() if url.scheme == "https" else None
+            _, made = await loop.create_connection(
+                factory, url.hostname, url.port, ssl=tls, local_addr=(self._source, 0)
+            )
             made.lost.add_done_callback(lambda _: made is self._connection and self._settle(0, b""))
             self._connection = made
         return self._connection

@@ -20,9 +20,9 @@ def without_arrivals():
 
 
 def without_window():
-    from kestrel.ingest.window import MOST_IN_A_TURN, Room, Window
+    from kestrel.ingest.window import MOST_IN_A_TURN, Window
 
-    Window.room = Room(MOST_IN_A_TURN, MOST_IN_A_TURN)
+    Window.room = MOST_IN_A_TURN
 
 
 def without_credits():

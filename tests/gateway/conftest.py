@@ -39,8 +39,11 @@ class Site:
     def form_of(self, request: Request) -> None:
         pass
 
-    def admit(self, size: int) -> None:
-        pass
+    def may_batch(self, request: Request) -> bool:
+        return True
+
+    def admit(self, upload) -> None:
+        upload.proceed()
 
     def failed(self, caller, error) -> None:
         pass

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import ssl
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -75,7 +76,7 @@ class Session:
 class Stage:
     """Stands in for the view and the network. Node x leads partitions 0 and 1, and node y leads partition 2."""
 
-    def __init__(self) -> None:
+    def __init__(self, tls: ssl.SSLContext | None = None) -> None:
         self.settings = Settings(partitions=PARTITIONS)
         self.truth: dict[int, Route] = {}
         self.routes: dict[int, Route] = {}
@@ -92,12 +93,12 @@ class Stage:
         self.credit = limits.QUEUED_BYTES_PER_PARTITION
         self.sessions = {name: Session(self, name) for name in "xyz"}
         self.name, self.network, self.overload, self.api = "gateway", self, Overload(), Api()
-        self.server = Server(self.api)
+        self.server = Server(self.api, tls)
         receipts = Receipts(SECRET, self.leaders, "ours", lambda: ["backed up"])
         context = Context(self.settings, receipts.issue, Rejections(Path("/nonexistent")))
         self.ingest = Ingest(self, context, SocketBatch(self.server), lambda: 1000, SteadyClock(), float)
         self.dispatcher = self.ingest.dispatcher
-        self.api.query_names = {"POST /v1/events": ("lenient",)}
+        self.api.query_names = {"POST /v1/events": ("lenient", "wait")}
         self.api.route_direct("POST", "/v1/events", self.ingest, Access.INGEST)
         self.api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)
 

@@ -18,8 +18,8 @@ class Loop:
         self.now, self.ready, self.served, self.refused = 0.0, [], [], {}
         self.arrivals = Arrivals(lambda: self.now, lambda _, serve: self.ready.append(serve))
 
-    def add(self, name, is_read=False, waited_s=0.0, client=None, is_bulk=False):
-        self.arrivals.add(partial(self._take, name), is_read, waited_s, client, is_bulk)
+    def add(self, name, is_read=False, waited_s=0.0, client=None):
+        self.arrivals.add(partial(self._take, name), is_read, waited_s, client)
 
     def _take(self, name, refusing):
         self.now += REFUSING_S if refusing else SERVING_S
@@ -95,34 +95,7 @@ def test_clients_differ_by_token_and_not_by_body():
     assert client_of(one) == client_of(same) != client_of(other)
 
 
-def test_only_a_heavy_clients_bulk_is_refused_unparsed_while_parsed_events_wait(loop):
-    loop.arrivals.is_backed_up = lambda: True
-    for number in range(400):
-        loop.add(number, client="heavy", is_bulk=True)
-    for number in range(400, 420):
-        loop.add(number, client="light", is_bulk=True)
-    for number in range(420, 500):
-        loop.add(number, client="heavy")
-    loop.run(other_work_s=0.02)
-    assert set(range(400, 500)) <= set(loop.served) and len(loop.refused) > 350
-    assert max(loop.refused.values()) < 1
-
-
-def test_a_swamped_node_refuses_a_heavy_clients_bulk_and_serves_the_small_requests_that_it_has_room_for(loop):
-    loop.arrivals.is_swamped = lambda: True
-    for number in range(400):
-        loop.add(number, client="heavy", is_bulk=True)
-    for number in range(400, 420):
-        loop.add(number, client="light", is_bulk=True)
-    for number in range(420, 500):
-        loop.add(number, client="heavy")
-    loop.run(other_work_s=0.02)
-    assert set(range(400, 500)) <= set(loop.served) and len(loop.refused) > 350
-    assert max(loop.refused.values()) < 1
-
-
-def test_senders_that_retry_at_once_are_all_served_though_their_refusals_keep_the_node_swamped(loop):
-    loop.arrivals.is_swamped = lambda: True
+def test_senders_that_retry_at_once_are_all_served(loop):
     for number in range(600):
         loop.add(number, client="heavy")
     while loop.ready and loop.now < 5:

@@ -8,7 +8,7 @@ import zstandard
 from kestrel import limits
 from kestrel.http.tokens import Signer
 from kestrel.ingest.receipts import Receipts
-from kestrel.ingest.window import Room, Window
+from kestrel.ingest.window import Window
 from kestrel.partition.submit import Result
 from tests.gateway.harness import SECRET, eventually, request
 from tests.gateway.stage import Session, Stage, event, ndjson
@@ -254,7 +254,7 @@ def test_a_large_body_gives_up_on_a_dead_partition_only(web, stage, short_deadli
 
 
 def test_an_overloaded_gateway_refuses_without_decoding(web, stage, monkeypatch):
-    monkeypatch.setattr(Window, "room", Room(0, 0))
+    monkeypatch.setattr(Window, "room", 0)
     answer = post(web, ndjson(event(0)) + b" \r\n" + ndjson(event(1)).strip())
     assert (answer.status, answer.json) == (429, NOTHING | {"refused": [0, 1]})
     assert "overloaded" in post(web, b"[]", Content_Type="application/json").detail
@@ -264,7 +264,7 @@ def test_an_overloaded_gateway_refuses_without_decoding(web, stage, monkeypatch)
 def test_a_refused_connection_is_served_again(web, monkeypatch):
     client, body = web.connect(), ndjson(event(0))
     with monkeypatch.context() as overload:
-        overload.setattr(Window, "room", Room(0, 0))
+        overload.setattr(Window, "room", 0)
         assert [client.call("POST", "/v1/events", body).status for _ in range(3)] == [429] * 3
     assert client.call("POST", "/v1/events", body).status == 200
 

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 import pytest
 
 from kestrel.ingest.admission import Admission
-from kestrel.ingest.window import Room
 from kestrel.overload import REFUSE_AFTER_S, Level
 
 
@@ -19,7 +18,7 @@ def refusals(arrivals, level):
     admission, times = Admission(lambda *_: 0), {}
     for step in range(30):
         now, light = step / 20, arrival(100 + step, 0, b"")
-        _, refused = admission.turn(iter([light, *arrivals.get(step, [])]), Room(1, 0), level, True, now)
+        _, refused = admission.turn(iter([light, *arrivals.get(step, [])]), 1, level, True, now)
         times |= {body[:1]: now for _, body in refused}
     return times
 
@@ -44,7 +43,7 @@ def test_a_light_sender_is_served_while_a_backlog_keeps_the_window_shut():
     for step in range(40):
         arrivals = [arrival(100 * step + number, 0, body, "backlog") for number in range(20)]
         arrivals += [arrival(-1 - step, 0.2, body, "live")] * (step % 4 == 0)
-        room = Room(-1, -1) if step else Room(6 << 20, 6 << 20)  # An idle gateway takes all of the first turn.
+        room = -1 if step else 6 << 20  # An idle gateway takes all of the first turn.
         refused += admission.turn(iter(arrivals), room, Level.EVENTS, False, step / 20)[1]
     assert served.count("live") == 10 and served.count("backlog") < 40
     assert {exchange.head.sender[0] for exchange, _ in refused} == {"backlog"}

@@ -53,7 +53,7 @@ def test_the_window_closes_only_while_the_node_is_short_of_cpu(busy, room):
         window.inflight += 2_000_000
         window.finish(2_000_000)
         window.update(busy * turn / 20, turn / 20)
-    assert window.room.ordinary == pytest.approx(room, rel=0.01)
+    assert window.room == pytest.approx(room, rel=0.01)
 
 
 def test_a_leader_waits_only_for_the_gateways_that_are_due():

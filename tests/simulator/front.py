@@ -40,7 +40,7 @@ LEADER_BYTES_PER_S, SLOW_BYTES_PER_S = 500e6, 4e6
 SHORT_QUEUE_S = 0.6
 CALM_S, TROUBLE_S, RECOVERY_S = 1.0, 4.0, 2.0
 TROUBLES = "flood", "pipelines", "time-outs", "slow leader", "stall", "takeover"
-_EVENT = '{"id":"%d","type":"click","advertiser":"%s","campaign":"c","time":%d,"pad":"%s"}\n'
+EVENT = '{"id":"%d","type":"click","advertiser":"%s","campaign":"c","time":%d,"pad":"%s"}\n'
 
 
 @dataclass(eq=False)
@@ -54,7 +54,7 @@ class Exchange:
     is_light: bool
     sent_at: float
     answered: asyncio.Future[None]
-    form = Form.LINES
+    form, is_pipelined = Form.LINES, False
     status, answered_at = 0, 0.0
 
     @property
@@ -67,6 +67,10 @@ class Exchange:
 
     def waited_s(self):
         return 0.0
+
+    def has_left(self):
+        """These senders vanish without a close."""
+        return False
 
     def respond(self, response):
         require(not self.status, "a request was answered twice", self.number)
@@ -145,7 +149,7 @@ class World:
         exchange = Exchange(self, len(self.exchanges), sender, partition, is_light, due, self.loop.create_future())
         self.exchanges.append(exchange)
         pad = "x" * (LIGHT_BYTES if is_light else HEAVY_BYTES)
-        self.ingest.handle(exchange, (_EVENT % (exchange.number, ADVERTISERS[partition], NOW, pad)).encode())
+        self.ingest.handle(exchange, (EVENT % (exchange.number, ADVERTISERS[partition], NOW, pad)).encode())
         return exchange.answered
 
     def connect(self, origin):

@@ -74,9 +74,14 @@ class Front:
         receipts = Receipts(node.keyring, node.leaders, view.cluster.id, node.restore_lock.source)
         notes, server = (self._acknowledged.note, self._stated_clocks.note), self.server
         context = Context(view.settings, receipts.issue, node.rejections, *notes, lambda: added_types(view))
-        self._ingest = Ingest(node, context, SocketBatch(server), lambda: len(server.connections) - server.streams)
-        server.is_backed_up = self._ingest.is_backed_up
-        server.arrivals.is_swamped, server.arrivals.has_room = self._ingest.is_swamped, self._ingest.has_room
+        self._ingest = Ingest(
+            node,
+            context,
+            SocketBatch(server),
+            lambda: len(server.connections) - server.streams,
+            trip_s=self._longest_trip_s,
+        )
+        server.arrivals.has_room = self._ingest.has_room
         api.route_direct("POST", "/v1/events", self._ingest, Access.INGEST)
         api.route("GET", "/v1/receipts/{receipt}", receipts.get, Access.INGEST)
         api.route("GET", "/v1/dedup-window", self._dedup_window, Access.INGEST)
@@ -104,6 +109,10 @@ class Front:
                 tasks.create_task(Balance(self._node.network, self._peers, self.server).run())
             if self._readers is not None:
                 tasks.create_task(self._readers.run())
+
+    def _longest_trip_s(self) -> float:
+        view = self._node.view
+        return max(map(view.trip_s, {route.leader for route in view.routes.values() if route.leader}), default=0.0)
 
     def _peers(self) -> list[str]:
         """The gateways that hold replicas too. Only those differ much in their work."""

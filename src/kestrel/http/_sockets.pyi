@@ -11,6 +11,10 @@ class Socket:
     tls: Session | None
     """`read_requests` and `write_answers` pass everything through it. `send` does not."""
     descriptor: int
+    unwanted_bytes: int
+    """So much input is to be dropped. Under TLS that is left to the caller."""
+    reads_only_head: bool
+    """Reads are short, since the next body is likely to be long, and may have to wait."""
     waiting: bool
     """Its last input is still in hand. Nothing more is read until this is cleared."""
     unsettled: bool

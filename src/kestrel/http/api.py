@@ -44,6 +44,32 @@ class Exchange(Protocol):
     def waited_s(self) -> float:
         """Since it reached the kernel."""
 
+    def has_left(self) -> bool:
+        """Whether its client has closed the connection, or only finished sending, which looks the same."""
+
+
+class Upload(Protocol):
+    """A direct request with a long body, which stays unread until it may `proceed`."""
+
+    head: Head
+    length: int
+    is_over: bool
+    """Its body is whole, or never will be."""
+
+    @property
+    def is_held(self) -> bool:
+        """It still waits for `proceed` or `refuse`."""
+
+    def proceed(self) -> None: ...
+
+    def refuse(self, error: KestrelError) -> None: ...
+
+    def has_unread_input(self) -> bool: ...
+
+    def has_left(self) -> bool: ...
+
+    def waited_s(self) -> float: ...
+
 
 class Sender(NamedTuple):
     """Whom a request is charged to when load is shared out."""
@@ -80,8 +106,11 @@ class Direct(Protocol):
     def form_of(self, request: Request) -> Any:
         """What `handle` needs to know of a new head. Raises to refuse it. `request` has no body."""
 
-    def admit(self, size: int) -> None:
-        """Called before a long body is read. Raises to refuse it."""
+    def may_batch(self, request: Request) -> bool:
+        """Whether a connection that repeats this head may join the batch."""
+
+    def admit(self, upload: Upload) -> None:
+        """Decides on it, at once or later."""
 
     def handle(self, exchange: Exchange, body: bytes) -> None:
         """`body` is still zipped, if it was."""

@@ -97,19 +97,12 @@ class Line:
 class Arrivals:
     def __init__(self, clock: Callable[[], float], call_later: Callable[[float, Callable[[], None]], object]) -> None:
         self._clock, self._call_later = clock, call_later
-        self._small, self._bulk, self._patient = Line(), Line(), Line()
+        self._writes, self._patient = Line(), Line()
         """They take turns, so that no crowd can shut the others out."""
         self._refused_at = -math.inf
         self._share, self._planned, self._count = Share(), False, 0
-        self.is_backed_up: Callable[[], bool] = lambda: False
-        """Whether requests wait again once they are parsed. Reading a heavy client's bulk would then be wasted."""
-        self.is_swamped: Callable[[], bool] = lambda: False
-        """Whether parsed requests are answered late for lack of CPU. A heavy client's bulk would add to that.
-
-        Small requests don't wait for its end. Refusing them costs so much that their retries would keep it going.
-        """
         self.has_room: Callable[[], bool] = lambda: True
-        """For a heavy client's small request. A crowd of them would swamp the node before their lateness showed."""
+        """For a heavy client's write. A crowd of them would swamp the node before their lateness showed."""
         self.is_starved: Callable[[], bool] = lambda: False
         """Whether the processes that would serve a crowd of readers take the core that this one needs."""
 
@@ -121,14 +114,12 @@ class Arrivals:
 
     def wait_s(self) -> float:
         """Of the oldest that can be refused."""
-        return max(0.0, self._clock() - min(self._small.oldest_at(), self._bulk.oldest_at()))
+        return max(0.0, self._clock() - self._writes.oldest_at())
 
-    def add(
-        self, take: Take, is_patient: bool, waited_s: float, client: Hashable = None, is_bulk: bool = False
-    ) -> None:
+    def add(self, take: Take, is_patient: bool, waited_s: float, client: Hashable = None) -> None:
         """A patient one is never refused."""
         now = self._clock()
-        line = self._patient if is_patient else self._bulk if is_bulk else self._small
+        line = self._patient if is_patient else self._writes
         line.add(Arrival(now - waited_s, take, client), now)
         self._refused_at = self._refused_at if self._count else now
         self._count += 1
@@ -138,13 +129,12 @@ class Arrivals:
         """Takes a slice of time for the newest. Once in each iteration, it takes others for the overdue."""
         if not self:
             return
-        clock, is_held = self._clock, bool(self._bulk.heavy) and (self.is_swamped() or self.is_backed_up())
-        slice_s, only_light, has_more = self._share.slice_s(began := clock()), is_held and not is_planned, True
+        clock = self._clock
+        slice_s, has_more = self._share.slice_s(began := clock()), True
         is_paced = self.paces_readers()
         while has_more:
-            has_more = self._take(self._small.pop_newest(not self.has_room()))
-            has_more |= self._take(self._patient.pop_newest(is_paced)) | self._take(self._bulk.pop_newest(only_light))
-            only_light = is_held
+            has_more = self._take(self._writes.pop_newest(not self.has_room()))
+            has_more |= self._take(self._patient.pop_newest(is_paced))
             if clock() >= began + slice_s:
                 break
         if is_planned:
@@ -152,21 +142,22 @@ class Arrivals:
             reading_s = (urgent_s if len(self._patient) > _MOSTLY_GONE else slice_s) * (_PACED_SHARE if is_paced else 1)
             # A read needs the rest of its time to be refused by its handler.
             early_s = min(max(0.0, began - self._refused_at - _BRISK_S), REFUSE_AFTER_S / 2)
-            self._take_overdue([self._patient], reading_s, REFUSE_AFTER_S / 2, False)
-            is_full = bool(self._small.heavy) and not self.has_room()
-            self._take_overdue([self._small, self._bulk], urgent_s, REFUSE_AFTER_S - early_s, True, is_full)
+            self._take_overdue(self._patient, reading_s, REFUSE_AFTER_S / 2, False)
+            is_full = bool(self._writes.heavy) and not self.has_room()
+            self._take_overdue(self._writes, urgent_s, REFUSE_AFTER_S - early_s, True, is_full)
             self._refused_at = clock()
         self._share.rested_at = clock()
         if self:
             self._plan(0 if has_more else _LONGEST_SLICE_S)
 
     def _take_overdue(
-        self, lines: list[Line], slice_s: float, patience_s: float, refusing: bool, is_full: bool = False
+        self, line: Line, slice_s: float, patience_s: float, refusing: bool, is_full: bool = False
     ) -> None:
         until = self._clock() + slice_s
-        while lines and (now := self._clock()) < until:
+        while (now := self._clock()) < until:
             moments = now - patience_s, now - _HELD_S if is_full else -math.inf
-            lines = [line for line in lines if self._take(line.pop_older(*moments), refusing)]
+            if not self._take(line.pop_older(*moments), refusing):
+                break
 
     def _take(self, arrival: Arrival | None, refusing: bool = False) -> bool:
         if arrival is not None:

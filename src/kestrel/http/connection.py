@@ -14,7 +14,7 @@ import httptools
 
 from kestrel import limits, metrics
 from kestrel.errors import KestrelError, Overloaded, Unavailable
-from kestrel.http.api import Access, Endpoint, Head, Sender
+from kestrel.http.api import Access, Direct, Endpoint, Head, Sender
 from kestrel.http.arrivals import client_of
 from kestrel.http.head import (
     SMALL_BYTES,
@@ -25,8 +25,8 @@ from kestrel.http.head import (
     expects_continue,
     has_body,
     head_too_large,
-    is_bulk,
     is_encoded,
+    repeated_length,
     template_of,
     without_upgrade,
 )
@@ -36,6 +36,7 @@ from kestrel.http.responder import OPEN, Input, Phase, Responder
 from kestrel.http.shared import Mover, Shared
 from kestrel.http.sockets import SocketBatch, address_of, unread_bytes
 from kestrel.http.tls import Session
+from kestrel.http.upload import LongBody
 
 log = logging.getLogger(__name__)
 
@@ -85,6 +86,7 @@ class Connection(Input):
         self._in_body = False
         self._head: Head | None = None
         """Of the body being read. None while a refused request's body is thrown away."""
+        self._upload: LongBody | None = None
         self._opening = b""
         """The current read, if a request began with it and its head has not ended yet."""
         self._whole = b""
@@ -130,13 +132,19 @@ class Connection(Input):
             self.close()
         elif not data:
             self._ended = True
-        elif self.out.phase is not OPEN:
+        elif self.out.phase is not OPEN or (self.unwanted_bytes and not (data := self._without_unwanted(data))):
             pass
         elif mover is not None and mover.only_reads:
             self._unread_since = self._unread_since if self._unread else self._arrived()
             self._unread += data
         elif not (mover is not None and self._should_move(mover, data) and self._move(mover, data, self._arrived())):
             self._take(data)
+
+    def _without_unwanted(self, data: bytes) -> bytes:
+        """Under TLS, even a refused body must be decrypted. Otherwise the kernel drops it."""
+        count = min(len(data), self.unwanted_bytes)
+        self.unwanted_bytes -= count
+        return data[count:]
 
     def _arrived(self) -> tuple[float, float]:
         """As `Stalls.date`, for the input that was just read, and with its delay in other processes."""
@@ -167,8 +175,9 @@ class Connection(Input):
         is_plain = self._welcome and self._started_at is None and not self._unread and out.is_plain
         batch = self._batch if is_plain else None
         self.before, self.after = self._template if batch and self._template else (None, None)
+        is_held = out.held or self._ended or (self._upload is not None and self._upload.is_held)
         try:
-            self.read_with(None if out.held or self._ended else batch or self._server.others)
+            self.read_with(None if is_held else batch or self._server.others)
         except OSError:
             out.abort("no_memory")
 
@@ -247,11 +256,33 @@ class Connection(Input):
         self.waiting, has_queued, self._has_queued = True, self._has_queued, False
         if is_known and self._take_poll(data):
             self.waiting = False
+        elif self._template is not None and self._hold_unparsed(self._template, data):
+            pass
         elif is_new and not has_queued:
             take = partial(self._try, self._take_arrival, data)
-            self._server.arrivals.add(take, is_read, self.waited_s(), client_of(data), is_bulk(data))
+            self._server.arrivals.add(take, is_read, self.waited_s(), client_of(data))
         else:
             self._parse(data)
+
+    def _hold_unparsed(self, template: Template, data: bytes) -> bool:
+        """A long body behind the client's usual head is parsed only if it is admitted, so that refusals are cheap."""
+        if self._started_at is not None or not self.out.is_plain or not (sizes := repeated_length(template, data)):
+            return False
+        (length, rest), head = sizes, self.head
+        if not (rest > 0 and SMALL_BYTES < length <= head.endpoint.body_bytes and self._welcome):
+            return False
+        self._reserved_bytes = len(data)
+        self._server.incoming_bytes += len(data)
+        self._hold(LongBody(self, head, length, partial(self._try, self._decide_unparsed, data, rest)))
+        return True
+
+    def _decide_unparsed(self, data: bytes, rest: int, refusal: KestrelError | None) -> None:
+        if refusal is None:
+            self._parse(data)
+            return
+        self._drop_body()
+        self.unwanted_bytes, self.waiting, self.used = rest, False, True
+        self.write(self._server.wire.refusal(refusal, keep_alive=True))
 
     def _take_arrival(self, data: bytes, refusing: bool) -> None:
         if not self.closed:
@@ -293,7 +324,7 @@ class Connection(Input):
     def on_headers_complete(self) -> None:
         parser, last = self._parser, self._template
         self._in_body, self._template, self._batch = True, None, None
-        self._framing_bytes = 0
+        self._framing_bytes, self.reads_only_head = 0, False
         if parser.should_upgrade():
             self._reparse = without_upgrade(
                 parser.get_method(), bytes(self._target), parser.get_http_version(), self._lines()
@@ -302,7 +333,12 @@ class Connection(Input):
             self._accept_head()
         if (head := self._head) and (direct := head.endpoint.direct) and not self._must_continue:
             self.head, self.form, self._template = head, head.form, template_of(head, self._opening)
-            if last is not None and last == self._template and head.length <= SMALL_BYTES:
+            if (
+                last is not None
+                and last == self._template
+                and head.length <= SMALL_BYTES
+                and direct.may_batch(head.request)
+            ):
                 self._batch = direct.batch
         self._whole, self._opening = self._opening, b""
         self._target.clear()
@@ -433,19 +469,40 @@ class Connection(Input):
     def _reserve(self, head: Head, size: int) -> None:
         """Only bytes that have arrived take room, so that uploads which stall after their head shut nobody out."""
         try:
-            if head.endpoint.direct is not None and not self._reserved_bytes:
-                head.endpoint.direct.admit(max(size, head.length))
             if not self._reserved_bytes:
                 self._server.check_room(head.length, head.length)
             self._server.check_room(size - self._reserved_bytes, max(size, head.length))
             self._server.incoming_bytes += size - self._reserved_bytes
         except KestrelError as error:
-            self._refuse(error, head.request.method == "HEAD")
+            self._skip_body(error)
             return
         self._reserved_bytes = size
+        if head.endpoint.direct and self._upload is None and head.length > SMALL_BYTES and self.out.idle:
+            self._hold(LongBody(self, head, head.length, partial(self._try, self._decide)))
+        else:
+            self._ask_for_body()
+
+    def _hold(self, upload: LongBody) -> None:
+        self._upload = upload
+        cast(Direct, upload.head.endpoint.direct).admit(upload)
+        if upload.is_held and self._server.is_short_of_room:  # Those that were admitted need the rest.
+            upload.refuse(Overloaded("too many long bodies are waiting at this gateway; send it again shortly"))
+
+    def _decide(self, refusal: KestrelError | None) -> None:
+        self._ask_for_body() if refusal is None else self._skip_body(refusal)
+
+    def _ask_for_body(self) -> None:
         if self._must_continue:
             self._must_continue = False
             self.out.ask_for_body()
+
+    def _skip_body(self, error: KestrelError) -> None:
+        """The rest of a refused body is dropped unparsed, if its length is known. A new parser begins behind it."""
+        head = cast(Head, self._head)
+        self._refuse(error, head.request.method == "HEAD")
+        if not self.is_relayed and not self._unread and (rest := head.length - self._received_bytes) > 0:
+            self.unwanted_bytes, self._parser = rest, httptools.HttpRequestParser(self)
+            self.on_message_complete()
 
     def _refuse(self, error: KestrelError, head_only: bool) -> None:
         """Answers before the body has come. The connection goes on unless the client may never send that body."""
@@ -470,6 +527,9 @@ class Connection(Input):
 
     def _drop_body(self) -> None:
         self._head = None
+        if self._upload is not None:
+            self._upload.is_held, self._upload.is_over = False, True
+            self._upload, self.reads_only_head = None, True
         self._pieces.clear()
         if self._body.tell():
             self._body = io.BytesIO()

@@ -1,5 +1,6 @@
 """A request's line and headers, checked before any of its body is kept."""
 
+import hmac
 import re
 import sys
 from functools import lru_cache
@@ -16,6 +17,7 @@ SMALL_BYTES = 64 * limits.KIB
 """A larger request may not fit in the socket's buffer while it waits for its batch to be read."""
 _CODINGS = {"": None, "identity": None, "x-gzip": Coding.GZIP} | {coding.value: coding for coding in Coding}
 _FORWARDED_CHARACTERS = 100
+_DIGITS = re.compile(rb"[0-9]{1,8}")
 _LENGTH = re.compile(rb"\r\ncontent-length: *([0-9]+)\r\n", re.IGNORECASE)
 
 
@@ -60,10 +62,15 @@ def template_of(head: Head, data: bytes) -> Template | None:
     return _shared(lines[: length.start(1)], lines[length.end(1) :])
 
 
-def is_bulk(first: bytes) -> bool:
-    """By a request's first bytes, before they are parsed."""
-    length = _LENGTH.search(first, 0, 2 * limits.KIB)
-    return length is not None and int(length[1][:12]) > SMALL_BYTES
+def repeated_length(template: Template, data: bytes) -> tuple[int, int] | None:
+    """If `data` begins with this head: the length of its body, and how much of that has yet to come."""
+    before, after = template
+    if not (digits := _DIGITS.match(data, len(before))):
+        return None
+    end = digits.end() + len(after)
+    if not hmac.compare_digest(data[: len(before)] + data[digits.end() : end], before + after):  # They hold a token.
+        return None
+    return int(digits[0]), end + int(digits[0]) - len(data)
 
 
 @lru_cache(maxsize=256)

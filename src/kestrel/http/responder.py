@@ -21,7 +21,7 @@ from kestrel.http.messages import Download, Feed, Reply, Request, Response, chun
 from kestrel.http.preconditions import DATED_BYTES, NO_DELAY, Precondition
 from kestrel.http.progress import Progress
 from kestrel.http.shared import Shared
-from kestrel.http.sockets import LINGER_S, Socket
+from kestrel.http.sockets import LINGER_S, Socket, has_hung_up
 from kestrel.http.tokens import Token
 from kestrel.http.unzip import unzip
 from kestrel.overload import REFUSE_AFTER_S
@@ -73,6 +73,9 @@ class Input(Socket):
     def settle(self) -> None:
         raise NotImplementedError
 
+    def has_left(self) -> bool:
+        return self.closed or has_hung_up(self.raw)
+
 
 class Turn:
     """One request's place in the order of answers."""
@@ -115,6 +118,9 @@ class DirectTurn(Turn):
 
     def waited_s(self) -> float:
         return max(self._responder.socket.waited_s(), self._queued_s)
+
+    def has_left(self) -> bool:
+        return self._responder.socket.has_left()
 
 
 class Responder:

@@ -8,16 +8,14 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from kestrel import limits, metrics
+from kestrel import limits
 from kestrel.errors import Overloaded
 from kestrel.http import frames
 from kestrel.http.api import Api
 from kestrel.http.arrivals import Share, client_of
 from kestrel.http.connection import Connection
 from kestrel.http.handshakes import Handshakes
-from kestrel.http.head import is_bulk
 from kestrel.http.listener import Listener
-from kestrel.http.messages import problem
 from kestrel.http.preconditions import NO_DELAY, Delay
 from kestrel.http.relay import Relay
 from kestrel.http.shared import Shared
@@ -34,7 +32,6 @@ _REFUSALS = {
     "too_many": "this gateway has as many connections as it can hold; use another, or share them",
     "descriptors": "this gateway has no file descriptor to spare; use another, or share connections",
 }
-_TOO_MANY_REQUESTS = metrics.PROBLEMS.labels(Overloaded.status)
 
 
 class Server(Shared):
@@ -45,10 +42,6 @@ class Server(Shared):
     def __init__(self, api: Api, tls: ssl.SSLContext | None = None) -> None:
         super().__init__(api)
         self._reading = Share()
-        self._reading_behind_until = 0.0
-        self.is_backed_up: Callable[[], bool] = lambda: False
-        """Whether events wait after they are read."""
-        self.arrivals.is_backed_up = lambda: time.monotonic() < self._reading_behind_until or self.is_backed_up()
         self.is_overloaded: Callable[[], bool] = lambda: False
         self._handshakes: Handshakes | None = None
         if tls is not None:
@@ -57,8 +50,6 @@ class Server(Shared):
         self.listener = Listener(self._take, self._refusal, self.arrivals, lambda: self.is_overloaded())
         self.avoided = False
         self._revoked = 0
-        self._refusals: dict[str, bytes] = {}
-        """By cause, since the last sweep."""
 
     def adopt(self, client: socket.socket, first: bytes = b"", delay: Delay = NO_DELAY) -> None:
         """`first` is what another process has read from it, and `delay` how its input has fared there."""
@@ -114,7 +105,6 @@ class Server(Shared):
         self.now = time.monotonic()
         self.wire.next_second(self.avoided)
         self.probes.clear()
-        self._refusals.clear()
         self.enforce_expiry()
         if self._handshakes is not None and self.relay is not None:
             self._handshakes.drop_overdue(self.now)
@@ -149,9 +139,8 @@ class Server(Shared):
 
     def _read_others(self) -> None:
         until = (now := time.monotonic()) + self._reading.slice_s(now)
-        while (more := self.others.read([], [], _READ_BYTES)) and time.monotonic() < until:
+        while self.others.read([], [], _READ_BYTES) and time.monotonic() < until:
             pass
-        self._reading_behind_until = time.monotonic() + REFUSE_AFTER_S / 2 if more else 0.0
         self._reading.rested_at = time.monotonic()
 
     def _take(self, client: socket.socket) -> None:
@@ -176,7 +165,7 @@ class Server(Shared):
             self.listener.refuse(client, "too_many")
         else:
             take = partial(self._take_queued, client, first)
-            self.arrivals.add(take, first.startswith(b"GET "), waited_s(client), client_of(first), is_bulk(first))
+            self.arrivals.add(take, first.startswith(b"GET "), waited_s(client), client_of(first))
 
     def _must_queue(self, first: bytes) -> bool:
         """A client waits unopened, so that the kernel's queue stays short. That one serves the oldest first."""
@@ -191,8 +180,4 @@ class Server(Shared):
             self._open(client, first, has_queued=True)
 
     def _refusal(self, cause: str) -> bytes:
-        if refusal := self._refusals.get(cause):
-            _TOO_MANY_REQUESTS.inc()
-            return refusal
-        self._refusals[cause] = refusal = self.wire.whole(problem(Overloaded(_REFUSALS[cause])), False, False, False)
-        return refusal
+        return self.wire.refusal(Overloaded(_REFUSALS[cause]), keep_alive=False)

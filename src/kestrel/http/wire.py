@@ -2,14 +2,17 @@
 
 from collections.abc import Hashable, Mapping
 from email.utils import formatdate
-from functools import lru_cache
+from functools import cache, lru_cache
 from http import HTTPStatus
 
+from kestrel import metrics
+from kestrel.errors import KestrelError
 from kestrel.hints import AVOID_HEADER
-from kestrel.http.messages import Response
+from kestrel.http.messages import Response, problem
 
 _DEFAULT_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
 _ANY_ORIGIN = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
+_problems = cache(metrics.PROBLEMS.labels)
 
 
 class Wire:
@@ -21,6 +24,7 @@ class Wire:
 
     def next_second(self, avoided: bool = False) -> None:
         self._heads.clear()
+        self._refusals: dict[str, bytes] = {}
         self._advice = {AVOID_HEADER: "true"} if avoided else {}
         self._date = formatdate(usegmt=True)
         self.ok = lru_cache(maxsize=1024)(lambda body: self.whole(Response(body), True, False, False))
@@ -36,6 +40,14 @@ class Wire:
 
     def kept_alive(self, response: Response) -> bytes:
         return self.whole(response, True, False, False)
+
+    def refusal(self, error: KestrelError, keep_alive: bool) -> bytes:
+        """For an overload, in which many clients get the same one."""
+        if (key := f"{keep_alive} {error}") in self._refusals:
+            _problems(error.status).inc()
+        else:
+            self._refusals[key] = self.whole(problem(error), keep_alive, False, False)
+        return self._refusals[key]
 
     def stream_head(self, content_type: str, headers: Mapping[str, str], chunked: bool, keep_alive: bool) -> bytes:
         framing = b"Transfer-Encoding: chunked\r\n\r\n" if chunked else b"\r\n"

@@ -4,7 +4,6 @@ See `journal/front-overload.md`.
 """
 
 import bisect
-import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from operator import itemgetter
@@ -12,7 +11,6 @@ from operator import itemgetter
 from kestrel import limits
 from kestrel.fair import FairQueue
 from kestrel.http.api import Exchange
-from kestrel.ingest.window import BULK_BYTES, Room
 from kestrel.overload import REFUSE_AFTER_S, Level
 
 REQUEST_WORK = 2 * limits.KIB
@@ -32,7 +30,6 @@ class Admission:
         self._overdue: deque[tuple[Arrival, float]] = deque()
         self._overdue_by_connection = Counter[int]()
         self._waiting_bytes = 0
-        self._refused_at = -math.inf
 
     @property
     def has_waiting(self) -> bool:
@@ -42,18 +39,14 @@ class Admission:
         """Of the oldest request that has been neither admitted nor refused."""
         return max(0.0, now - (self._overdue[0][1] if self._overdue else self._fresh.oldest_arrival()))
 
-    def is_backed_up(self, now: float) -> bool:
-        """Whether more requests would only be refused."""
-        return self.wait_s(now) > OVERDUE_S or now < self._refused_at + 2 * OVERDUE_S
-
     def turn(
-        self, arrivals: Iterator[Arrival], room: Room, level: Level, in_fair_order: bool, now: float
+        self, arrivals: Iterator[Arrival], room: float, level: Level, in_fair_order: bool, now: float
     ) -> tuple[int, list[Arrival]]:
         """Decodes requests until their work reaches `room`. Returns that work, and the requests to refuse."""
         decode, work = self._decode, 0
         if not (in_fair_order or self.has_waiting):
             for arrival in arrivals:
-                if work >= room[len(arrival[1]) > BULK_BYTES]:
+                if work >= room:
                     self._add(arrival, now)
                     break
                 work += REQUEST_WORK + decode(*arrival)
@@ -67,7 +60,7 @@ class Admission:
                 self._waiting_bytes -= len(arrival[1])
                 work += REQUEST_WORK + decode(*arrival)
         share = OVERDUE_SHARE if level is Level.EVENTS else 1
-        while self._overdue and work < share * room[len(self._overdue[0][0][1]) > BULK_BYTES]:
+        while self._overdue and work < share * room:
             work += REQUEST_WORK + decode(*self._take_overdue())
         patience_s = -1 if self._is_full else OVERDUE_S if work and level is Level.EVENTS else REFUSE_AFTER_S
         for arrival, arrived in self._fresh.older_than(now - patience_s):
@@ -75,13 +68,12 @@ class Admission:
         refused = []
         while self._overdue and (self._is_full or self.wait_s(now) > REFUSE_AFTER_S):
             refused.append(self._take_overdue())
-            self._refused_at = now
         return work, refused
 
-    def _fits(self, arrival: Arrival, work: int, room: Room) -> bool:
+    def _fits(self, arrival: Arrival, work: int, room: float) -> bool:
         """A backlog's start overfills the window for seconds. So each turn takes one request of a light sender."""
         exchange, body = arrival
-        if work < room[len(body) > BULK_BYTES]:
+        if work < room:
             return True
         return not work and self._fresh.is_light(exchange.head.sender[0], REQUEST_WORK + len(body))
 

@@ -111,7 +111,7 @@ class RequestGroup:
         chunks: list[Chunk],
     ) -> None:
         """`counts` has each request's number of events, and `invalid` is by the request's index."""
-        self._context, self._exchanges, self._counts, self._invalid = context, exchanges, counts, invalid
+        self._context, self.exchanges, self._counts, self._invalid = context, exchanges, counts, invalid
         self._chunks = chunks
         self.unsettled = dict.fromkeys([PartitionBatch(self, chunk) for chunk in chunks])
         self.on_settled: Callable[[PartitionBatch, Result], None] | None = None
@@ -143,9 +143,25 @@ class RequestGroup:
         if self.on_settled is not None:
             self.on_settled(batch, result)
 
+    def divide(self, batch: PartitionBatch, *chunks: Chunk) -> list[PartitionBatch]:
+        del self.unsettled[batch]
+        self.unsettled |= dict.fromkeys(batches := [PartitionBatch(self, chunk) for chunk in chunks])
+        return batches
+
+    def answer_early(self, index: int) -> Response:
+        """For a request that can wait no longer. Its events that are still under way are unconfirmed."""
+        bounds = int(self._ends[index]) - self._counts[index], int(self._ends[index])
+        for batch in self.unsettled:
+            start, end = batch.chunk.ordinals.searchsorted(bounds)
+            self._codes[batch.chunk.ordinals[start:end]] = _UNCONFIRMED
+        if self._unanswered is None:
+            self._unanswered = list(range(len(self._counts)))
+        self._unanswered.remove(index)
+        return self._mixed_answer(index)
+
     def take_answers(self) -> tuple[list[Exchange], list[bytes], list[tuple[Exchange, Response]]]:
         """For the requests that have all their results: those that are wholly saved with their JSON, and the others."""
-        exchanges, counts, others = self._exchanges, self._counts, []
+        exchanges, counts, others = self.exchanges, self._counts, []
         if self.unsettled or self._unusual or self._unanswered is not None:
             ready = self._take_ready()
             others = [(exchanges[index], self._mixed_answer(index)) for index in ready if index in self._unusual]
@@ -191,7 +207,7 @@ class RequestGroup:
                 positions[chunk.partition] = min(known), max(known)
 
     def _mixed_answer(self, index: int) -> Response:
-        request, invalid = self._exchanges[index].head.request, self._invalid.get(index, _NONE_INVALID)
+        request, invalid = self.exchanges[index].head.request, self._invalid.get(index, _NONE_INVALID)
         start = int(self._ends[index]) - self._counts[index]
         codes = self._codes[start : start + self._counts[index]].tobytes()
 

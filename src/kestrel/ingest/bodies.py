@@ -6,15 +6,17 @@ from functools import lru_cache
 
 from kestrel import metrics
 from kestrel.counting.decode import count_lines
-from kestrel.errors import Overloaded
+from kestrel.errors import Invalid, Overloaded
 from kestrel.http.api import Exchange
 from kestrel.http.messages import JSON, NDJSON, Request, Response, UnsupportedType, problem
 from kestrel.ingest.answers import Answer
+from kestrel.limits import MIB
+from kestrel.times import parse_duration
 
 _DOCUMENT_OPENING = re.compile(rb"(?:\xef\xbb\xbf)?\s{0,1024}(?:\[|\{\r?\n)")
 _MOST_LISTED = 20_000
 """More lines than valid events could fill in a body of this path."""
-_BUSY = "this gateway is overloaded, and wrote none of the events; send them again, here or to another gateway"
+BUSY = "this gateway is overloaded, and wrote none of the events; send them again, here or to another gateway"
 
 
 class Form(Enum):
@@ -28,8 +30,21 @@ class Form(Enum):
 def form_of(request: Request) -> Form:
     """Raises if the head is not valid."""
     request.flag("lenient")
+    wait_of(request)
     stated = _stated_form(request)
     return Form.ZIPPED if request.coding else stated
+
+
+def wait_of(request: Request) -> float | None:
+    """The seconds within which it asks to be answered."""
+    return None if (text := request.query.get("wait")) is None else _seconds(text)
+
+
+@lru_cache(maxsize=64)
+def _seconds(wait: str) -> float:
+    if len(wait) > 20 or not 0 < (milliseconds := parse_duration(wait, "wait")) <= 3_600_000:
+        raise Invalid(f"wait {wait[:64]!r} is out of range; give from 1ms to 1h, such as 150ms")
+    return milliseconds / 1000
 
 
 def is_document(exchange: Exchange, body: bytes) -> bool:
@@ -48,11 +63,11 @@ def refusals(requests: list[tuple[Exchange, bytes]]) -> list[Response]:
     responses, refused = [], 0
     for exchange, body in requests:
         is_lines = exchange.form is Form.LINES or (exchange.form is Form.UNSTATED and not is_document(exchange, body))
-        if is_lines and (events := count_lines(body)) <= _MOST_LISTED:
+        if is_lines and len(body) <= MIB and (events := count_lines(body)) <= _MOST_LISTED:
             responses.append(_all_refused(events))
             refused += events
         else:
-            responses.append(problem(Overloaded(_BUSY)))
+            responses.append(problem(Overloaded(BUSY)))
     metrics.SHED_REQUESTS.labels("busy").inc(len(requests))
     metrics.REFUSALS.labels("busy").inc(refused)
     metrics.EVENTS.labels("refused").inc(refused)

@@ -3,6 +3,9 @@ in, and one message for each leading node comes out.
 
 Sending events twice is harmless, since the second copy is a duplicate. So in doubt, they are sent again. Later
 batches then wait until all that are in flight have come back, so that none passes an earlier one.
+
+A partition that has answered nothing for as long as a takeover may last is *silent*. Its events are then refused at
+once, apart from one batch at a time, which probes it.
 """
 
 import bisect
@@ -16,7 +19,9 @@ from typing import Protocol
 from kestrel import limits
 from kestrel.cluster.leaders import DOUBT_AFTER_S, RETRY_S
 from kestrel.counting.decode import Chunk
+from kestrel.ingest.neighbours import Neighbours
 from kestrel.net.session import Session
+from kestrel.partition.credits import INTERVAL_S
 from kestrel.partition.submit import Outcome, Part, Result, Submitted
 from kestrel.times import TICK_S
 
@@ -24,6 +29,10 @@ INFLIGHT_BYTES = 4 * limits.MIB
 """For each partition. What is held back can still be refused cleanly, and won't swamp a new leader."""
 OVERDRAFT_PER_S = 0.5
 """Of the credit, which is 0.4 s of work. So the lightest senders keep a fifth of a slow leader."""
+NEIGHBOURS_CREDIT = 1.5
+"""Times the credit, for the advertisers that share a partition with one that overloads it."""
+PROBE_S, PROBE_AGAIN_S = 0.3, 1.0
+"""How long a probe waits for an answer, and how long after none the next may go to the same leader."""
 _HANDOVER_S = 0.1
 """A leader that hands over in good order answers within this, so there is no need to send again."""
 _CUT_OFF_DEADLINE_S = 0.3
@@ -41,6 +50,9 @@ class Owner(Protocol):
     def settle(self, batch: "PartitionBatch", result: Result, cause: str) -> None:
         """Called once for each batch. `cause` labels a refusal in the metrics."""
 
+    def divide(self, batch: "PartitionBatch", *chunks: Chunk) -> "list[PartitionBatch]":
+        """Replaces a batch with one for each of its parts."""
+
 
 @dataclass(slots=True, eq=False)
 class PartitionBatch:
@@ -48,8 +60,6 @@ class PartitionBatch:
     chunk: Chunk
     number: int = 0
     offered_at: float = 0.0
-    stalled_s: float = 0.0
-    """For how long it had waited before it was offered, while its partition took nothing."""
     maybe_written: bool = False
     """An attempt had no clear answer. From then on, none of these events can be called refused or rejected."""
     unanswered: "list[_Attempt]" = field(default_factory=list)
@@ -78,6 +88,9 @@ class _Queue:
         self.series = 0
         self.inflight_by: tuple[Session | None, int] = None, 0
         """The session and series of the batches in flight."""
+        self.given_up = deque[int](maxlen=16)
+        """The tickets of the last attempts that were not waited for. An answer to one still ends a silence."""
+        self.neighbours = Neighbours()
 
     def allowance(self, now: float) -> int:
         overdraft = self.credit * OVERDRAFT_PER_S * min(now - self.offered_at, 2 * TICK_S)
@@ -94,9 +107,10 @@ class Dispatcher:
         self._congested: set[int] = set()
         self.sendable: set[int] = set()
         """The partitions that have waiting batches."""
-        self.overdue: set[int] = set()
-        """The partitions that have not answered since a batch ran into its deadline."""
+        self._silent: set[int] = set()
         self.queued_bytes = 0
+        self.travel_s = 0.0
+        """The time that a batch spends between zones. Credit is stretched to cover that too."""
         self.cut_off = False
         """A gateway that is cut off can't expect a new leader, so it soon gives events back to be sent elsewhere."""
 
@@ -104,29 +118,60 @@ class Dispatcher:
         """For each partition whose credit is short, the bytes that this turn may add."""
         return {partition: self._queues[partition].allowance(now) for partition in self._congested}
 
-    def offer(self, batches: Iterable[PartitionBatch], now: float) -> None:
-        """Queues batches, and refuses at once those without credit."""
+    def lacks_credit(self, chunk: Chunk, now: float) -> bool:
+        queue = self._queues[chunk.partition]
+        return chunk.partition in self._congested and bool(queue.unsettled) and chunk.size > queue.allowance(now)
+
+    def offer(self, batches: Iterable[PartitionBatch], now: float, needs_credit: bool = True) -> None:
+        """Queues batches. Those for a partition that is silent, or behind, are refused at once."""
         for batch in batches:
-            partition, size = batch.chunk.partition, batch.chunk.size
+            partition = batch.chunk.partition
             queue = self._queues[partition]
-            lacks_credit = partition in self._congested and queue.unsettled and size > queue.allowance(now)
-            if lacks_credit or queue.unsettled_bytes >= self._capacity:
+            if partition in self._silent and (queue.unsettled or self._session_for(partition, now) is None):
+                batch.owner.settle(batch, _REFUSED, "deadline")
+            elif queue.unsettled_bytes >= self._capacity:
                 batch.owner.settle(batch, _REFUSED, "credit")
-                continue
-            batch.number, batch.offered_at, queue.offered_at = next(self._numbers), now, now
-            queue.unsettled[batch] = None
-            queue.unsettled_bytes += size
-            self.queued_bytes += size
-            queue.waiting.append(batch)
-            self.sendable.add(partition)
+            elif needs_credit and self._congested and self.lacks_credit(batch.chunk, now):
+                self._spare_neighbours(queue, batch, now)
+            else:
+                self._enqueue(queue, batch, now)
+
+    def seek_leaders(self) -> None:
+        """Call it twice a second, so that a silent partition's next probe finds its leader known and connected."""
+        for partition in self._silent:
+            self._routes.doubt(partition)
+            if leader := self._routes.leader_of(partition):
+                self._session_with(leader)
+
+    def _spare_neighbours(self, queue: _Queue, batch: PartitionBatch, now: float) -> None:
+        room = NEIGHBOURS_CREDIT * queue.credit - queue.unsettled_bytes
+        light, heavy = queue.neighbours.divide(batch.chunk, now) if room > 0 else (None, None)
+        if light is None or light.size > room:
+            batch.owner.settle(batch, _REFUSED, "credit")
+            return
+        if heavy is not None:
+            batch, refused = batch.owner.divide(batch, light, heavy)
+            batch.owner.settle(refused, _REFUSED, "credit")
+        self._enqueue(queue, batch, now)
+
+    def _enqueue(self, queue: _Queue, batch: PartitionBatch, now: float) -> None:
+        batch.number, batch.offered_at, queue.offered_at = next(self._numbers), now, now
+        queue.unsettled[batch] = None
+        queue.unsettled_bytes += batch.chunk.size
+        self.queued_bytes += batch.chunk.size
+        queue.waiting.append(batch)
+        self.sendable.add(batch.chunk.partition)
+
+    def _session_for(self, partition: int, now: float) -> Session | None:
+        queue, leader = self._queues[partition], self._routes.leader_of(partition)
+        is_resting = leader == queue.failed_leader and now < queue.retry_at
+        return self._session_with(leader) if leader and not is_resting else None
 
     def take_parts(self, now: float) -> dict[Session, list[Part]]:
         """What to send now, by the session with its leader."""
         parts: dict[Session, list[Part]] = {}
         for partition in sorted(self.sendable):
-            queue, leader = self._queues[partition], self._routes.leader_of(partition)
-            is_resting = leader == queue.failed_leader and now < queue.retry_at
-            session = self._session_with(leader) if leader and not is_resting else None
+            queue, session = self._queues[partition], self._session_for(partition, now)
             if queue.inflight_bytes and queue.inflight_by != (session, queue.series):
                 continue
             queue.inflight_by = session, queue.series
@@ -151,6 +196,10 @@ class Dispatcher:
             if (attempt := self._attempts.get(ticket)) is not None:
                 longest_s = max(longest_s, now - attempt.sent_at)
                 self._answered(attempt, result, credit, now)
+            elif result.status in ("done", "refused"):
+                for partition in [each for each in self._silent if ticket in self._queues[each].given_up]:
+                    self._silent.remove(partition)
+                    self._queues[partition].answered_at = self._queues[partition].retry_at = now
         return longest_s
 
     def review(self, now: float) -> None:
@@ -168,9 +217,22 @@ class Dispatcher:
                     self._answered(attempt, Result("unconfirmed"), 0, now)
                 if (sent := batch.inflight) and sent.session.peer != leader and now > sent.sent_at + _HANDOVER_S:
                     self._requeue(queue, batch, sent.session.peer, now)
-                if batch.offered_at - batch.stalled_s <= due_before and batch in queue.unsettled:
-                    self.overdue.add(partition)
-                    self._settle(queue, batch, batch.result or _REFUSED, "deadline")
+            if partition in self._silent:
+                self._end_probe(queue, leader, now)
+            elif oldest.offered_at <= due_before:
+                self._give_up(partition, due_before)
+
+    def _give_up(self, partition: int, due_before: float) -> None:
+        queue = self._queues[partition]
+        if is_silent := queue.answered_at <= due_before:
+            self._silent.add(partition)
+        for batch in [batch for batch in queue.unsettled if is_silent or batch.offered_at <= due_before]:
+            self._settle(queue, batch, batch.result or _REFUSED, "deadline")
+
+    def _end_probe(self, queue: _Queue, leader: str, now: float) -> None:
+        for probe in [batch for batch in queue.unsettled if now > batch.offered_at + PROBE_S]:
+            queue.failed_leader, queue.retry_at = leader, now + PROBE_AGAIN_S
+            self._settle(queue, probe, _REFUSED, "deadline")
 
     def _answered(self, attempt: _Attempt, result: Result, credit: int, now: float) -> None:
         batch = attempt.batch
@@ -182,8 +244,8 @@ class Dispatcher:
             if batch.result and not batch.unanswered:
                 self._settle(queue, batch, batch.result)
         elif result.status in ("done", "refused"):
-            queue.answered_at, queue.credit = now, min(credit, self._capacity)
-            self.overdue.discard(batch.chunk.partition)
+            queue.answered_at, queue.credit = now, min(int(credit * (1 + self.travel_s / INTERVAL_S)), self._capacity)
+            self._silent.discard(batch.chunk.partition)
             (self._congested.add if queue.credit < self._capacity else self._congested.discard)(batch.chunk.partition)
             batch.inflight, queue.inflight_bytes = None, queue.inflight_bytes - batch.chunk.size
             batch.result = result
@@ -198,6 +260,8 @@ class Dispatcher:
         queue.failed_leader, queue.retry_at, queue.series = failed_leader, now + RETRY_S, queue.series + 1
         bisect.insort(queue.waiting, batch, key=lambda waiting: waiting.number)
         self.sendable.add(batch.chunk.partition)
+        if batch.chunk.partition in self._silent:
+            self._settle(queue, batch, _REFUSED, "deadline")
 
     def _settle(self, queue: _Queue, batch: PartitionBatch, result: Result, cause: str = "") -> None:
         size = batch.chunk.size
@@ -207,7 +271,8 @@ class Dispatcher:
         elif batch.result is None:
             queue.waiting.remove(batch)
         while batch.unanswered:
-            del self._attempts[batch.unanswered.pop().ticket]
+            del self._attempts[ticket := batch.unanswered.pop().ticket]
+            queue.given_up.append(ticket)
             batch.maybe_written = True
         del queue.unsettled[batch]
         queue.unsettled_bytes -= size

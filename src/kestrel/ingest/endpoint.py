@@ -1,6 +1,6 @@
 """`POST /v1/events`, in turns: read the requests, decode those admitted, send their events on, and answer.
 
-This is the shell that gives `Linger`, `Window`, `Admission` and `Dispatcher` their sockets and clock.
+This is the shell that gives `Linger`, `Window`, `Admission`, `Bulk` and `Dispatcher` their sockets and clock.
 """
 
 import asyncio
@@ -8,12 +8,14 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from typing import Protocol
 
 from kestrel import limits, metrics, resources
 from kestrel.counting.decode import Router
 from kestrel.errors import KestrelError
-from kestrel.http.api import Exchange
+from kestrel.http.api import Exchange, Upload
+from kestrel.http.head import SMALL_BYTES
 from kestrel.http.messages import Caller, Request, problem
 from kestrel.http.sockets import SocketBatch
 from kestrel.http.unzip import unzip_small
@@ -21,6 +23,8 @@ from kestrel.ingest import bodies
 from kestrel.ingest.admission import REQUEST_WORK, Admission
 from kestrel.ingest.answers import Context, Invalid, RequestGroup
 from kestrel.ingest.bodies import Form
+from kestrel.ingest.bulk import Bulk, refuse
+from kestrel.ingest.deadlines import Hurried, is_answered, with_deadline
 from kestrel.ingest.dispatch import Dispatcher, PartitionBatch, Routes
 from kestrel.ingest.large import LargeBodies
 from kestrel.ingest.linger import MANY_LEADERS, Linger
@@ -28,7 +32,7 @@ from kestrel.ingest.rejections import causes_of
 from kestrel.ingest.window import MOST_IN_A_TURN, Window
 from kestrel.net.rpc import Network
 from kestrel.net.session import Session
-from kestrel.overload import Level, Overload
+from kestrel.overload import REFUSE_AFTER_S, Level, Overload
 from kestrel.partition.submit import Submit, Submitted
 from kestrel.times import TICK_S
 
@@ -38,7 +42,11 @@ _SMALL_ZIPPED_BYTES = 256 * limits.KIB
 _HARMLESS_BYTES = 16 * limits.KIB
 """However many invalid events such a body has, listing them takes a few milliseconds at most."""
 _REVIEW_S = TICK_S / 2
-_SWAMPED_S = 0.4
+_SEEK_EVERY_S = 0.5
+_ZIP_RATIO = 8
+"""Assumed for a zipped body until it has been read."""
+_LEAST_BATCHED_WAIT_S = 0.15
+"""A request with a shorter `wait` can't be left unread while the gateway lingers."""
 _AWAITED_TURNS = 4.5
 _LINES = Form.LINES
 
@@ -64,32 +72,33 @@ class Ingest:
         connections: Callable[[], int],
         clock: Callable[[], float] = time.monotonic,
         runnable_s: Callable[[], float] = resources.runnable_s,
+        trip_s: Callable[[], float] = float,
     ) -> None:
-        """`connections` counts those that may be sending events."""
+        """`connections` counts those that may be sending events. `trip_s` is the round trip to the farthest leader."""
         self.batch = batch
         self.dispatcher = Dispatcher(node.leaders, node.network.session_with, context.settings.partitions)
         self._overload, self._context, self._connections, self._clock = node.overload, context, connections, clock
-        self._runnable_s = runnable_s
+        self._runnable_s, self._trip_s = runnable_s, trip_s
         self._linger, self._window, self._admission = Linger(), Window(), Admission(self._decode)
-        self._large = LargeBodies(context, node.overload, self._start_group, self._offer, self.dispatcher.overdue)
         self._router = Router(context.settings.partitions, context.added_types)
+        self.bulk, self._large = Bulk(), LargeBodies(context, self)
         self._arrived: tuple[list[Exchange], list[bytes]] = [], []
         self._parsed = 0
         """Requests from the parser since the last turn."""
-        self._behind_large: dict[int, deque[tuple[Exchange, bytes, float]]] = {}
-        """For each connection with a large body under way, its later requests that have been admitted, and when."""
-        self._freed: list[int] = []
-        """Those connections whose large body has ended since the last turn."""
+        self._behind_large: dict[int, deque[tuple[Exchange, bytes]]] = {}
+        """For each connection with a long body under way, its requests that are admitted and not yet decoded."""
+        self._freed: deque[int] = deque()
+        """Those connections for which the next turn may decode them."""
         self._decoded: tuple[list[Exchange], list[int], dict[int, Invalid]] = [], [], {}
         self._groups: dict[RequestGroup, float] = {}
         """Those that have unanswered requests, each with when it began."""
-        self._inflight: dict[RequestGroup, tuple[int, int]] = {}
-        """Those that the window counts, with their work and parsed requests. Slow partitions don't keep it shut."""
+        self._inflight: dict[RequestGroup, tuple[int, int, list[int]]] = {}
+        """Those that the window counts, with their work, parsed requests, and connections that sent long bodies."""
         self._awaited_by: dict[Session, float] = {}
         self._next_turn: asyncio.Handle | None = None
         self._next_review: asyncio.Handle | None = None
         self._due_at = self._reviewed_at = 0.0
-        self._watching = self._stopped = False
+        self._watching = self._stopped = self._has_seen_wait = self._is_shedding = False
         node.network.converse(Submitted, self._receive)
         node.network.on_connect(self._send)
         node.overload.watch(self._admission.wait_s)
@@ -97,7 +106,10 @@ class Ingest:
     async def run(self) -> None:
         self._watch(True)
         try:
-            await asyncio.Event().wait()
+            while True:
+                await asyncio.sleep(_SEEK_EVERY_S)
+                self.dispatcher.seek_leaders()
+                self._window.travel_s = self.dispatcher.travel_s = 2 * self._trip_s()  # The leader makes another.
         finally:
             self._watch(False)
             for timer in filter(None, (self._next_turn, self._next_review)):
@@ -108,68 +120,95 @@ class Ingest:
 
     # What the server calls
 
-    def is_backed_up(self) -> bool:
-        return self._admission.is_backed_up(self._clock())
-
-    def is_swamped(self) -> bool:
-        """Whether admitted events take long to save while the node is short of CPU."""
-        return self._overload.level is Level.EVENTS and self._overload.standing and self.saves_slowly()
-
-    def saves_slowly(self) -> bool:
-        return any(self._groups.get(group, math.inf) < self._clock() - _SWAMPED_S for group in self._inflight)
-
     def has_room(self) -> bool:
         """For another request from the parser."""
         return self._window.has_room_to_parse(self._parsed)
 
     def form_of(self, request: Request) -> Form:
+        self._has_seen_wait |= "wait" in request.query
         return bodies.form_of(request)
 
-    def admit(self, size: int) -> None:
-        if size > _SMALL_BODY_BYTES:
-            self._large.admit(size)
+    def may_batch(self, request: Request) -> bool:
+        return (bodies.wait_of(request) or math.inf) >= _LEAST_BATCHED_WAIT_S
+
+    def admit(self, upload: Upload) -> None:
+        request = upload.head.request
+        self.queue_bulk(upload, upload.length * (_ZIP_RATIO if request.coding else 1))
+        if (wait_s := bodies.wait_of(request)) is not None and wait_s < REFUSE_AFTER_S:
+            asyncio.get_running_loop().call_later(wait_s / 2, refuse, upload)
 
     def failed(self, caller: Caller, error: KestrelError) -> None:
         self._context.rejections.note_failure(caller, error)
 
     def handle(self, exchange: Exchange, body: bytes) -> None:
+        exchange, connection = with_deadline(exchange, body), exchange.head.sender.connection
+        is_first = not (exchange.is_pipelined or connection in self._behind_large)
         if _is_large(exchange, body):
-            if not (exchange.is_pipelined or exchange.head.sender.connection in self._behind_large):
+            if is_first:
                 self._start_large(exchange, body)
                 return
             exchange.pause_reading()
-        self._parsed += 1
-        self._arrived[0].append(exchange)
-        self._arrived[1].append(body)
-        self._plan_turn()
+        work = len(body) * (_ZIP_RATIO if exchange.form is Form.ZIPPED else 1)
+        if is_first and len(body) > SMALL_BYTES and self.bulk.claim(connection, work):
+            self._behind_large[connection] = deque([(exchange, body)])
+            self._freed.append(connection)
+        else:
+            self._parsed += 1
+            self._arrived[0].append(exchange)
+            self._arrived[1].append(body)
+        is_starved = self.bulk.has_waiting and bool(self._freed) and not self._inflight
+        self._plan_turn(at_once=is_starved or not self.may_batch(exchange.head.request))
 
-    # Large bodies, which take another way than their connection's other requests
+    # Long bodies, which take another way than their connection's other requests
 
-    def _start_large(self, exchange: Exchange, body: bytes, held_s: float = 0.0, junk: bool = False) -> None:
+    def now(self) -> float:
+        return self._clock()
+
+    def queue_bulk(self, upload: Upload, work: int) -> None:
+        self.bulk.add(upload, work, self._clock())
+        self._admit_bulk()
+        self._plan_review()
+
+    def send_pieces(self, batches: list[PartitionBatch]) -> None:
+        self.dispatcher.offer(batches, self._clock(), needs_credit=False)
+        self._send()
+        self._answer()
+        self._plan_review()
+
+    def _admit_bulk(self) -> None:
+        """With two bodies, one is decoded while the other is saved. While live events wait, one must do."""
+        if self._admission.has_waiting:
+            self.bulk.admit(0, 1, self._clock())
+        else:
+            self.bulk.admit(self._window.for_bulk, 2, self._clock())
+
+    def _release(self, connections: list[int]) -> None:
+        if connections:
+            self._window.count(sum(map(self.bulk.release, connections)))
+            self._admit_bulk()
+
+    def _start_large(self, exchange: Exchange, body: bytes, junk: bool = False) -> None:
         def free(_: object) -> None:
+            self._release([connection])
             if self._behind_large[connection]:
                 self._freed.append(connection)
                 self._plan_turn()
             else:
                 del self._behind_large[connection]
 
-        held_s = self._waited_s(exchange, held_s)
-        self._large.start(exchange, body, bodies.is_document(exchange, body), junk, held_s).add_done_callback(free)
-        connection = exchange.head.sender.connection
+        self._large.start(exchange, body, bodies.is_document(exchange, body), junk).add_done_callback(free)
+        self.bulk.claim(connection := exchange.head.sender.connection, len(body))
         self._behind_large[connection] = deque()
 
-    def _waited_s(self, exchange: Exchange, held_s: float) -> float:
-        """It may also have lain unread behind a large body. That takes a system call, and matters only in an outage."""
-        return max(held_s, exchange.waited_s()) if self.dispatcher.overdue else held_s
-
-    def _decode_freed(self, now: float) -> float:
-        """Returns the longest time for which one of them was held."""
-        longest_s = 0.0
-        while self._freed:
-            for exchange, sent, held_at in self._behind_large.pop(self._freed.pop()):
-                self._decode(exchange, sent, now - held_at)
-                longest_s = max(longest_s, now - held_at)
-        return longest_s
+    def _decode_freed(self) -> tuple[int, list[int]]:
+        """Returns their work, and the connections whose bodies have all joined this turn."""
+        work, joined = 0, []
+        while self._freed and work < MOST_IN_A_TURN:
+            for exchange, sent in self._behind_large.pop(connection := self._freed.popleft()):
+                work += self._decode(exchange, sent)
+            if connection not in self._behind_large:
+                joined.append(connection)
+        return work, joined
 
     # Turns
 
@@ -198,29 +237,32 @@ class Ingest:
         parsed, self._parsed = self._parsed, 0
         self._arrived, self._next_turn, now = ([], []), None, self._clock()
         is_dear = len(self._awaited_by) >= MANY_LEADERS or self._overload.level is Level.EVENTS
-        offered = sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
-        self._linger.update(exchanges, offered, self._connections(), is_dear, now)
+        if self._has_seen_wait:
+            exchanges = list(map(with_deadline, exchanges, arrived))
         self._review(now)
-        held_s = self._decode_freed(now)
+        self._is_shedding = self._overload.level is Level.EVENTS and self._admission.has_waiting
         allowances, arrivals = self.dispatcher.allowances(now), zip(exchanges, arrived, strict=True)
         work, refused = self._admission.turn(arrivals, self._window.room, self._overload.level, bool(allowances), now)
+        bulk_work, places = self._decode_freed()  # Last, since a partition that is short of credit takes the first.
+        offered = bulk_work + sum(map(len, arrived)) + REQUEST_WORK * len(arrived)
+        self._linger.update(exchanges, offered, self._connections(), is_dear, now)
         if self._decoded[0]:
             decoded, self._decoded = self._decoded, ([], [], {})
             if metrics.is_sampled():
                 metrics.WAITS.kernel.observe(max(0.0, now - self._due_at) + self._admission.wait_s(now))
             group = RequestGroup(self._context, *decoded, self._router.drain(first_bytes=allowances))
-            self._inflight[group] = work, parsed
+            self._inflight[group] = work, parsed, places
             self._window.inflight += work
             self._window.parsed += parsed
-            batches = self._start_group(group, now)
-            for batch in batches if held_s else ():
-                batch.stalled_s = held_s if batch.chunk.partition in self.dispatcher.overdue else 0.0
-            self.dispatcher.offer(batches, now)
+            self.dispatcher.offer(self.start_group(group, now), now)
+        else:
+            self._release(places)
         self._send_turn(now)
-        if refused:
+        if refused := [each for each in refused if not is_answered(each[0])]:
             self.batch.respond([exchange for exchange, _ in refused], bodies.refusals(refused))
         self._answer()
         period_s, has_waiting = self._linger.period_s, self._admission.has_waiting
+        more |= bool(self._freed)
         is_behind = more or (has_waiting and (work >= MOST_IN_A_TURN or self._clock() > now + period_s) and work > 0)
         if is_behind or period_s >= _REVIEW_S or (period_s and arrived):
             self._plan_turn(at_once=is_behind)
@@ -237,25 +279,30 @@ class Ingest:
         for session in self._awaited_by if linger_s else by_session:
             session.send(Submit(by_session.get(session, []), linger_s))
 
-    def _decode(self, exchange: Exchange, sent: bytes, held_s: float = 0.0) -> int:
+    def _decode(self, exchange: Exchange, sent: bytes) -> int:
+        if self._has_seen_wait and is_answered(exchange):
+            return 0
+        if self._is_shedding and exchange.has_left():
+            exchange.respond(*bodies.refusals([(exchange, sent)]))
+            return 0
         if self._behind_large and (behind := self._behind_large.get(exchange.head.sender.connection)) is not None:
             exchange.pause_reading()
-            behind.append((exchange, sent, self._clock() - self._waited_s(exchange, held_s)))
+            behind.append((exchange, sent))
             return 0
         body, document = sent, False
         try:
             if len(sent) > _SMALL_ZIPPED_BYTES and _is_large(exchange, sent):
-                self._start_large(exchange, sent, held_s)
+                self._start_large(exchange, sent)
                 return _SMALL_BODY_BYTES
             if exchange.form is not _LINES:
                 document = bodies.is_document(exchange, sent)
                 if sent and (coding := exchange.head.request.coding):
                     if (unzipped := unzip_small(sent, coding, _SMALL_BODY_BYTES)) is None:
-                        self._start_large(exchange, sent, held_s)
+                        self._start_large(exchange, sent)
                         return _SMALL_BODY_BYTES
                     body = unzipped
             if len(body) > _HARMLESS_BYTES and bodies.is_junk(body, document):
-                self._start_large(exchange, sent, held_s, junk=True)
+                self._start_large(exchange, sent, junk=True)
                 return len(body)
             events, invalid = self._router.add(body, document)
         except KestrelError as error:
@@ -272,15 +319,12 @@ class Ingest:
         self._context.rejections.note_invalid(exchange.head.request.caller, causes, body, document, events)
         return len(body) + REQUEST_WORK * len(invalid) // 2
 
-    def _start_group(self, group: RequestGroup, now: float | None = None) -> list[PartitionBatch]:
-        self._groups[group] = self._clock() if now is None else now
+    def start_group(self, group: RequestGroup, now: float) -> list[PartitionBatch]:
+        self._groups[group] = now
+        for index, exchange in enumerate(group.exchanges) if self._has_seen_wait else ():
+            if type(exchange) is Hurried:
+                exchange.answer_so_far = partial(group.answer_early, index)
         return list(group.unsettled)
-
-    def _offer(self, batches: list[PartitionBatch]) -> None:
-        self.dispatcher.offer(batches, self._clock())
-        self._send()
-        self._answer()
-        self._plan_review()
 
     def _send(self) -> None:
         if self.dispatcher.sendable:
@@ -298,8 +342,10 @@ class Ingest:
     def _answer(self, partly_before: float = float("-inf")) -> None:
         """Answers the groups that have all their results, and what can be answered of those that began before then."""
         for group in [group for group in self._inflight if group.is_mostly_settled]:
-            self._window.finish(*self._inflight.pop(group))
-            if self._admission.has_waiting:
+            work, parsed, places = self._inflight.pop(group)
+            self._window.finish(work, parsed)
+            self._release(places)
+            if self._admission.has_waiting or (self._freed and self.bulk.has_waiting):
                 self._plan_turn(at_once=not self._inflight)
         for group in [group for group, began in self._groups.items() if not group.unsettled or began < partly_before]:
             if not group.unsettled:
@@ -314,7 +360,7 @@ class Ingest:
     def _plan_review(self) -> None:
         """Planned turns do the review, so no timer need wake the process unless the answers are falling behind."""
         is_needed = len(self._groups) > 2 or (self._watching and (self._groups or self._admission.has_waiting))
-        if is_needed and self._next_review is None and not self._stopped:
+        if (is_needed or self.bulk.has_waiting) and self._next_review is None and not self._stopped:
             self._next_review = asyncio.get_running_loop().call_later(_REVIEW_S, self._review_again)
 
     def _review_again(self) -> None:
@@ -329,6 +375,10 @@ class Ingest:
         if now >= self._reviewed_at + _REVIEW_S / 2:
             self._reviewed_at = now
             self._window.update(self._runnable_s(), now)
+            self.bulk.drop_stalled(now)
+            if self.bulk.has_waiting:
+                self._admit_bulk()
+                self.bulk.refuse_overdue(now)
             if self._groups:
                 self.dispatcher.review(now)
                 self._answer(now - _REVIEW_S / 2)

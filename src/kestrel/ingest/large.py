@@ -3,20 +3,21 @@
 import asyncio
 import contextlib
 import logging
-import time
 from collections import defaultdict
-from collections.abc import Callable, Container
+from typing import Protocol
 
 from kestrel import limits, metrics
 from kestrel.counting.decode import Chunk, Router
 from kestrel.errors import KestrelError, Overloaded
-from kestrel.http.api import Exchange
+from kestrel.http.api import Exchange, Upload
 from kestrel.http.messages import Coding, problem
 from kestrel.http.unzip import claimed_size, inflate
 from kestrel.ingest.answers import Context, Invalid, RequestGroup
-from kestrel.ingest.dispatch import PartitionBatch
+from kestrel.ingest.bodies import BUSY
+from kestrel.ingest.bulk import Bulk
+from kestrel.ingest.deadlines import Hurried, is_answered
+from kestrel.ingest.dispatch import Dispatcher, PartitionBatch
 from kestrel.ingest.rejections import SEARCHED_BYTES, causes_of
-from kestrel.overload import Level, Overload
 from kestrel.partition.submit import Result
 
 log = logging.getLogger(__name__)
@@ -26,38 +27,66 @@ _PIECES_IN_FLIGHT = 2
 """For each partition, from all large bodies together. Live events wait behind no more than these."""
 
 
-class LargeBodies:
-    """Decodes one at a time on a thread. Each then draws its partitions' credit piece by piece."""
+class _WholeBody:
+    """An `Upload` for a body that had to be read before its size was known, or whose sender was slow."""
 
-    def __init__(
-        self,
-        context: Context,
-        overload: Overload,
-        start_group: Callable[[RequestGroup], list[PartitionBatch]],
-        offer: Callable[[list[PartitionBatch]], None],
-        overdue: Container[int],
-    ) -> None:
-        self._context, self._overload, self._start_group, self._offer = context, overload, start_group, offer
-        self._overdue = overdue
+    length, is_over = 0, False
+
+    def __init__(self, exchange: Exchange) -> None:
+        self.head, self._exchange = exchange.head, exchange
+        self.admitted: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    @property
+    def is_held(self) -> bool:
+        return not self.admitted.done()
+
+    def proceed(self) -> None:
+        if self.is_held:
+            self.admitted.set_result(None)
+
+    def refuse(self, error: KestrelError) -> None:
+        self.admitted.set_exception(error)
+
+    def has_left(self) -> bool:
+        return self._exchange.has_left()
+
+    def has_unread_input(self) -> bool:
+        return True
+
+    def waited_s(self) -> float:
+        """A wait behind its own connection's earlier requests is no sign of overload."""
+        return 0.0 if self._exchange.is_pipelined else self._exchange.waited_s()
+
+
+class Gateway(Protocol):
+    dispatcher: Dispatcher
+    bulk: Bulk
+
+    def now(self) -> float: ...
+
+    def queue_bulk(self, upload: Upload, work: int) -> None: ...
+
+    def start_group(self, group: RequestGroup, now: float) -> list[PartitionBatch]: ...
+
+    def send_pieces(self, batches: list[PartitionBatch]) -> None: ...
+
+
+class LargeBodies:
+    """Decodes one at a time on a thread. Each partition then gets its events piece by piece."""
+
+    def __init__(self, context: Context, gateway: Gateway) -> None:
+        self._context, self._gateway = context, gateway
         self._decoder = asyncio.Lock()
         self._junk = asyncio.Lock()
-        """Bodies that look mostly invalid take turns of their own, so that they hold up no import."""
-        self._places = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(_PIECES_IN_FLIGHT))
-        self._taken_at: dict[int, float] = {}
-        """When each partition last took a piece."""
+        """Bodies that look mostly invalid take turns of their own, outside the window, and hold up no import."""
+        self._turns = defaultdict[int, asyncio.Semaphore](lambda: asyncio.Semaphore(_PIECES_IN_FLIGHT))
         self._sizes: dict[asyncio.Task[None], int] = {}
 
-    def admit(self, size: int) -> None:
-        """While events are being shed, these are the heaviest requests of all. One at a time still gets through."""
-        if self._sizes and self._overload.level is Level.EVENTS:
-            size = limits.LARGE_BODY_BYTES
-        self._check_room(size)
-
-    def start(self, exchange: Exchange, body: bytes, document: bool, junk: bool, held_s: float) -> asyncio.Task[None]:
-        """The task ends once all its events are settled. The body has waited `held_s` behind another."""
+    def start(self, exchange: Exchange, body: bytes, document: bool, junk: bool) -> asyncio.Task[None]:
+        """The task ends once all its events are settled. The caller must then release its place in the window."""
         unzipped = min(claimed_size(body, exchange.head.request.coding), limits.BODY_BYTES_UNZIPPED)
-        self.admit(size := max(len(body), limits.MIB, unzipped))
-        task = asyncio.create_task(self._ingest(exchange, [body], document, junk, held_s))
+        self._check_room(size := max(len(body), limits.MIB, unzipped))
+        task = asyncio.create_task(self._ingest(exchange, [body], size, document, junk))
         self._sizes[task] = size
         task.add_done_callback(self._sizes.pop)
         return task
@@ -72,11 +101,19 @@ class LargeBodies:
             metrics.SHED_REQUESTS.labels("large_bodies").inc()
             raise Overloaded("this gateway holds as many large bodies as it can; send it again shortly")
 
-    async def _ingest(self, exchange: Exchange, body: list[bytes], document: bool, junk: bool, held_s: float) -> None:
+    async def _ingest(self, exchange: Exchange, body: list[bytes], size: int, document: bool, junk: bool) -> None:
         """The body comes in a list, so that it can be let go once it is decoded."""
         request, rejections = exchange.head.request, self._context.rejections
+        gateway, connection = self._gateway, exchange.head.sender.connection
         try:
+            if junk:
+                gateway.bulk.release(connection)
+            elif not gateway.bulk.claim(connection, size):
+                gateway.queue_bulk(whole := _WholeBody(exchange), size)
+                await whole.admitted
+                gateway.bulk.claim(connection, size)
             async with self._junk if junk else self._decoder:
+                self._require_wanted(exchange)
                 events, invalid, chunks, text = await asyncio.to_thread(
                     self._decode, body.pop(), request.coding, document
                 )
@@ -86,6 +123,7 @@ class LargeBodies:
                 self._sizes[task] = 0
                 self._check_room(size := sum(chunk.size for chunk in chunks))
                 self._sizes[task] = size
+            self._require_wanted(exchange)
         except KestrelError as error:
             rejections.note_failure(request.caller, error)
             exchange.respond(problem(error))
@@ -96,16 +134,31 @@ class LargeBodies:
             return
         group = RequestGroup(self._context, [exchange], [events], {0: invalid} if invalid.causes else {}, chunks)
         pieces, taken = defaultdict[int, list[PartitionBatch]](list), dict[PartitionBatch, asyncio.Future[bool]]()
-        for batch in self._start_group(group):
+        for batch in gateway.start_group(group, gateway.now()):
             pieces[batch.chunk.partition].append(batch)
 
         def settled(batch: PartitionBatch, result: Result) -> None:
             if (waiter := taken.pop(batch, None)) and not waiter.done():
                 waiter.set_result(result.status == "done")
 
+        def stop_waiting() -> None:
+            for batch in list(taken):
+                settled(batch, Result("unconfirmed"))
+
         group.on_settled = settled
-        await asyncio.gather(*(self._deliver(batches, taken, held_s) for batches in pieces.values()))
-        self._offer([])  # It answers a group whose last pieces were never offered.
+        if isinstance(exchange, Hurried):
+            exchange.on_deadline = stop_waiting
+        await asyncio.gather(*(self._deliver(exchange, batches, taken) for batches in pieces.values()))
+        gateway.send_pieces([])  # It answers a group whose last pieces were never offered.
+
+    def _is_wanted(self, exchange: Exchange) -> bool:
+        """A sender that has only finished sending looks like one that has left, so that counts only in overload."""
+        gateway = self._gateway
+        return not (is_answered(exchange) or (gateway.bulk.is_overloaded(gateway.now()) and exchange.has_left()))
+
+    def _require_wanted(self, exchange: Exchange) -> None:
+        if not self._is_wanted(exchange):
+            raise Overloaded(BUSY)
 
     def _decode(self, body: bytes, coding: Coding | None, document: bool) -> tuple[int, Invalid, list[Chunk], bytes]:
         """The last item is the beginning of the unzipped body, if any event is invalid."""
@@ -119,20 +172,21 @@ class LargeBodies:
         return events, Invalid(causes_of(invalid), invalid), router.drain(_PIECE_BYTES), text
 
     async def _deliver(
-        self, batches: list[PartitionBatch], taken: dict[PartitionBatch, asyncio.Future[bool]], held_s: float
+        self, exchange: Exchange, batches: list[PartitionBatch], taken: dict[PartitionBatch, asyncio.Future[bool]]
     ) -> None:
-        """Sends one partition's pieces in order. After one fails, the rest are refused without waiting."""
-        partition, unsent = batches[0].chunk.partition, batches[::-1]
-        began = time.monotonic() - (stalled_s := held_s if partition in self._overdue else 0.0)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(limits.INGEST_DEADLINE_S - stalled_s) as deadline, self._places[partition]:
-                deadline.reschedule(None)
-                batches[0].stalled_s = time.monotonic() - max(began, self._taken_at.get(partition, began))
-                while unsent:
-                    waiter = taken[unsent[-1]] = asyncio.get_running_loop().create_future()
-                    self._offer([unsent.pop()])
-                    if not await waiter:
-                        break
-                    self._taken_at[partition] = time.monotonic()
+        """Sends one partition's pieces in order. After one fails, the rest are refused without waiting.
+
+        Only the first needs credit. To refuse a later one would waste the others, if the sender repeats whole bodies.
+        """
+        gateway, first, unsent = self._gateway, batches[0].chunk, batches[::-1]
+        if not gateway.dispatcher.lacks_credit(first, gateway.now()):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(limits.INGEST_DEADLINE_S) as deadline, self._turns[first.partition]:
+                    deadline.reschedule(None)
+                    while unsent and self._is_wanted(exchange):
+                        waiter = taken[unsent[-1]] = asyncio.get_running_loop().create_future()
+                        gateway.send_pieces([unsent.pop()])
+                        if not await waiter:
+                            break
         for batch in unsent:
             batch.owner.settle(batch, Result("refused"), "credit")

@@ -6,18 +6,19 @@ come from disks or the network, and the window opens. See `journal/front-overloa
 """
 
 import math
-from typing import NamedTuple
 
-from kestrel.limits import KIB, MIB
+from kestrel.limits import MIB
 
 TARGET_S = 0.15
 LEAST_WORK = 3 * MIB
 """With less, the fixed cost of turns would take the CPU, and the window would shrink without end."""
-BULK_BYTES, BULK_SHARE = 64 * KIB, 1 / 3
-"""A larger body is a backlog or an import. It gets in only below this share of the window, and has no minimum."""
+LEAST_BULK = LEAST_WORK // 2
+"""For long bodies. With more, a starved cluster is so slow that leaders cut their credit, which spoils bodies."""
 MOST_IN_A_TURN = 6 * MIB
 _OPENING = 8
 """The window is divided by this power of the share of its time in which the node has work."""
+_MOST_OPENING, _MOST_OPENING_FOR_BULK = 16, 2
+"""So live events may wait as long as a takeover lasts, and long bodies for less than any credit covers."""
 MEMORY_S = 0.5
 _LEAST_PARSED, _PARSED_S = 128, 0.6
 """A request that needs the parser costs many times its work, above all on a new connection. So they are counted.
@@ -26,17 +27,12 @@ To refuse one costs nearly as much, so with less room their retries would keep a
 """
 
 
-class Room(NamedTuple):
-    """The work that a turn may take, indexed by whether the next request is bulk."""
-
-    ordinary: float
-    bulk: float
-
-
 class Window:
     def __init__(self) -> None:
         self.inflight = self.parsed = 0
         self._rate = self._parsed_rate = self._busy = self._runnable_s = 0.0
+        self.travel_s = 0.0
+        """The time that events spend between zones, when nothing queues."""
         self._finished = self._parsed_finished = 0
         self._updated_at = -math.inf
 
@@ -44,6 +40,10 @@ class Window:
         self.parsed -= parsed
         self._parsed_finished += parsed
         self.inflight -= work
+        self.count(work)
+
+    def count(self, work: int) -> None:
+        """Also for a long body, whose work was never in `inflight`."""
         self._finished += work
 
     def update(self, runnable_s: float, now: float) -> None:
@@ -64,9 +64,14 @@ class Window:
         return self.parsed + waiting < max(_LEAST_PARSED, self._parsed_rate * _PARSED_S) * self._opening
 
     @property
-    def room(self) -> Room:
-        size = max(BULK_BYTES, self._rate * TARGET_S) * self._opening
-        ordinary, bulk = (
-            min(MOST_IN_A_TURN, each - self.inflight) for each in (max(LEAST_WORK, size), BULK_SHARE * size)
-        )
-        return Room(ordinary, bulk)
+    def room(self) -> float:
+        """The work that a turn may take, apart from long bodies."""
+        return min(MOST_IN_A_TURN, max(LEAST_WORK, self._size(_MOST_OPENING)) - self.inflight)
+
+    @property
+    def for_bulk(self) -> float:
+        """Long bodies get what the others leave."""
+        return max(LEAST_BULK, self._size(_MOST_OPENING_FOR_BULK)) - self.inflight
+
+    def _size(self, most_opening: float) -> float:
+        return self._rate * (TARGET_S + self.travel_s) * min(most_opening, self._opening)

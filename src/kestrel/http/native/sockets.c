@@ -8,6 +8,8 @@
 #include <sys/socket.h>
 
 #define READ_BYTES (128 * 1024)
+#define HEAD_BYTES (17 * 1024) /* A whole TLS record */
+#define DROPPED_FOR_ONE_READ 8 /* Dropping so many bytes costs about as much as reading one. */
 #define EVENTS (EPOLLIN | EPOLLRDHUP | EPOLLET)
 #define MOST_READY 64
 #define COST_OF_READ 2048 /* In bytes, so that small requests fill a pass too. */
@@ -17,8 +19,9 @@ typedef struct {
     /* The head that the client repeats, before and after the digits of its Content-Length. */
     PyObject *before, *after;
     PyObject *tls;
+    Py_ssize_t unwanted_bytes;
     int descriptor;
-    char waiting, unsettled, used;
+    char waiting, unsettled, used, reads_only_head;
 } Socket;
 
 static void socket_dealloc(Socket *self) {
@@ -29,7 +32,8 @@ static void socket_dealloc(Socket *self) {
 #define MEMBER(name, type) {#name, type, offsetof(Socket, name), 0, NULL}
 static PyMemberDef members[] = {
     MEMBER(before, T_OBJECT_EX), MEMBER(after, T_OBJECT_EX), MEMBER(tls, T_OBJECT), MEMBER(descriptor, T_INT),
-    MEMBER(waiting, T_BOOL), MEMBER(unsettled, T_BOOL), MEMBER(used, T_BOOL), {0},
+    MEMBER(waiting, T_BOOL), MEMBER(unsettled, T_BOOL), MEMBER(used, T_BOOL),
+    MEMBER(unwanted_bytes, T_PYSSIZET), MEMBER(reads_only_head, T_BOOL), {0},
 };
 
 /* An error counts as nothing sent. Python finds it again when it retries. */
@@ -124,9 +128,16 @@ static PyObject *read_requests(PyObject *module, PyObject *args) {
             Socket *socket = (Socket *)found;
             socket->unsettled |= socket->waiting || ready[i].events != EPOLLIN;
             if (socket->waiting) continue;
-            ssize_t size = recv(socket->descriptor, input, sizeof input, MSG_DONTWAIT);
+            ssize_t wanted = socket->reads_only_head ? HEAD_BYTES : READ_BYTES, size = 1;
+            if (has_tls(socket)) wanted = Py_MIN(READ_BYTES, wanted + socket->unwanted_bytes);
+            while (!has_tls(socket) && socket->unwanted_bytes > 0 && size > 0) {
+                size = Py_MIN(socket->unwanted_bytes, READ_BYTES);
+                size = recv(socket->descriptor, input, size, MSG_DONTWAIT | MSG_TRUNC); /* TCP drops it uncopied. */
+                if (size > 0) socket->unwanted_bytes -= size, room -= size / DROPPED_FOR_ONE_READ;
+            }
+            if (size > 0) size = recv(socket->descriptor, input, wanted, MSG_DONTWAIT);
             if (size < 0 && errno == EAGAIN) continue;
-            socket->unsettled |= size == READ_BYTES;
+            socket->unsettled |= size == wanted;
             room -= size + COST_OF_READ;
             if (!(size > 0 && has_tls(socket) ? sort_records : sort_input)(socket, input, size, senders, bodies, others))
                 return NULL;

@@ -1,0 +1,108 @@
+"""Long bodies are admitted by their heads, and refused without being read."""
+
+import contextlib
+import gzip
+import socket
+import ssl
+
+import pytest
+
+from kestrel import limits
+from kestrel.cluster.config import TlsFiles
+from kestrel.http import connection
+from kestrel.ingest import bulk
+from kestrel.ingest.bulk import Bulk
+from tests.gateway.harness import eventually, request
+from tests.gateway.stage import Stage, event, ndjson
+from tests.launch.certificates import make_certificates
+
+
+def body(name, events=300):
+    return ndjson(*(event(f"{name}{number}", 2, note="x" * 1000) for number in range(events)))
+
+
+def post(name, events=300, **headers):
+    return request("POST", "/v1/events", body(name, events), **headers)
+
+
+@pytest.fixture(params=["plain", "tls"])
+def stage(request, tmp_path):
+    files = TlsFiles(**make_certificates(tmp_path)) if request.param == "tls" else None
+    stage = Stage(files and files.server_context())
+    with stage.running() as stage.web:
+        stage.connect = lambda: stage.web.connect(files and ssl.create_default_context(cafile=files.ca))
+        yield stage
+        for client in stage.web.clients:
+            client.close()
+        eventually(lambda: not stage.server.connections and not stage.server.incoming_bytes)
+
+
+@contextlib.contextmanager
+def shut_window():
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Bulk, "admit", lambda *_: None)
+        patch.setattr(bulk, "REFUSE_AFTER_S", 0.02)
+        yield
+
+
+@pytest.mark.parametrize("events", [300, 3000])
+def test_a_refused_body_is_skipped_and_its_connection_goes_on(stage, monkeypatch, events):
+    client, parsed, accept = stage.connect(), [], connection.accept_head
+    monkeypatch.setattr(connection, "accept_head", lambda *given: parsed.append(1) or accept(*given))
+    with shut_window():
+        for extra in range(3):
+            answer = client.send(post("refused", events + extra)).read()
+            assert (answer.status, answer.headers["retry-after"]) == (429, "1") and "wrote none" in answer.detail
+        assert len(parsed) == 1
+        client.send(post("refused", events) + post("small", 1))
+        assert [client.read().status for _ in range(2)] == [429, 200]
+    assert client.send(post("saved", events)).read().json["saved"] == events
+    assert stage.written[2] == ["small0", *(f"saved{number}" for number in range(events))]
+
+
+def test_a_request_inside_a_refused_body_is_not_carried_out(stage):
+    client, inner = stage.connect(), post("inner", 1)
+    with shut_window():
+        for _ in range(2):
+            assert client.call("POST", "/v1/events", inner * 400).status == 429
+    assert client.send(post("outer", 1)).read().status == 200
+    assert stage.written[2] == ["outer0"]
+
+
+def test_a_client_that_asks_first_is_refused_before_it_sends_its_body(stage):
+    head = post("a", Expect="100-continue").removesuffix(body("a"))
+    with shut_window():
+        assert stage.connect().send(head).read().status == 429
+    client = stage.connect().send(head)
+    assert client.read_head().status == 100 and client.send(body("a")).read().status == 200
+
+
+def test_a_short_body_that_unzips_to_a_long_one_needs_a_place_too(stage):
+    zipped = request("POST", "/v1/events", gzip.compress(body("a", 3000)), Content_Encoding="gzip")
+    client = stage.connect()
+    with shut_window():
+        assert client.send(zipped).read().status == 429 and not stage.written
+    assert client.send(zipped).read().json["saved"] == 3000
+
+
+def test_stalled_uploads_lose_their_places_and_are_still_saved(stage, monkeypatch):
+    monkeypatch.setattr(bulk, "REFUSE_AFTER_S", 600)
+    whole = post("slow", 3000)
+    stalled = [stage.connect().send(whole[:1000]) for _ in range(4)]
+    assert stage.connect().send(post("quick")).read().status == 200
+    assert [client.send(whole[1000:]).read().status for client in stalled] == [200] * 4
+
+
+@pytest.mark.parametrize("is_overloaded", [False, True])
+def test_only_in_overload_does_work_end_for_a_sender_that_may_have_left(monkeypatch, is_overloaded):
+    monkeypatch.setattr(Bulk, "is_overloaded", lambda *_: is_overloaded)
+    monkeypatch.setattr(limits, "INGEST_DEADLINE_S", 60)
+    (stage := Stage()).paused.add("y")
+    with stage.running() as web:
+        client = web.connect().send(post("a", 3000))
+        eventually(lambda: stage.submits)
+        client.socket.shutdown(socket.SHUT_WR)
+        stage.move(2, "z")
+        answer = client.read().json
+    assert answer["saved"] == len(stage.written[2]) == 3000 - len(answer["refused"])
+    assert (answer["saved"] < 1000) if is_overloaded else answer["saved"] == 3000
