@@ -55,6 +55,7 @@ _MINUTE = said(GIVEN_TIME, "A whole minute, as RFC 3339 or epoch milliseconds. R
 _RANGE = {"from": _MINUTE, "to": _MINUTE}
 _VIEW = said(NAME, "Count by the fields of this view. Windows then have `rows` in place of `campaigns`.")
 _DELTA = said(FLAG, "A window marked `delta` then holds only the campaigns that changed.")
+_WAIT = said(TEXT, "Answer within this time, such as `150ms`. Events that are still under way are then unconfirmed.")
 _LENIENT = said(FLAG, "Rejected events then leave the status at 200 or 202.")
 _RANK = COUNT | {"maximum": 999_999_999}
 _TOP = said(_RANK, "Keep this many campaigns, those with the most events in the range, and add up the rest as `other`.")
@@ -68,7 +69,7 @@ _FINGERPRINT = said(record(version=COUNT, rows=COUNT), "With digests, as `kestre
 
 OPERATIONS = {
     "POST /v1/events": Operation(
-        "Send events", ref("Outcomes"), body=array(ref("Event")), optional={"lenient": _LENIENT}
+        "Send events", ref("Outcomes"), body=array(ref("Event")), optional={"lenient": _LENIENT, "wait": _WAIT}
     ),
     "GET /v1/receipts/{receipt}": Operation("Ask whether pending events are saved", record(saved=FLAG)),
     "GET /v1/dedup-window": Operation("Ask how far apart duplicates may be", record(milliseconds=COUNT)),
