@@ -103,9 +103,14 @@ class Rig:
     def trip_s(self, name):
         return self.trips_s.get(name, 0.0)
 
+    def zone_of(self, name):
+        return ""
+
     async def confirm(self):
         if self.deposed:
             raise NotLeader("deposed")
+
+    confirm_leadership = confirm
 
     async def propose(self, record):
         applied = self.timeline.apply(Entry(self.timeline.position + 1, 1, 0, False, encode_record(record)))

@@ -445,7 +445,7 @@ async def test_a_small_compaction_of_a_large_partition_waits_for_a_wide_margin(r
     held = {str(name): FileRef(str(name), "archive", 50 << 20, b"", 1, 0, 1) for name in range(400)}
     monkeypatch.setattr(leading, "plan_compaction", lambda timeline: Job((held["0"], held["1"]), 0, 1))
     with pytest.raises(Unavailable, match="too full"):
-        await leading.compact_once(node, SimpleNamespace(timeline=Timeline(Settings(), files=held)))
+        await leading.compact_once(node, SimpleNamespace(timeline=Timeline(Settings(), files=held), propose=None))
 
 
 async def test_files_are_not_collected_while_they_are_being_spread(rig, monkeypatch):

@@ -97,7 +97,15 @@ def configure(args: argparse.Namespace) -> NodeConfig:
         up_dir=args.up_dir,
         trusted_ms=parse_time(args.trusted_time, "--trusted-time") if args.trusted_time else 0,
         pacing=os.environ.get("KESTREL_PACING", "adaptive"),
+        spread_above=_spread_above(),
     )
+
+
+def _spread_above() -> int:
+    text = os.environ.get("KESTREL_SPREAD_ABOVE", "").strip() or "0"
+    if not (text.isdecimal() and len(text) < 10):
+        raise Invalid(f"KESTREL_SPREAD_ABOVE is {text!r}; use a number of events a second, like 300000")
+    return int(text)
 
 
 def run(args: argparse.Namespace) -> int:

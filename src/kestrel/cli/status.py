@@ -77,12 +77,24 @@ def _print_problems(status: Status) -> None:
 def _print_partitions(status: Status) -> None:
     say()
     print_table(
-        (">partition", "state", "replicas", ">events/s", ">lag ms", "exact until", ">pending", ">epoch", ">files MiB"),
+        (
+            ">partition",
+            "state",
+            "replicas",
+            ">logs",
+            ">events/s",
+            ">lag ms",
+            "exact until",
+            ">pending",
+            ">epoch",
+            ">files MiB",
+        ),
         (
             (
                 each.partition,
                 each.state,
                 ", ".join(f"{replica.node} {replica.state}" for replica in each.replicas),
+                each.logs,
                 round(each.events_per_s),
                 each.lag_ms,
                 each.exact_until or "?",

@@ -162,8 +162,8 @@ class Leaders:
             self._unreached.add((partition, node))
             try:
                 await asyncio.sleep(_ASK_TIMEOUT_S)  # A leader that has died is replaced meanwhile.
-                if node == self.leader_of(partition):
-                    await complain(self._network, lambda: self._view.routes[partition], node)
+                if (route := self._view.routes.get(partition)) and route.leader == node:
+                    await complain(self._network, lambda: self._view.routes.get(partition, route), node)
             finally:
                 self._unreached.discard((partition, node))
 

@@ -8,7 +8,9 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from kestrel.cluster.ended import has_ended, stripe_of
 from kestrel.cluster.identity import read_private, usable_path
+from kestrel.cluster.layouts import LAYOUTS
 from kestrel.cluster.records import CLUSTER, OUTDATED, PLANS, RECOVERIES, REVOKED, ROUTES, SHARED, Recoveries
 from kestrel.errors import Damaged
 from kestrel.meta import codec
@@ -17,7 +19,14 @@ from kestrel.meta.store import Changes, Item
 log = logging.getLogger(__name__)
 
 FILE_NAME = "metadata"
-_NEVER_DELETED = (CLUSTER, RECOVERIES, ROUTES, PLANS, REVOKED, SHARED + "epochs/", SHARED + "restore")
+_NEVER_DELETED = (
+    CLUSTER,
+    RECOVERIES,
+    ROUTES,
+    PLANS,
+    REVOKED,
+    *(SHARED + key for key in ("epochs/", "restore", LAYOUTS)),
+)
 
 
 class _File(Struct, frozen=True):
@@ -39,7 +48,7 @@ def by_key(items: Iterable[Item]) -> dict[str, Item]:
 
 
 def is_permanent(key: str) -> bool:
-    return key.startswith(_NEVER_DELETED)
+    return key.startswith(_NEVER_DELETED) and stripe_of(key) is None
 
 
 def contradicts(seen: Item, stored: Item) -> bool:
@@ -97,6 +106,8 @@ class Mirror:
         for key, seen in self.items.items():
             if key in stored:
                 behind = contradicts(seen, stored[key])
+            elif stripe := stripe_of(key):
+                behind = not has_ended(stored, stripe)
             else:
                 behind = bool(seen.value) and (is_permanent(key) or snapshot.revision <= seen.revision)
             if behind:
@@ -104,7 +115,9 @@ class Mirror:
         return ""
 
     def encode(self) -> bytes:
-        return codec.wrap(msgspec.msgpack.encode(_File(list(self.items.values()))))
+        """Deleted stripes are left out, since they would pile up. Their layouts say that they have ended."""
+        kept = [item for item in self.items.values() if item.value or stripe_of(item.key) is None]
+        return codec.wrap(msgspec.msgpack.encode(_File(kept)))
 
     @classmethod
     def read(cls, folder: Path) -> "Mirror":

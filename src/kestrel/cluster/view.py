@@ -10,11 +10,12 @@ from pathlib import Path
 
 import xxhash
 
-from kestrel.cluster import identity, recovery, revocations
+from kestrel.cluster import ended, identity, layouts, recovery, revocations
 from kestrel.cluster.checked_store import PROBE, CheckedStore
 from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.directory import Directory
 from kestrel.cluster.distances import Distances
+from kestrel.cluster.layouts import Layout
 from kestrel.cluster.membership import Membership, register
 from kestrel.cluster.records import (
     CLUSTER,
@@ -35,9 +36,11 @@ from kestrel.log.route import Plan, Route, Witness
 from kestrel.meta import codec
 from kestrel.meta.store import ABSENT, Changes, Item, MetaStore
 from kestrel.settings import Settings
+from kestrel.timeline.stripes import home_of, is_stripe
 
 log = logging.getLogger(__name__)
 _LONGEST_START_PAUSE_S = 5.0
+_LAYOUTS = SHARED + layouts.LAYOUTS
 
 
 class ClusterView:
@@ -51,8 +54,10 @@ class ClusterView:
         self._store = meta
         self.meta = CheckedStore(meta)
         self.routes: dict[int, Route] = {}
-        """Empty until the coordinator has placed the partitions of a new cluster."""
+        """Of all logs: partitions, and stripes that are planned or open. Empty until a new cluster is placed."""
         self.plans: dict[int, Plan] = {}
+        self.layouts: dict[int, Layout] = {}
+        """Of the partitions that have ever been spread."""
         self.revoked: set[str] = set()
         self.revocations = 0
         """A digest of `revoked`."""
@@ -112,10 +117,34 @@ class ClusterView:
         member = self.me if name == self.me.name else self.directory.known(name)
         return member.machine if member else name
 
+    def zone_of(self, name: str) -> str:
+        """As `machine_of`."""
+        member = self.me if name == self.me.name else self.directory.known(name)
+        return member.zone if member else name
+
     def trip_s(self, name: str) -> float:
         """The usual round trip to that node's zone. 0 within this node's own."""
-        member = self.directory.known(name)
-        return self.distances.trip_s(member.zone) if member else 0.0
+        return self.distances.trip_s(self.zone_of(name))
+
+    def layout(self, log: int) -> Layout:
+        """That of a partition, or of a stripe's home."""
+        return self.layouts.get(home_of(log)) or Layout()
+
+    def home_routes(self) -> dict[int, Route]:
+        """The partitions' own logs."""
+        return {number: route for number, route in self.routes.items() if not is_stripe(number)}
+
+    def open_routes(self) -> dict[int, Route]:
+        """The logs that take events. A planned stripe serves nothing yet, so no health depends on it."""
+        return {number: route for number, route in self.routes.items() if number not in self.layout(number).planned}
+
+    def has_ended(self, log: int) -> bool:
+        return self.layout(log).has_ended(log)
+
+    def ended_stripes(self) -> set[int]:
+        """Those that still have a route or a plan in the store."""
+        stripes = (ended.stripe_of(key) for key, item in self._items.items() if item.value)
+        return {number for number in stripes if number and self.has_ended(number)}
 
     def voting(self) -> set[str]:
         """The nodes that a route or a plan names."""
@@ -244,6 +273,8 @@ class ClusterView:
 
     async def _stored_route(self, partition: int) -> tuple[Route, int]:
         item = await self.fetch(f"{ROUTES}{partition}")
+        if self.has_ended(partition):
+            raise Unavailable(f"stripe {partition} has ended")
         if item is None:
             raise Unavailable(f"partition {partition} has not been placed yet; see `kestrel status`")
         return codec.decode(item.value, Route, item.key), item.revision
@@ -283,7 +314,9 @@ class ClusterView:
 
     def _take(self, item: Item) -> None:
         key, value, _ = item
-        if key.startswith(ROUTES):
+        if (stripe := ended.stripe_of(key)) and (not value or self.has_ended(stripe)):
+            self._forget(stripe)
+        elif key.startswith(ROUTES):
             self._take_route(codec.decode(value, Route, key))
         elif key.startswith(PLANS):
             plan = codec.decode(value, Plan, key)
@@ -301,7 +334,16 @@ class ClusterView:
         elif key == CLUSTER:
             self.cluster = codec.decode(value, Cluster, key)
         else:
-            self.documents[key.removeprefix(SHARED)] = codec.unwrap(value, key)
+            self.documents[key.removeprefix(SHARED)] = document = codec.unwrap(value, key)
+            if key.startswith(_LAYOUTS):
+                self.layouts[int(key.removeprefix(_LAYOUTS))] = layouts.decode(document)
+                for number in filter(self.has_ended, [*self.routes, *self.plans]):
+                    self._forget(number)
+
+    def _forget(self, stripe: int) -> None:
+        self.routes.pop(stripe, None)
+        self.plans.pop(stripe, None)
+        self._witnesses.pop(stripe, None)
 
     def _take_revoked(self, ids: Iterable[str]) -> bool:
         new = set(ids) - self.revoked
@@ -312,7 +354,7 @@ class ClusterView:
 
     def _take_route(self, route: Route) -> bool:
         known = self.routes.get(route.partition)
-        newer = known is None or known.change < route.change
+        newer = known.change < route.change if known else not self.has_ended(route.partition)
         if newer:
             self.routes[route.partition] = route
         return newer

@@ -16,6 +16,7 @@ from kestrel.log.candidate import Obstacle
 from kestrel.log.route import COPIES
 from kestrel.meta.store import Quorum
 from kestrel.storage import versions
+from kestrel.timeline.stripes import home_of, is_stripe
 
 _NAMED = 5
 _NAMED_IN_COMMAND = 20
@@ -28,6 +29,10 @@ _NOTICES: dict[NodeState, tuple[str, str]] = {
     "drained": ("drained", "Stop {it}, and forget {it} with {remove}. Or use {it} again with {undrain}."),
     "stopped": ("drained and stopped", "Forget {it} with {remove}."),
 }
+
+
+def name_of(log: int) -> str:
+    return f"partition {home_of(log)}" + (f", stripe {log}" if is_stripe(log) else "")
 
 
 def about_everything(
@@ -80,7 +85,7 @@ def about_cluster(view: ClusterView, roster: Roster, others: Set[str], no_coordi
         )
         return
     machines = _store_machines(roster, without={Liveness.GONE})
-    placed = len(view.routes) == view.settings.partitions
+    placed = len(view.home_routes()) == view.settings.partitions
     if machines < COPIES:
         draining = [name for name, record in roster.records.items() if _is_store(record) and record.member.draining]
         yield Problem(
@@ -151,7 +156,7 @@ def _kind(what: str) -> str:
 def _about_replicas(
     partition: PartitionStatus, reports: Mapping[str, PartitionReport | None], other_releases: Set[str]
 ) -> Iterator[Problem]:
-    subject = f"partition {partition.partition}"
+    subject = name_of(partition.partition)
     down = [replica.node for replica in partition.replicas if replica.state == "down"]
     joining = [replica.node for replica in partition.replicas if replica.state == "joining"]
     reasons = [f"{name} is down" for name in down]

@@ -15,7 +15,7 @@ from prometheus_client import Gauge
 
 from kestrel import levels
 from kestrel.cluster.records import MEMBERS, PLANS, Member
-from kestrel.control import drains
+from kestrel.control import drains, spread_api
 from kestrel.control.census import find_obstacles
 from kestrel.control.host import Host
 from kestrel.control.messages import AskHoldings
@@ -45,6 +45,7 @@ class DrainCheck(Struct, forbid_unknown_fields=True):
 def install(node: "Host") -> None:
     _BUILD.labels(levels.RELEASE).set(1)
     node.network.handle(AskHoldings, partial(_holdings, node))
+    spread_api.install(node)
     if api := node.api:
         api.route("GET", "/v1/status", partial(_status, node))
         api.route("POST", "/v1/census", partial(_census, node))
@@ -120,7 +121,7 @@ async def _held_by(node: "Host", names: Collection[str]) -> Counter[str]:
 
 async def _holdings(node: "Host", request: AskHoldings) -> dict[str, int]:
     partition = node.leading(request.partition)
-    await partition.confirm()
+    await partition.confirm_leadership()
     if (replicator := node.files.replicators.get(request.partition)) is None:
         raise NotLeader(f"{node.config.name} has only just begun to lead partition {request.partition}")
     held = Counter(dict.fromkeys(filter(replicator.may_place_on, request.names), 0))
@@ -164,13 +165,13 @@ async def _remove(node: "Host", request: Request) -> Response:
 async def _trust_disks(node: "Host", request: Request) -> Response:
     text = request.params["partition"]
     status = await node.control.status()
-    found = next((partition for partition in status.partitions if str(partition.partition) == text), None)
+    found = {str(number): log for number, log in status.logs().items()}.get(text)
     if found is None:
         raise NotFound(f"there is no partition {text[:20]}; they are numbered 0 to {status.summary.partitions - 1}")
     if found.state != "unavailable":
         raise Conflict(f"partition {text} is not waiting for a replica, so there is no need to risk its events")
     request.require_version(found.term, f"partition {text}")
-    key = f"{PLANS}{found.partition}"
+    key = f"{PLANS}{text}"
     while item := await node.view.fetch(key):
         plan = codec.decode(item.value, Plan, key)
         left = tuple(replica.node for replica in found.replicas if replica.position)
@@ -178,4 +179,4 @@ async def _trust_disks(node: "Host", request: Request) -> Response:
         order = plan if is_outdated else replace(plan, trust_disks_in_term=found.term, awaited=left)
         if await node.view.commit({key: item.revision}, {key: codec.encode(order)}):
             break
-    return json_response({"partition": found.partition, "term": found.term}, 202)
+    return json_response({"partition": int(text), "term": found.term}, 202)

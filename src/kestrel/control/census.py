@@ -23,7 +23,7 @@ _COUNT_S = 10.0
 
 async def find_obstacles(view: ClusterView, network: Network, leaders: Leaders, waited_s: float | None) -> list[str]:
     """Reading every file can take hours, so the question may have been asked `waited_s` ago."""
-    routes = dict(view.routes)
+    routes = view.open_routes()
     if len(routes) < view.settings.partitions:
         return ["the cluster is forming"]
     # Files are counted only if the rest is well, since that makes every holder look at its disk.
@@ -33,12 +33,12 @@ async def find_obstacles(view: ClusterView, network: Network, leaders: Leaders, 
         *filter(None, await asyncio.gather(*(_of_logs(network, route, waited_s) for route in routes.values())))
     ]
     if not obstacles:
-        counted = await asyncio.gather(*(_of_files(leaders, number, waited_s) for number in sorted(routes)))
+        counted = await asyncio.gather(*(_of_files(leaders, number, waited_s) for number in sorted(view.home_routes())))
         obstacles = [obstacle for found in counted for obstacle in found]
     return obstacles or [
-        f"partition {number} has just changed its leader or replicas"
-        for number, route in routes.items()
-        if route != view.routes[number]
+        f"{advice.name_of(number)} has just changed its leader or replicas"
+        for number in sorted(routes | view.open_routes())
+        if routes.get(number) != view.routes.get(number)
     ]
 
 
@@ -64,7 +64,7 @@ async def _of_replicas(network: Network, routes: Iterable[Route]) -> list[str]:
             return [f"node {name} is stopping"]
         terms = {report.partition: report.term for report in answer.report.partitions if report.caught_up}
         return [
-            f"partition {route.partition}: {name} is not in step"
+            f"{advice.name_of(route.partition)}: {name} is not in step"
             for route in voters
             if terms.get(route.partition) != route.term
         ] + [
@@ -96,9 +96,9 @@ async def _of_logs(network: Network, route: Route, waited_s: float | None) -> st
     for name in route.nodes:
         try:
             if await network.call(name, RereadLog(route.partition, waited_s), int, _COUNT_S):
-                return f"partition {route.partition}: {name} is still reading its log"
+                return f"{advice.name_of(route.partition)}: {name} is still reading its log"
         except KestrelError as error:
-            return f"partition {route.partition}: {name} can't vouch for its log: {error}"
+            return f"{advice.name_of(route.partition)}: {name} can't vouch for its log: {error}"
     return ""
 
 

@@ -11,9 +11,11 @@ from collections.abc import Mapping
 from itertools import islice
 from statistics import median
 
+import msgspec
 from msgspec.structs import replace
 
-from kestrel.cluster import lineage
+from kestrel import levels
+from kestrel.cluster import layouts, lineage
 from kestrel.cluster.config import NodeConfig, Role
 from kestrel.cluster.records import (
     CHALLENGE,
@@ -23,6 +25,8 @@ from kestrel.cluster.records import (
     PLANS,
     ROSTER,
     ROUTES,
+    SHARED,
+    WITNESSES,
     CoordinatorTerm,
     Member,
 )
@@ -33,10 +37,12 @@ from kestrel.control.homes import HomeFinder, Room
 from kestrel.control.messages import AskExecutors, AskHealth, AskHomes, CheckedIn, CheckIn, Executors, Healths, Homes
 from kestrel.control.placement import Condition, Host, Standing
 from kestrel.control.roster import Liveness, Roster, interval_for
+from kestrel.control.spreading import Demand
 from kestrel.errors import Damaged, Unavailable
 from kestrel.log.route import Plan, Route, Voter
 from kestrel.meta import codec
-from kestrel.meta.store import MAX_KEYS_IN_COMMIT, Changes, Quorum
+from kestrel.meta.store import ABSENT, MAX_KEYS_IN_COMMIT, Changes, Quorum
+from kestrel.timeline.stripes import is_stripe
 from kestrel.times import until_tick
 
 log = logging.getLogger(__name__)
@@ -72,6 +78,8 @@ class Coordinator:
         self._leaders: dict[int, str] = {}
         self._loads: dict[int, float] = {}
         self._moved_at: dict[int, float] = {}
+        self._demands: dict[int, Demand] = {}
+        self._ended: set[int] = set()
         self._began = self._balanced_at = time.monotonic()
         self._finder: HomeFinder | None = None
         self._writes_s: deque[float] = deque(maxlen=_TIMED_WRITES)
@@ -137,10 +145,12 @@ class Coordinator:
         self._voting = self._view.voting()
         if not self.loaded.is_set():
             return
-        for partition, route in self._view.routes.items():
+        if self._view.layouts:
+            self._ended = self._view.ended_stripes()
+        for partition, route in self._view.open_routes().items():
             if route.leader and (plan := self._view.plans.get(partition)):
                 # A new coordinator can't know who led before, and assumes that the plan had been carried out.
-                before = self._leaders.get(partition, plan.nodes[0])
+                before = self._leaders.get(partition, route.leader if is_stripe(partition) else plan.nodes[0])
                 if before == plan.nodes[0] != route.leader:
                     self.roster.blame(before, time.monotonic())
                     self._wake.set()
@@ -259,13 +269,14 @@ class Coordinator:
         now = time.monotonic()
         hosts = self._hosts(now)
         # The revisions must be those that the decision saw: an operator's order may change a plan meanwhile.
-        keys = (f"{PLANS}{partition}" for partition in range(self._view.settings.partitions))
-        expect = {key: self._view.revision_of(key) for key in keys}
+        expect = {key: self._view.revision_of(key) for key in (f"{PLANS}{number}" for number in self._view.plans)}
+        wishes = self._wishes(hosts, now)
+        expect |= {key: self._view.revision_of(key) for key in wishes}
         plans = await self._decide(hosts, now)
-        values = self._peer_changes(plans) | self._tenure_change(hosts)
+        values = self._peer_changes(plans) | self._tenure_change(hosts) | self._forget_ended() | wishes
         for plan in plans:
-            values[f"{PLANS}{plan.partition}"] = codec.encode(plan)
-            if plan.partition in self._view.plans:
+            values[key := f"{PLANS}{plan.partition}"] = codec.encode(plan)
+            if expect.setdefault(key, ABSENT) != ABSENT:
                 log.info("partition %d is to be on %s", plan.partition, ", ".join(plan.nodes))
                 self._moved_at[plan.partition] = now
             else:
@@ -280,6 +291,8 @@ class Coordinator:
             if not (standings or self._gathered(now)):
                 return []
             return await asyncio.to_thread(placement.first_plans, hosts, standings, unplaced)
+        if planned := self._place_stripes(hosts, standings, now):
+            return planned
         balance = now - self._balanced_at >= _BALANCE_EVERY_S and self.roster.hears_most
         if balance:
             self._balanced_at = now
@@ -290,6 +303,59 @@ class Coordinator:
             return needed
         moves = placement.next_plans(hosts, standings)
         return moves if moves and await self._store_is_quick() else []
+
+    def _place_stripes(self, hosts: list[Host], standings: list[Standing], now: float) -> list[Plan]:
+        """For one partition at a time."""
+        for home, layout in self._view.layouts.items():
+            if not self._view.plans.keys() >= set(layout.planned):
+                share = (self._traffic(home) or 0.0) / len(layout.planned)
+                # The logs that they replace will soon be idle.
+                others = [
+                    each._replace(events_per_s=0.0) if each.plan.partition in (home, *layout.stripes) else each
+                    for each in standings
+                ]
+                if plans := placement.stripe_plans(hosts, others, layout.planned, share):
+                    for plan in plans:
+                        self._loads[plan.partition], self._moved_at[plan.partition] = share, now
+                    return plans
+        return []
+
+    def _forget_ended(self) -> dict[str, bytes]:
+        """Returns the deletions for the store."""
+        for number in self._ended:
+            for table in self._leaders, self._loads, self._moved_at:
+                table.pop(number, None)
+        return {f"{prefix}{number}": b"" for number in sorted(self._ended) for prefix in (ROUTES, WITNESSES, PLANS)}
+
+    def _traffic(self, home: int) -> float | None:
+        """The events a second of a partition with its stripes, if all their leaders report."""
+        total = 0.0
+        for number in home, *self._view.layout(home).stripes:
+            route = self._view.routes.get(number)
+            if not (route and (report := self.roster.replica(route.leader, number)) and report.leading):
+                return None
+            total += report.events_per_s
+        return total
+
+    def _wishes(self, hosts: list[Host], now: float) -> dict[str, bytes]:
+        """New numbers of stripes, for the partitions whose number no operator has chosen."""
+        view, changes = self._view, {}
+        nodes = sum(not host.retired and host.condition <= Condition.SUSPECT for host in hosts)
+        for home in range(view.settings.partitions) if view.level >= levels.NEWEST else ():
+            wish, traffic = layouts.wish(view.documents, home), self._traffic(home)
+            if wish.by_operator:
+                self._demands.pop(home, None)
+            elif traffic is not None:
+                logs = 1
+                if self._config.spread_above:
+                    demand = self._demands.setdefault(home, Demand(self._config.spread_above))
+                    logs = demand.logs(max(1, wish.stripes), traffic, nodes, now)
+                # A change in the middle of a resize would make that start again.
+                if logs != max(1, wish.stripes) and not view.layout(home).planned:
+                    log.info("partition %d takes %.0f events/s, and is to have %d logs", home, traffic, logs)
+                    wanted = layouts.Wish(logs if logs > 1 else 0)
+                    changes[f"{SHARED}{layouts.WISHES}{home}"] = codec.wrap(msgspec.json.encode(wanted))
+        return changes
 
     async def _store_is_quick(self) -> bool:
         """A handover pauses its partition for two writes to the store, so a move for balance waits for quick ones."""
@@ -309,13 +375,19 @@ class Coordinator:
     def _standing(self, plan: Plan, now: float) -> Standing:
         route = self._view.routes[plan.partition]
         reports = [self.roster.replica(name, plan.partition) for name in route.nodes]
+        layout = self._view.layout(plan.partition)
+        group = next((each[0] for each in (layout.stripes, layout.planned) if plan.partition in each), None)
+        # A planned stripe's leader serves nothing yet, but it follows plans.
+        is_preparing = plan.partition in layout.planned and bool(self.roster.replica(route.leader, plan.partition))
         return Standing(
             plan,
             route,
             self._loads.get(plan.partition, 0.0),
-            led=any(report and report.leading for report in reports),
+            led=is_preparing or any(report and report.leading for report in reports),
             rested=all(report and report.caught_up for report in reports)
-            and now - self._moved_at.get(plan.partition, self._began) > REST_S,
+            and now - self._moved_at.get(plan.partition, self._began) > REST_S
+            and not layout.planned,
+            group=group,
         )
 
     def _peer_changes(self, plans: list[Plan]) -> dict[str, bytes]:

@@ -4,6 +4,7 @@ from collections import defaultdict
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from kestrel import limits
 from kestrel.cluster import changes
@@ -20,10 +21,12 @@ from kestrel.control.status import (
     PartitionStatus,
     ReplicaStatus,
     Status,
+    StripeStatus,
     Summary,
     Work,
 )
 from kestrel.log.route import Route
+from kestrel.timeline.stripes import is_stripe
 from kestrel.times import format_minute, format_time, now_ms
 
 _IN_STEP = ("leader", "standby", "follower")
@@ -32,12 +35,17 @@ _WORST_FIRST: tuple[NodeState, ...] = ("gone", "down", "unknown", "draining", "d
 
 
 def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, no_coordinator: str = "") -> Status:
-    routes = [view.routes[partition] for partition in sorted(view.routes)]
+    routes = [route for _, route in sorted(view.open_routes().items())]
     leaders = {route.partition: _leader_report(roster, route) for route in routes}
-    partitions = [_partition(view, roster, route, leaders[route.partition]) for route in routes]
+    logs = {route.partition: _partition(view, roster, route, leaders[route.partition]) for route in routes}
+    partitions = [
+        _with_stripes(home, [logs[each] for each in view.layout(number).stripes if each in logs])
+        for number, home in logs.items()
+        if not is_stripe(number)
+    ]
     states = {name: _node_state(record, name in request.emptied) for name, record in roster.records.items()}
-    problems = advice.about_everything(view, roster, partitions, states, now, no_coordinator)
-    served = [partition for partition in partitions if partition.leader]
+    problems = advice.about_everything(view, roster, [*logs.values()], states, now, no_coordinator)
+    served = [each for each in partitions if each.leader and all(stripe.leader for stripe in each.stripes)]
     summary = Summary(
         nodes=len(states),
         nodes_up=sum(record.liveness == Liveness.UP for record in roster.records.values()),
@@ -53,12 +61,15 @@ def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, 
         problems=len(problems),
     )
     state: Literal["healthy", "forming", "degraded", "unavailable"] = "healthy"
-    if len(routes) < view.settings.partitions or not all(route.leader for route in routes):
+    if len(partitions) < view.settings.partitions or not all(route.leader for route in routes):
         state = "forming"
-    elif any(partition.state == "unavailable" for partition in partitions):
+    elif any(each.state == "unavailable" for each in logs.values()):
         state = "unavailable"
     elif len(served) < len(partitions) or any(problem.severity != "notice" for problem in problems):
         state = "degraded"
+    background = [Work(number, what) for number, report in leaders.items() if report for what in report.background]
+    planned = {number: len(layout.planned) for number, layout in view.layouts.items() if layout.planned}
+    background += [Work(number, f"preparing {count} new stripes") for number, count in planned.items()]
     return Status(
         state=state,
         cluster=view.cluster.id,
@@ -67,9 +78,9 @@ def describe(view: ClusterView, roster: Roster, now: float, request: AskStatus, 
         answered_by=view.me.name,
         summary=summary,
         problems=problems[:LISTED],
-        background=[Work(number, what) for number, report in leaders.items() if report for what in report.background],
+        background=background,
         partitions=partitions,
-        nodes=_nodes(roster, states, partitions, now, request.all_nodes),
+        nodes=_nodes(roster, states, [*logs.values()], now, request.all_nodes),
         settings=msgspec.to_builtins(changes.in_force(view)),
         level=view.level,
     )
@@ -85,6 +96,8 @@ def _partition(view: ClusterView, roster: Roster, route: Route, leader: Partitio
     planned = view.plans[route.partition].nodes if route.partition in view.plans else ()
     absent = sum(replica.state not in (*_IN_STEP, "unknown") for replica in replicas)
     report = leader or PartitionReport(partition=route.partition)
+    if is_stripe(route.partition):  # Its home reports how old answers are, and how long windows have waited.
+        report = replace(report, lag_ms=0, closing_lag_ms=0)
     stale = report.lag_ms > limits.STALE_AFTER_MS
     state: PartitionState = "healthy"
     if leader is None:
@@ -115,6 +128,29 @@ def _partition(view: ClusterView, roster: Roster, route: Route, leader: Partitio
         bucket=report.offload,
         missing_copies=absent + report.shortfall.missing,
         epoch=report.epoch,
+    )
+
+
+def _with_stripes(home: PartitionStatus, stripes: list[PartitionStatus]) -> PartitionStatus:
+    """The partition is "unavailable" only if its own log is, since `trust-disks` goes by that."""
+    is_weak = home.leader and any(each.state in ("degraded", "unavailable") for each in stripes)
+    return replace(
+        home,
+        state="degraded" if is_weak else home.state,
+        events_per_s=round(sum(each.events_per_s for each in (home, *stripes)), 1),
+        missing_copies=sum(each.missing_copies for each in (home, *stripes)),
+        logs=max(1, len(stripes)),
+        stripes=tuple(
+            StripeStatus(
+                stripe=each.partition,
+                state=each.state,
+                leader=each.leader,
+                term=each.term,
+                replicas=each.replicas,
+                events_per_s=each.events_per_s,
+            )
+            for each in stripes
+        ),
     )
 
 

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from kestrel.control.trios import Trios
 from kestrel.log.route import COPIES, Plan, Route
 
 SHARES = (1.0, 0.45, 0.25)
@@ -21,6 +22,8 @@ IDLE_LOAD = 5000.0
 WORTHWHILE = 0.12
 """Load moves only if the giver stays this much busier than the taker was, so that noise can't move it back."""
 REPAIRS_AT_ONCE = 8
+NEW_TRIO_TOLL = 0.5
+"""A stripe is led from a further trio only if that node is idler by this share of the stripe's load."""
 _PARTITIONS_FOR_EACH_MOVE = 16
 _TAKERS_IN_ZONE = 4
 
@@ -59,6 +62,8 @@ class Standing(NamedTuple):
     """It has a working leader, without which no plan can be carried out."""
     rested: bool = True
     """All its replicas are in step, and it has not moved lately."""
+    group: int | None = None
+    """For a stripe, the first of those that were planned with it."""
 
     @property
     def load(self) -> float:
@@ -95,8 +100,10 @@ class Layout:
         for host in self._hosts.values():
             if host.burden:
                 self._charge({host.name: host.burden})
+        self._trios: dict[int | None, Trios] = defaultdict(Trios)
+        """By group. That of None stays empty, since each partition fails by itself."""
         for standing in standings:
-            self.move((), standing.plan.nodes, standing.load)
+            self.move((), standing.plan.nodes, standing.load, standing.group)
 
     @property
     def machines(self) -> int:
@@ -106,8 +113,10 @@ class Layout:
     def host(self, name: str) -> Host:
         return self._hosts.get(name) or Host(name, name, condition=Condition.DOWN, retired=True)
 
-    def move(self, old: Nodes, new: Nodes, load: float) -> None:
+    def move(self, old: Nodes, new: Nodes, load: float, group: int | None = None) -> None:
         self._charge(self._difference(old, new, load))
+        if group is not None:
+            self._trios[group].move(self._machines(old), self._machines(new))
 
     def zones(self, nodes: Nodes) -> int:
         return len({self.host(name).zone for name in nodes})
@@ -118,7 +127,19 @@ class Layout:
     def apart(self, nodes: Nodes) -> bool:
         return len({self.host(name).machine for name in nodes}) == len(nodes)
 
-    def best_beside(self, others: Nodes, partition: int, worst: Condition = Condition.SUSPECT) -> str | None:
+    def best_to_lead(self, group: int, leaders: Counter[str], load: float) -> str:
+        """For a new stripe. `leaders` are those of the group's others."""
+        trios = self._trios[group]
+
+        def cost(host: Host) -> tuple[int, Condition, float]:
+            toll = 0.0 if trios.uses(host.machine) else NEW_TRIO_TOLL * load
+            return leaders[host.name], host.condition, self._busyness(host) + toll
+
+        return min(self._takers, key=cost).name
+
+    def best_beside(
+        self, others: Nodes, partition: int, group: int | None = None, worst: Condition = Condition.SUSPECT
+    ) -> str | None:
         """The best node for one more copy.
 
         Among equals it is the one some steps after the last copy. Equal steps share copies out evenly, and other
@@ -128,12 +149,17 @@ class Layout:
         start = 0
         if others and others[-1] in names:
             start = (names.index(others[-1]) + 1 + partition // len(names) % max(1, len(names) - 1)) % len(names)
-        machines = {self.host(name).machine for name in others}
+        machines, trios = self._machines(others), self._trios[group]
         zones = {self.host(name).zone for name in others}
         takers = self._takers[start:] + self._takers[:start]
         best = min(
             (host for host in takers if host.machine not in machines and host.condition <= worst),
-            key=lambda host: (host.zone in zones, host.condition, self._busyness(host)),
+            key=lambda host: (
+                host.zone in zones,
+                host.condition,
+                trios.misfit(machines, host.machine),
+                self._busyness(host),
+            ),
             default=None,
         )
         return best.name if best else None
@@ -152,16 +178,21 @@ class Layout:
         best = [entry for entries in of_zone.values() for entry in heapq.nsmallest(_TAKERS_IN_ZONE, entries)]
         return [name for _, name, _ in heapq.nsmallest(COPIES * _TAKERS_IN_ZONE, best)]
 
-    def gain(self, old: Nodes, new: Nodes, load: float) -> float:
+    def gain(self, old: Nodes, new: Nodes, load: float, group: int | None = None) -> float:
         """How far a move lowers the sum of squared loads of nodes and machines, beyond what makes it worthwhile."""
         on_nodes = self._difference(old, new, load)
         on_machines: dict[str, float] = defaultdict(float)
         for name, change in on_nodes.items():
             on_machines[self.host(name).machine] += change
-        return sum(_gain(self._on_node[name], change) for name, change in on_nodes.items()) + sum(
+        pairs = 0 if group is None else self._trios[group].pairs_added(self._machines(old), self._machines(new))
+        of_nodes = sum(_gain(self._on_node[name], change) for name, change in on_nodes.items()) - pairs * load**2
+        return of_nodes + sum(
             _gain(self._on_machine[machine], change) / max(1, self._cores[machine])
             for machine, change in on_machines.items()
         )
+
+    def _machines(self, nodes: Nodes) -> list[str]:
+        return [self.host(name).machine for name in nodes]
 
     def _busyness(self, host: Host) -> float:
         return self._on_node[host.name] + self._on_machine[host.machine] / self._cores[host.machine]
@@ -199,13 +230,32 @@ def first_plans(hosts: Sequence[Host], placed: Sequence[Standing], partitions: S
     return [Plan(partition, nodes) for partition, nodes in chosen.items()]
 
 
+def stripe_plans(
+    hosts: Sequence[Host], placed: Sequence[Standing], stripes: Sequence[int], events_per_s: float
+) -> list[Plan]:
+    """Plans for those of one group of stripes that have none. Each will take `events_per_s`."""
+    layout, group, load = Layout(hosts, placed), stripes[0], events_per_s + IDLE_LOAD
+    if layout.machines < COPIES:
+        return []
+    known = {standing.plan.partition: standing.plan.nodes for standing in placed if standing.group == group}
+    leaders, plans = Counter(nodes[0] for nodes in known.values()), []
+    for number in (number for number in stripes if number not in known):
+        nodes: Nodes = (layout.best_to_lead(group, leaders, load),)
+        while len(nodes) < COPIES and (follower := layout.best_beside(nodes, number, group)):
+            nodes = (*nodes, follower)
+        layout.move((), nodes, load, group)
+        leaders[nodes[0]] += 1
+        plans.append(Plan(number, nodes))
+    return plans
+
+
 def next_plans(hosts: Sequence[Host], standings: Sequence[Standing], balance: bool = True) -> list[Plan]:
     """The plans that should change now."""
     layout = Layout(hosts, standings)
     changed: dict[int, Plan] = {}
 
     def change(standing: Standing, nodes: Nodes) -> None:
-        layout.move(standing.plan.nodes, nodes, standing.load)
+        layout.move(standing.plan.nodes, nodes, standing.load, standing.group)
         changed[standing.plan.partition] = replace(standing.plan, nodes=nodes)
 
     repairs = REPAIRS_AT_ONCE - sum(standing.promoting for standing in standings)
@@ -236,7 +286,7 @@ def _urgency(layout: Layout, standing: Standing) -> tuple[int, float]:
 
 def _repaired(layout: Layout, standing: Standing) -> Nodes:
     """Replaces one node that can't stay, if there is another to take its place."""
-    nodes, voting = standing.plan.nodes, standing.route.nodes
+    number, nodes, voting = standing.plan.partition, standing.plan.nodes, standing.route.nodes
     for name in sorted(nodes, key=lambda name: (-layout.host(name).condition, -nodes.index(name))):
         host = layout.host(name)
         others = tuple(other for other in nodes if other != name)
@@ -244,13 +294,13 @@ def _repaired(layout: Layout, standing: Standing) -> Nodes:
         given_up = standing.forced and host.condition == Condition.DOWN
         crowded = any(layout.host(other).machine == host.machine for other in others)
         if (host.retired or never_arrived or given_up or crowded) and (
-            successor := layout.best_beside(others, standing.plan.partition)
+            successor := layout.best_beside(others, number, standing.group)
         ):
             return (*others, successor)
     # One at a time, so that the route can follow. A suspect node may be nearly full itself.
     for name in reversed(nodes) if not standing.promoting else ():
         others = tuple(other for other in nodes if other != name)
-        if layout.host(name).full and (successor := layout.best_beside(others, standing.plan.partition, Condition.FIT)):
+        if layout.host(name).full and (successor := layout.best_beside(others, number, standing.group, Condition.FIT)):
             return (*others, successor)
     return nodes
 
@@ -275,7 +325,8 @@ def _best_move(layout: Layout, movable: Sequence[Standing]) -> tuple[Standing, N
         for option in _options(layout, nodes, takers):
             # A new order costs next to nothing, while a new replica copies data.
             weight = 1.0 if set(option) == set(nodes) else 0.5
-            score = layout.zones(option) - layout.zones(nodes), weight * layout.gain(nodes, option, standing.load)
+            gain = weight * layout.gain(nodes, option, standing.load, standing.group)
+            score = layout.zones(option) - layout.zones(nodes), gain
             if score > best_score and layout.apart(option):
                 best, best_score = (standing, option), score
     return best

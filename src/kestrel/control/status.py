@@ -62,6 +62,7 @@ class NodeStatus(Struct, frozen=True, kw_only=True):
     url: str
     leads: list[int]
     follows: list[int]
+    """Both list stripes too, whose numbers begin at 1,024."""
     silent_ms: int | None
     """Since its last report. None if there was none."""
     cpu: float
@@ -85,6 +86,15 @@ class ReplicaStatus(Struct, frozen=True, kw_only=True):
     position: int
 
 
+class StripeStatus(Struct, frozen=True, kw_only=True):
+    stripe: int
+    state: PartitionState
+    leader: str | None
+    term: int
+    replicas: list[ReplicaStatus]
+    events_per_s: float
+
+
 class PartitionStatus(Struct, frozen=True, kw_only=True):
     partition: int
     state: PartitionState
@@ -105,6 +115,10 @@ class PartitionStatus(Struct, frozen=True, kw_only=True):
     bucket: Offload
     missing_copies: int
     epoch: int
+    logs: Annotated[int, levels.NEW] = 1
+    """How many take its impressions."""
+    stripes: Annotated[tuple[StripeStatus, ...], levels.NEW] = ()
+    """Those logs, if it is spread. Its `events_per_s` and `missing_copies` include theirs."""
 
 
 class Work(Struct, frozen=True):
@@ -128,6 +142,11 @@ class Status(Struct, frozen=True, kw_only=True):
     settings: dict[str, int]
     """`partitions`, `lateness_ms`, `ahead_ms`, `dedup_window_ms` and `retention_ms`."""
     level: Annotated[int, levels.NEW] = levels.PREVIOUS
+
+    def logs(self) -> dict[int, PartitionStatus | StripeStatus]:
+        """The partitions and their stripes, by number."""
+        stripes = {stripe.stripe: stripe for partition in self.partitions for stripe in partition.stripes}
+        return {**{partition.partition: partition for partition in self.partitions}, **stripes}
 
     def below_level(self) -> set[str]:
         """The listed nodes that run, and have yet to reach the cluster's level."""

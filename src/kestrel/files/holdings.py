@@ -81,7 +81,7 @@ class Holdings:
         self.damaged = 0
         self.repaired = 0
         self.scrubbed_bytes = 0
-        self.enrolment = Enrolment(node.name, node.network, lambda: node.view.routes)
+        self.enrolment = Enrolment(node.name, node.network, lambda: node.view.home_routes())
         self._node = node
         self._copies = copies
         self._transfers = transfers

@@ -25,6 +25,13 @@ def targets(preferred: Iterable[str], gone: Collection[str], machine_of: Callabl
     return tuple(chosen.values())
 
 
+def zones_first(holders: Sequence[str], others: Sequence[str], zone_of: Callable[[str], str]) -> tuple[str, ...]:
+    """One node of each zone comes first, and a holder before any other."""
+    nodes = tuple(dict.fromkeys((*holders, *others)))
+    firsts = {zone_of(name): name for name in reversed(nodes)}.values()
+    return tuple(sorted(nodes, key=lambda name: name not in firsts))
+
+
 def homes(
     present: tuple[str, ...],
     offered_before: tuple[str, ...],

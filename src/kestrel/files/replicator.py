@@ -94,6 +94,8 @@ class FileReplicator:
         self._catalog = Catalog(partition.number)
         self.loaded = False
         self._replicas: tuple[str, ...] = ()
+        self._stripes: dict[int | None, tuple[str, ...]] = {}
+        """The replicas of each open stripe."""
         self._voters: set[Voter] = set()
         self._homes: dict[int, tuple[str, ...]] = {}
         self._offered: dict[int, tuple[str, ...]] = {}
@@ -156,18 +158,18 @@ class FileReplicator:
 
     def finders(self, ref: FileRef) -> tuple[str, ...]:
         """The running nodes beside its holders that may have been given a copy of a lost file."""
-        nodes = {*self._partition.replica.route.nodes, *self._finders.get(ref.name, ())}
+        nodes = {*self._partition.replica.route.nodes, *self._keepers(ref), *self._finders.get(ref.name, ())}
         return tuple(sorted(nodes.difference(ref.holders, self._down, self._gone)))
 
     def may_place_on(self, name: str) -> bool:
         """Whether it may yet give the node a file: a copy is under way, or it hasn't heard that the node is leaving."""
         is_home = any(name in homes for homes in self._homes.values())
         leaving = name in self._draining or name in self._gone or name in self._down
-        return name in self._taking or name in self._replicas or (is_home and not leaving)
+        return name in self._taking or name in self._all_replicas() or (is_home and not leaving)
 
     async def judge(self, holder: str, names: list[str]) -> Verdicts:
         """Which of these files `holder` need not keep, as of a moment after it asked."""
-        await self._partition.confirm()
+        await self._partition.confirm_leadership()
         loss = self._partition.replica.route.loss
         floor = expired_until(self._partition.timeline, changes.in_force(self._node.view).retention_ms)
         files = self._partition.timeline.files
@@ -176,7 +178,7 @@ class FileReplicator:
         self._finders = {name: nodes for name, nodes in self._finders.items() if name in lost}
         for name in lost.intersection(names) if holder else ():
             self._finders.setdefault(name, set()).add(holder)
-        runs = {run.file.name for run in self._partition.timeline.runs}
+        runs = {run.file.name for run in (*self._partition.timeline.runs, *self._partition.timeline.spread.runs)}
         last_traces = {name + DAMAGED for name in (*self.shortfall.lost_names, *self._partition.timeline.absent)}
         for name in (name for name in names if name not in runs and name not in last_traces):
             if ref := files.get(name):
@@ -193,7 +195,7 @@ class FileReplicator:
 
         If nothing is, the copies that their holders have not read through `within_s` are unconfirmed.
         """
-        await self._partition.confirm()
+        await self._partition.confirm_leadership()
         await self.objects.recount()
         changed = len(self.objects.unread)
         await self._review_all()
@@ -206,7 +208,7 @@ class FileReplicator:
         names = [name for name, holder in holders.items() if holder.names and name not in self._gone]
         asked = () if self.shortfall.missing else names
         unread = changed + sum(await asyncio.gather(*(self._reread(name, within_s) for name in asked)))
-        await self._partition.confirm()
+        await self._partition.confirm_leadership()
         return replace(self.shortfall, unconfirmed=self.shortfall.unconfirmed + unread)
 
     async def _reread(self, name: str, within_s: float | None) -> int:
@@ -243,14 +245,31 @@ class FileReplicator:
             return ref.holders
         day = placement.cold_day(ref, self._partition.timeline.exact_until)
         published = self._catalog.published.get(ref.name)
-        if day is None or (published is not None and time.monotonic() < published + SETTLE_S):
-            preferred = self._replicas
-        else:
+        if day is not None and (published is None or time.monotonic() >= published + SETTLE_S):
             # Without homes, as while the coordinator is down, a cold file stays where it is.
-            staying = (name for name in ref.holders if name not in self._draining)
             homes = (name for name in self._homes.get(day, ()) if name not in self._draining)
-            preferred = (*homes, *staying, *self._replicas)
+            preferred = (*homes, *self._in_place(ref))
+        elif ref.share is None or self._is_of_open_stripe(ref):
+            preferred = self._keepers(ref)
+        else:
+            preferred = self._in_place(ref)  # A resize moves no history.
         return placement.targets(preferred, self._gone, self._node.view.machine_of)
+
+    def _is_of_open_stripe(self, ref: FileRef) -> bool:
+        spread = self._partition.timeline.spread
+        return ref.first > spread.opened and spread.keeper_of(ref.share) in self._stripes
+
+    def _keepers(self, ref: FileRef) -> tuple[str, ...]:
+        """The replicas of the log that works on the file."""
+        return self._stripes.get(self._partition.timeline.spread.keeper_of(ref.share), self._replicas)
+
+    def _in_place(self, ref: FileRef) -> tuple[str, ...]:
+        """The holders that stay, and then nodes to fill their gaps."""
+        staying = [name for name in ref.holders if name not in self._draining and name not in self._gone]
+        return placement.zones_first(staying, self._keepers(ref), self._node.view.zone_of)
+
+    def _all_replicas(self) -> set[str]:
+        return set(self._replicas).union(*self._stripes.values())
 
     async def _look_around(self) -> bool:
         if time.monotonic() >= self._health_at:
@@ -267,7 +286,7 @@ class FileReplicator:
 
     async def _ask_health(self) -> None:
         homes = (name for names in self._homes.values() for name in names)
-        health = await self._node.control.health(sorted({*self._catalog.holders, *self._replicas, *homes}))
+        health = await self._node.control.health(sorted({*self._catalog.holders, *self._all_replicas(), *homes}))
         gone, draining, self._down = (
             {name for name in health if health[name] == state} for state in ("gone", "draining", "down")
         )
@@ -315,15 +334,21 @@ class FileReplicator:
 
     def _follow_route(self) -> None:
         """A voter changes when its node has restarted, perhaps with an empty disk, or has been replaced."""
-        route = self._partition.replica.route
-        for voter in self._voters ^ set(route.voters):
+        route, numbers = (
+            self._partition.replica.route,
+            (each.number for each in self._partition.timeline.spread.stripes),
+        )
+        of_stripes = [found for number in numbers if (found := self._node.view.routes.get(number))]
+        stripes: dict[int | None, tuple[str, ...]] = {each.partition: tuple(sorted(each.nodes)) for each in of_stripes}
+        voters = {voter for each in (route, *of_stripes) for voter in each.voters}
+        for voter in self._voters ^ voters:
             if holder := self._catalog.holders.get(voter.node):
                 holder.doubted, holder.due = True, 0.0
-        if set(route.nodes) != set(self._replicas):
+        if set(route.nodes) != set(self._replicas) or stripes != self._stripes:
             if self._replicas:  # At first, all files are waiting to be looked at anyway.
                 self._change_all()
-            self._replicas, self._health_at = route.nodes, 0.0
-        self._voters = set(route.voters)
+            self._replicas, self._stripes, self._health_at = route.nodes, stripes, 0.0
+        self._voters = voters
 
     def _change_all(self) -> None:
         self._catalog.changed = dict.fromkeys(self._catalog.files) | self._catalog.changed
@@ -432,7 +457,7 @@ class FileReplicator:
         if not (holder.names or holder.owed) and (holder.silent or told):
             del self._catalog.holders[name]
         elif holder.silent or told:
-            watched = name in self._replicas or holder.missing or holder.silent
+            watched = name in self._all_replicas() or holder.missing or holder.silent
             holder.due = time.monotonic() + (CALL_REPLICA_S if watched else CALL_HOLDER_S)
         return message.recount and reply is not None and reply.understood
 

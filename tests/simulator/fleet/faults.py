@@ -29,7 +29,11 @@ async def story(world):
     await world.create(machines, nodes_each, random.randint(1, 4), random.choice([*LAYOUTS.values()]))
     traffic, faults = Traffic(world), Faults(world)
     sending = asyncio.create_task(traffic.run())
-    await asyncio.gather(faults.repeat(faults.outages, faults.calm), faults.repeat(faults.losses, asyncio.Lock()))
+    await asyncio.gather(
+        faults.repeat(faults.outages, faults.calm),
+        faults.repeat(faults.losses, asyncio.Lock()),
+        *([faults.repeat([faults.resize], asyncio.Lock())] if random.random() < 0.5 else []),
+    )
     sending.cancel()
     await promises.converges(world, traffic.saved)
     world.seen.update(events=len(traffic.saved), files=len(promises.listed_files(world)))
@@ -195,6 +199,9 @@ class Faults:
             self._retire(names)
             self._require_copies(2, "a drain has ended")
             self.world.forget(*names)
+
+    async def resize(self):
+        self.world.spread(self.random.randrange(min(2, self.world.settings.partitions)), self.random.choice([0, 2, 3]))
 
     async def grow(self):
         self.world.add_machine()

@@ -7,6 +7,7 @@ import pyarrow.parquet
 
 from kestrel.log.route import COPIES
 from kestrel.storage.store import Checksum
+from kestrel.timeline.stripes import home_of, is_stripe
 from tests.simulator.oracle import Broken, require
 
 STILL_S = 25
@@ -33,7 +34,12 @@ def machines_of(world, nodes):
     return {world.hosts[name].machine for name in nodes}
 
 
+def zones_of(world, nodes):
+    return {world.hosts[name].zone for name in nodes}
+
+
 def after_deletion(world, node, name):
+    world.deleted.add(name)
     world.seen["deleted copies"] += 1
     if ref := listed_files(world).get(name):
         world.seen["deleted surplus copies"] += 1
@@ -45,17 +51,23 @@ def check_files(world):
         copies = sound_copies(world, ref) & world.running().keys()
         require(len(machines_of(world, copies & {*ref.holders})) == COPIES, "a file lacks copies", ref, copies)
         require(len(copies) == len(ref.holders) == COPIES, "a file has surplus copies", ref, copies)
+        require(len(zones_of(world, copies)) == len(zones_of(world, world.running())), "copies share a zone", ref)
+    for timeline in (each for number, each in world.timelines.items() if not is_stripe(number)):
+        for run in (*timeline.runs, *timeline.spread.runs):
+            require(run.file.name not in world.deleted, "a run of ids was deleted while it is needed", run)
 
 
 def check_placement(world):
     running, plans, routes = world.running(), world.plans, world.routes
-    zones = min(COPIES, len({world.hosts[name].zone for name in running}))
+    zones = zones_of(world, running)
     for number, route in routes.items():
         nodes = plans[number].nodes
         require({*route.nodes} == {*nodes} and route.leader == nodes[0], "a plan is not carried out", route, nodes)
         require(running.keys() >= {*nodes}, "a replica is on a node that is gone", route)
         require(len(machines_of(world, nodes)) == COPIES, "replicas share a machine", route)
-        require(len({world.hosts[name].zone for name in nodes}) == zones, "replicas share a zone", route)
+        require(zones_of(world, nodes) == zones, "replicas share a zone", route)
+    stripes = Counter(map(home_of, filter(is_stripe, plans | routes)))
+    require(stripes == Counter(world.wishes), "the stripes are not those that were wished for", routes.keys())
     led = Counter(route.leader for route in routes.values())
     require(max(led.values()) < len(routes) / len(running) + 2, "one node leads far more than its share", led)
 

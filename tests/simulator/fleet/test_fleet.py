@@ -68,7 +68,7 @@ async def _all_are_empty(node, names):
     return set(names)
 
 
-def _any_change_gains(layout, old, new, load):
+def _any_change_gains(layout, old, new, load, group):
     return float(old != new)
 
 

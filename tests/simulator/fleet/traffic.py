@@ -5,8 +5,11 @@ import itertools
 import json
 from collections import defaultdict
 
+from msgspec.structs import replace
+
 from kestrel.counting.decode import Router, partition_of
 from kestrel.partition.submit import Outcome, Part, Submit, Submitted
+from tests.simulator.clients import log_of
 
 ADVERTISERS = [f"advertiser-{index}" for index in range(100)]
 DAY_MS = 86_400_000
@@ -35,7 +38,7 @@ class Traffic:
 
     async def send(self, advertiser, days_ago=0):
         world, number, began = self.world, next(self._numbers), self.world.loop.time()
-        event = {"id": f"e{number}", "type": "click", "advertiser": advertiser, "campaign": "c"}
+        event = {"id": f"e{number}", "type": "impression", "advertiser": advertiser, "campaign": "c"}
         router = Router(world.settings.partitions)
         router.add(json.dumps(event | {"time": world.true_ms() - days_ago * DAY_MS}).encode(), False)
         (chunk,) = router.drain()
@@ -43,8 +46,9 @@ class Traffic:
 
         async def submit(node):
             node.network.listen(Submitted, self._hear)
-            if leader := node.leaders.leader_of(chunk.partition):
-                node.network.send(leader, Submit([part]))
+            log = log_of(event, chunk.partition, node.view.layout(chunk.partition).stripes)
+            if leader := node.leaders.leader_of(log):
+                node.network.send(leader, Submit([replace(part, partition=log)]))
 
         while True:
             await world.on_any_node(submit)

@@ -7,10 +7,12 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from kestrel.cluster.config import NodeConfig, Role
-from kestrel.cluster.records import MEMBERS, PLANS, ROUTES, Member
+from kestrel.cluster.layouts import WISHES, Wish
+from kestrel.cluster.records import MEMBERS, PLANS, ROUTES, SHARED, Member
 from kestrel.control import api
 from kestrel.log.route import Plan, Route
 from kestrel.meta import codec
@@ -41,9 +43,10 @@ class World:
         self.failure = loop.create_future()
         self.oracle, self.seen = self, Counter()
         self.hosts, self.processes = {}, {}
-        self.cut_off, self.lost_zones = set(), set()
+        self.cut_off, self.lost_zones, self.deleted = set(), set(), set()
         self.delays_s = Counter()
         """What each machine's own link adds to a round trip."""
+        self.wishes, self.spread_above = {}, 0
         self.timelines = {}
         """By log, that of the replica which has applied the most."""
 
@@ -77,6 +80,7 @@ class World:
             settings=self.settings,
             expected_nodes=self.expected,
             gone_after_ms=1000 * GONE_AFTER_S,
+            spread_above=self.spread_above,
         )
 
     def machines(self):
@@ -149,6 +153,11 @@ class World:
     def drain(self, name, draining=True):
         member = codec.decode(self.etcd.items[MEMBERS + name].value, Member, name)
         self.etcd.commit({}, {MEMBERS + name: codec.encode(replace(member, draining=draining))})
+
+    def spread(self, home, stripes):
+        wish = msgspec.json.encode(Wish(stripes, by_operator=True))
+        self.etcd.commit({}, {f"{SHARED}{WISHES}{home}": codec.wrap(wish)})
+        self.wishes[home] = stripes
 
     def forget(self, *names):
         self.etcd.commit({}, {MEMBERS + name: b"" for name in names})

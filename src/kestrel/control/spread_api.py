@@ -1,0 +1,39 @@
+"""`POST /v1/spread`: an operator chooses the number of a partition's logs, or leaves that to its load again."""
+
+from functools import partial
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from kestrel import levels
+from kestrel.cluster.layouts import WISHES, Wish
+from kestrel.control.host import Host
+from kestrel.counting.decode import partition_of
+from kestrel.http.messages import Request, Response, json_response
+from kestrel.http.tokens import check_name
+from kestrel.timeline.stripes import MOST_STRIPES
+
+
+class SpreadOrder(Struct, forbid_unknown_fields=True):
+    advertiser: str
+    over: Annotated[int, Meta(ge=1, le=MOST_STRIPES)] | Literal["auto"]
+
+
+def install(node: Host) -> None:
+    if node.api:
+        node.api.route("POST", "/v1/spread", partial(_spread, node))
+
+
+async def _spread(node: Host, request: Request) -> Response:
+    order, view = request.json(SpreadOrder), node.view
+    partition = partition_of(check_name(order.advertiser, "advertiser"), view.settings.partitions)
+    levels.require(view.level, "spreading a partition")
+    if order.over == "auto":
+        wish = Wish(len(view.layout(partition).stripes))
+    else:
+        wish = Wish(order.over if order.over > 1 else 0, by_operator=True)
+    key = f"{WISHES}{partition}"
+    while not await view.write(key, msgspec.json.encode(wish), (await view.read(key))[1]):
+        pass
+    return json_response({"partition": partition}, 202)

@@ -1,0 +1,91 @@
+"""Stripes' logs come and go on whole nodes."""
+
+import asyncio
+
+from kestrel.cluster.mirror import Mirror
+from kestrel.cluster.records import ROUTES, SHARED
+from kestrel.partition.rate import Rate
+from kestrel.timeline.stripes import is_stripe
+from tests.simulator.fleet import promises
+from tests.simulator.fleet.run import simulate
+from tests.simulator.fleet.traffic import ADVERTISERS, Traffic
+
+
+async def resized(world, logs):
+    def is_resized(status):
+        assert {node.state for node in status.nodes if node.name in world.running()} <= {"up", "starting"}
+        return status.partitions[0].logs == logs and status.summary.partitions_available == 1
+
+    return (await world.until(is_resized, f"the partition has {logs} logs", 20)).partitions[0]
+
+
+def test_a_resize_moves_no_file_and_leaves_nothing_of_the_old_stripes():
+    async def story(world):
+        await world.create(6, partitions=1)
+        world.spread(0, 2)
+        old, traffic = [each.stripe for each in (await resized(world, 2)).stripes], Traffic(world)
+        for _ in range(10):
+            await traffic.send(ADVERTISERS[0])
+        trios = {frozenset(world.routes[number].nodes) for number in old}
+        world.spread(0, 0)
+        await resized(world, 1)
+        await asyncio.sleep(8)
+        assert {frozenset(ref.holders) for ref in promises.listed_files(world).values() if ref.share} == trios
+        assert not [key for key in world.etcd.items if key.endswith(tuple(f"/{number}" for number in old))]
+        for node in (process.node for process in world.working()):
+            assert not any(map(is_stripe, [*node.view.routes, *node.view.plans, *node.partitions]))
+        promises.check_events(world, traffic.saved)
+
+    simulate(0, story)
+
+
+def test_a_node_that_was_down_while_its_stripe_ended_starts_again():
+    async def story(world):
+        await world.create(4, partitions=1)
+        world.spread(0, 2)
+        stripe = (await resized(world, 2)).stripes[0]
+        await world.until_healthy()
+        world.processes[stripe.leader].crash()
+        mirror, stored = Mirror.read(world.hosts[stripe.leader].folder), world.etcd.snapshot(SHARED)
+        without_route = [item for item in stored.items if item.key != f"{ROUTES}{stripe.stripe}"]
+        assert "is older" in mirror.lacking_in(stored._replace(items=without_route, revision=10**6))
+        world.spread(0, 3)
+        await resized(world, 3)
+        world.start(stripe.leader)
+        await world.until_healthy()
+
+    simulate(0, story)
+
+
+def test_a_stripe_without_a_quorum_makes_the_cluster_unavailable_and_status_names_it():
+    async def story(world):
+        await world.create(6, partitions=1)
+        world.spread(0, 2)
+        await resized(world, 2)
+        await world.until_healthy()
+        number, route = next(
+            each for each in world.routes.items() if len({*each[1].nodes} - {*world.routes[0].nodes}) > 1
+        )
+        for name in sorted({*route.nodes} - {*world.routes[0].nodes})[:2]:
+            world.processes[name].crash()
+        status = await world.until(
+            lambda status: status.state == "unavailable" and status.summary.nodes_up == 4, "it shows"
+        )
+        assert status.summary.partitions_available == 0 and status.partitions[0].state == "degraded"
+        assert any(f"trust-disks {number} " in problem.action for problem in status.problems)
+
+    simulate(0, story)
+
+
+def test_a_busy_partition_is_spread_without_an_operator(monkeypatch):
+    async def story(world):
+        def per_second(rate, *_):
+            homes = (process.node.partitions.get(0) for process in world.working())
+            return 400_000 if any(home and home.rate is rate for home in homes) else 0
+
+        world.spread_above = 300_000
+        await world.create(4, partitions=1)
+        monkeypatch.setattr(Rate, "per_second", per_second)
+        assert len({stripe.leader for stripe in (await resized(world, 3)).stripes}) == 3
+
+    simulate(0, story)
