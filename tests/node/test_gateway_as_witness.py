@@ -89,6 +89,7 @@ def test_its_disk_exposes_the_loss_if_the_gateway_went_down_too(start_cluster, t
 def test_neither_a_plain_power_cut_nor_an_accepted_loss_raises_the_alarm(end, ordered, alarms, saved_since):
     loss = Loss(3, end, end, end + LEAST_SKIP, ordered)
     view, troubles = SimpleNamespace(routes={0: Route(0, (), 3, loss=loss)}), Troubles("gateway")
+    view.has_ended = lambda log: False
     acknowledged = Acknowledged(view, troubles)
     acknowledged.note(0, 100, 0)
     if saved_since:

@@ -4,6 +4,7 @@ examples:
   kestrel cluster drain n3 --wait --dir data
   kestrel cluster remove --machine db7
   kestrel cluster wait
+  kestrel cluster spread acme --over 6
   kestrel cluster targets -o /etc/prometheus/kestrel-targets.json
   kestrel cluster retire-secret --yes
   kestrel cluster set --retention 60d --lateness 5m
@@ -28,6 +29,7 @@ from kestrel.cluster.secret_files import read_secret
 from kestrel.control.status import WRITTEN_OFF, Status
 from kestrel.errors import Conflict, Invalid, NotFound, Overloaded, Unavailable
 from kestrel.keyring import fingerprint
+from kestrel.timeline.stripes import MOST_STRIPES
 from kestrel.times import parse_duration
 
 _POLL_S = 0.5
@@ -50,6 +52,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     wait.add_argument("--secret", type=Path, metavar="FILE", help="and until every node accepts the secret in it")
     finish = actions.add_parser("finish-upgrade", help="turn the new release's features on; no node can go back after")
     finish.add_argument("--timeout", default="1m", metavar="TIME", help="give up waiting for the nodes (default 1m)")
+    spread = actions.add_parser("spread", help="keep an advertiser's partition on several logs, as before a peak")
+    spread.add_argument("advertiser")
+    spread.add_argument("--over", required=True, metavar="N", help=f"1 to {MOST_STRIPES} logs, or auto")
+    spread.add_argument("--timeout", default="10m", metavar="TIME", help="give up waiting (default 10m)")
     options.add_output(actions.add_parser("targets", help="list the nodes for Prometheus's file_sd_configs"))
     retire = actions.add_parser("retire-secret", help="end a rotation: keep only the secret that signed your token")
     retire.add_argument("--yes", action="store_true", help="confirm that the old secret's tokens and receipts end")
@@ -84,6 +90,7 @@ def run(args: argparse.Namespace) -> int:
         "accept-loss": _accept_loss,
         "retire-secret": _retire_secret,
         "finish-upgrade": _finish_upgrade,
+        "spread": _spread,
         "set": configure.run,
     }
     with Client(options.access(args)) as client:
@@ -194,7 +201,7 @@ def _trust_disks(client: Client, args: argparse.Namespace) -> None:
         )
     timeout_ms = parse_duration(args.timeout, "--timeout")
     if args.all:
-        args.partitions = [each.partition for each in _status(client).partitions if each.state == "unavailable"]
+        args.partitions = [number for number, each in _status(client).logs().items() if each.state == "unavailable"]
         if not args.partitions:
             raise Conflict("no partition is unavailable, so there is no need to risk any events")
     for partition in args.partitions:
@@ -202,7 +209,7 @@ def _trust_disks(client: Client, args: argparse.Namespace) -> None:
 
     def obstacle() -> str:
         status = _status(client)
-        down = [each.partition for each in status.partitions if each.partition in args.partitions and not each.leader]
+        down = [number for number, each in status.logs().items() if number in args.partitions and not each.leader]
         if not down:
             return ""
         subjects = "metadata store", "cluster", f"partition {down[0]}"
@@ -245,6 +252,31 @@ def _retire_secret(client: Client, args: argparse.Namespace) -> None:
     else:
         say(f"Secret {kept} is the only one, so there is nothing to retire.")
         note("A rotation begins with a new secret beside each machine's, under the same name with .next.")
+
+
+def _spread(client: Client, args: argparse.Namespace) -> None:
+    timeout_ms = parse_duration(args.timeout, "--timeout")
+    if args.over not in ("auto", *map(str, range(1, MOST_STRIPES + 1))):
+        raise Invalid(f"--over must be a number of logs from 1 to {MOST_STRIPES}, or auto")
+    over = args.over if args.over == "auto" else int(args.over)
+    number = client.call("POST", "/v1/spread", {"advertiser": args.advertiser, "over": over})["partition"]
+    if over == "auto":
+        return say(f"The cluster now chooses how many logs partition {number} has.")
+
+    def obstacle() -> str:
+        status = _status(client)
+        work = [each.what for each in status.background if each.partition == number]
+        for partition in (each for each in status.partitions if each.partition == number):
+            if partition.logs != over:
+                return "; ".join(
+                    [f"the order stands, but partition {number} has {plural(partition.logs, 'log')}", *work]
+                )
+            if partition.leader and all(stripe.leader for stripe in partition.stripes):
+                return ""
+        return f"a log of partition {number} has no leader yet"
+
+    _poll(obstacle, timeout_ms)
+    say(f"Partition {number} has {plural(over, 'log')}.")
 
 
 def _finish_upgrade(client: Client, args: argparse.Namespace) -> None:

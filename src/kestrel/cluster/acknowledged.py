@@ -50,6 +50,7 @@ class Acknowledged:
 
     def review(self) -> None:
         """Raises an alarm over a takeover that came before anyone could tell the store."""
+        self._newest = {log: newest for log, newest in self._newest.items() if not self._view.has_ended(log)}
         for partition, (position, _) in self._newest.items():
             loss = route.loss if (route := self._view.routes.get(partition)) else None
             seen = position, self._before_skip.get(partition, 0)
@@ -98,10 +99,10 @@ class Acknowledged:
         view = self._view
         stored = {item.key: item.value for item in (await view.meta.snapshot(WITNESSES)).items}
         for partition, (position, time) in list(self._newest.items()):
-            key, route, witness = f"{WITNESSES}{partition}", view.routes[partition], Witness()
+            key, route, witness = f"{WITNESSES}{partition}", view.routes.get(partition), Witness()
             with contextlib.suppress(KeyError, Damaged):
                 witness = codec.decode(stored[key], Witness, key)
-            if position > witness.least_end(route):
+            if route and position > witness.least_end(route):
                 with contextlib.suppress(NotLeader):
                     await view.witness(partition, Witness(route.term, position, time), durable=True)
 

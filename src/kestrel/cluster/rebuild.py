@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from kestrel.cluster.ended import has_ended, stripe_of
 from kestrel.cluster.records import COORDINATOR, MEMBERS, OUTDATED, PEERS, PLANS, RECOVERIES, ROUTES, SHARED, Recoveries
 from kestrel.errors import Damaged
 from kestrel.log.places import after_recovery
@@ -59,6 +60,7 @@ def newest(sources: Iterable[Mapping[str, Version]]) -> dict[str, Version]:
 
 def rebuild(versions: Mapping[str, Version], terms: Terms) -> Rebuilt:
     values = {key: version.value for key, version in versions.items() if version.value}
+    values = {key: value for key, value in values.items() if not has_ended(versions, stripe_of(key))}
     routes = [codec.decode(value, Route, key) for key, value in values.items() if key.startswith(ROUTES)]
     absent, reached = {}, {}
     for known in routes:

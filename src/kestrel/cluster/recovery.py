@@ -10,6 +10,7 @@ import logging
 import random
 import time
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -17,6 +18,7 @@ import msgspec
 
 from kestrel.cluster import identity
 from kestrel.cluster.checked_store import advice, mark_outdated
+from kestrel.cluster.ended import has_ended
 from kestrel.cluster.mirror import Mirror, by_key, recoveries_in
 from kestrel.cluster.rebuild import Rebuilt, Version, newest, rebuild, versions_of
 from kestrel.cluster.records import CLUSTER, OUTDATED, RECOVERIES, ROUTES, SHARED, Cluster
@@ -95,9 +97,9 @@ async def require_current(store: MetaStore, folder: Path) -> Mirror:
     return seen
 
 
-def require_known_terms(routes: Mapping[int, Route], wal: Wal) -> None:
+def require_known_terms(routes: Mapping[int, Route], wal: Wal, ended: Callable[[int], bool]) -> None:
     """For a disk without a mirror, or whose log got ahead of it. The routes must have been read after the last run."""
-    if shortfall := _unknown_term(routes, _terms(wal)):
+    if shortfall := _unknown_term(routes, _terms(wal), ended):
         raise Conflict(advice(shortfall))
 
 
@@ -105,9 +107,9 @@ def _terms(wal: Wal) -> dict[int, int]:
     return {partition: wal.log(partition).term for partition in wal.partitions()}
 
 
-def _unknown_term(routes: Mapping[int, Route], terms: Mapping[int, int]) -> str:
+def _unknown_term(routes: Mapping[int, Route], terms: Mapping[int, int], ended: Callable[[int], bool]) -> str:
     for partition, term in terms.items():
-        if term > (routes[partition].term if partition in routes else 0):
+        if term > (routes[partition].term if partition in routes else 0) and not ended(partition):
             return f"is older than the nodes' disks (it lacks term {term} of partition {partition})"
     return ""
 
@@ -178,7 +180,8 @@ class Recovery:
         sound = versions_of(shared.items, 0)
         routes = [codec.decode(sound[key].value, Route, key) for key in sound if key.startswith(ROUTES)]
         return any(
-            disk.mirror.lacking_in(shared) or _unknown_term({route.partition: route for route in routes}, disk.terms)
+            disk.mirror.lacking_in(shared)
+            or _unknown_term({route.partition: route for route in routes}, disk.terms, partial(has_ended, stored))
             for disk in self._disks
             if not (disk.mirror.items and disk.mirror.is_superseded_by(shared))
         )

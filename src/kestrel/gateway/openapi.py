@@ -228,6 +228,9 @@ OPERATIONS = {
     "GET /v1/token": Operation("Describe the caller's token", ref("Claims")),
     "POST /v1/upgrade/finish": Operation("Finish an upgrade, once every node has the release", record(level=COUNT)),
     "GET /v1/status": Operation("Show the cluster's state", ref("Status"), optional={"nodes": choice("all")}),
+    "POST /v1/spread": Operation(
+        "Choose how many logs an advertiser's partition has", record(partition=COUNT), 202, body=ref("SpreadOrder")
+    ),
     "POST /v1/census": Operation(
         "Check afresh that the cluster can lose a machine",
         record(obstacles=array(TEXT)),

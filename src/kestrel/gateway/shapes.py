@@ -10,6 +10,7 @@ from kestrel.billing.edits import RatesEdits
 from kestrel.billing.money import NewRates, Rates
 from kestrel.billing.usage import TypeUsage
 from kestrel.breakdown.messages import FIELDS
+from kestrel.control.spread_api import SpreadOrder
 from kestrel.control.status import Status
 from kestrel.epochs.ordering import Activation, NewEpoch
 from kestrel.http.tokens import Kind
@@ -79,7 +80,7 @@ _CUT_SHORT = said(FLAG, "It expires with the token that issued it, sooner than w
 _LISTED_TOKEN = record(
     _CLAIMS | dict.fromkeys(("name", "issued", "issued_by", "secret", "state"), TEXT), cut_short=_CUT_SHORT
 )
-_DERIVED = [Rates, NewRates, RatesEdits, Status, NewEpoch, Activation, Tally, TypeUsage]
+_DERIVED = [Rates, NewRates, RatesEdits, Status, SpreadOrder, NewEpoch, Activation, Tally, TypeUsage]
 
 SCHEMAS: dict[str, Schema] = {
     **msgspec.json.schema_components(_DERIVED, ref_template="#/components/schemas/{name}")[1],

@@ -135,7 +135,7 @@ class Node:
     @property
     def ready(self) -> bool:
         """This node is a caught-up voter wherever a route names it, and every leader has said what it holds."""
-        routes = self.view.routes.values()
+        routes = self.view.open_routes().values()
         if len(routes) < self.view.settings.partitions or not self.files.holdings.known:
             return False
         held = [self.partitions.get(route.partition) for route in routes if self.name in route.nodes]
@@ -282,7 +282,7 @@ async def run_node(config: NodeConfig) -> None:
             wal = await open_log(config, view, certificates)
         node = Node(config, view, wal, certificates)
         cleanup.push_async_callback(node.stop)
-        require_known_terms(view.routes, node.wal)
+        require_known_terms(view.routes, node.wal, view.has_ended)
         fail_on_callback_errors(asyncio.get_running_loop(), node.fail)
         await node.start()
         try:

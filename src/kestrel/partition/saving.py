@@ -54,7 +54,7 @@ class SavingCheck:
 
     async def _check(self) -> str:
         node = self._node
-        if not (routes := [route for route in node.view.routes.values() if node.name in route.nodes]):
+        if not (routes := [route for route in node.view.open_routes().values() if node.name in route.nodes]):
             return ""
         found = await asyncio.gather(self._lack_of_room(), *map(self._ask_leader, routes))
         return next(filter(None, found), "")
