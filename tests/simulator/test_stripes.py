@@ -6,6 +6,8 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from kestrel.counting.epoch import Epoch, Rules
+from kestrel.epochs.orders import Order
 from kestrel.errors import Conflict
 from kestrel.fastpath.striped_counts import StripedCounts
 from kestrel.partition.partition import Partition
@@ -14,7 +16,7 @@ from kestrel.stripes import gathering, reporting
 from kestrel.timeline import records
 from kestrel.timeline.timeline import EFFECTS, Timeline
 from tests.simulator import run, stripes
-from tests.simulator.analyst import Analyst
+from tests.simulator.analyst import BY_PUBLISHER, Analyst
 from tests.simulator.checking import Broken, require
 from tests.simulator.clients import Reader
 from tests.simulator.disasters import images_of, kill_all, restart_on
@@ -178,6 +180,24 @@ def test_a_resend_is_a_duplicate_across_every_resize():
             await scene.spread(count)
         await scene.end_with(len(ids))
         assert (await scene.window())[1] == "amendment"
+
+    simulate(SEED, story)
+
+
+def test_an_epoch_with_its_own_identity_brings_the_partition_back_to_one_log():
+    async def story(world):
+        scene, analyst = SpreadScene(world), Analyst(world)
+        await scene.spread(3)
+        await scene.send("a1", "b1", "c1", "d2", "e2")
+        analyst.store(Order(Epoch(2, Rules(), BY_PUBLISHER), None, activated=True))
+        async with asyncio.timeout(PATIENCE_S):
+            while scene.timeline.in_force.number < 2:
+                await asyncio.sleep(0.05)
+        await scene.send("f1", "g3")
+        assert not scene.timeline.spread.stripes and scene.timeline.epoch_of(scene.minute).number == 2
+        with patch.object(world.oracle, "answered"):  # It knows events only by their ids.
+            assert (await scene.window())[2] == 3
+            await scene.end_with(3)
 
     simulate(SEED, story)
 

@@ -27,6 +27,8 @@ LEAST_S = 0.02
 """Readers can't make rounds more frequent than this, since each costs every stripe a check and the home a commit."""
 LOOP_SHARE = 0.25
 """With many campaigns, rounds are also spaced so that adding up their counts takes only this much of the loop."""
+REPEATED_BYTES = 4096
+"""Rules of up to this size go with every question, so that a stripe's new leader has them at once."""
 REPEAT_AFTER_S = 1.0
 
 
@@ -123,7 +125,7 @@ class Gatherer:
             timeline.time if barrier.settings == timeline.settings else 0,
             timeline.refolded,
             version,
-            b"" if told.rules == version else extracted,
+            b"" if told.rules == version and len(extracted) > REPEATED_BYTES else extracted,
             None if told.stamp == released.stamp else released,
         )
 

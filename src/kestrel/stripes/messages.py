@@ -25,7 +25,7 @@ class AskStretch(Struct, frozen=True):
     refolded: int
     rules_version: RulesVersion
     rules: bytes
-    """Empty if the stripe's last answer was under that version."""
+    """May be empty if the stripe's last answer was under that version."""
     released: Released | None
     """None if the stripe has logged it."""
 

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from kestrel.counting.fold import LATE
-from kestrel.errors import Damaged, Invalid, NotLeader, Unavailable
+from kestrel.errors import Damaged, Invalid, NotLeader, Unavailable, Unconfirmed
 from kestrel.fastpath.stripe import StripeState
 from kestrel.limits import MIB
 from kestrel.log.entry import Entry
@@ -36,7 +36,9 @@ class Reporter:
     def __init__(self, node: Host) -> None:
         self._node = node
         self._rules: WeakKeyDictionary[Partition, Rules] = WeakKeyDictionary()
-        self._latest: WeakKeyDictionary[Partition, tuple[AskStretch, asyncio.Task[Report | str]]] = WeakKeyDictionary()
+        self._latest: WeakKeyDictionary[Partition, tuple[AskStretch, asyncio.Task[Report | Unavailable]]] = (
+            WeakKeyDictionary()
+        )
         node.network.handle(AskStretch, self._answer)
 
     async def _answer(self, request: AskStretch) -> Report:
@@ -44,17 +46,19 @@ class Reporter:
         partition = self._node.leading(request.stripe.number)
         if (latest := self._latest.get(partition)) is None or latest[0] != request:
             latest = self._latest[partition] = request, self._node.spawn(self._outcome(partition, request))
-        if isinstance(outcome := await asyncio.shield(latest[1]), str):
+        if isinstance(outcome := await asyncio.shield(latest[1]), Unavailable):
             self._latest.pop(partition, None)
-            raise Unavailable(outcome)
+            raise outcome
         return outcome
 
-    async def _outcome(self, partition: Partition, request: AskStretch) -> Report | str:
-        """The report, or why there is none."""
+    async def _outcome(self, partition: Partition, request: AskStretch) -> Report | Unavailable:
         troubles = partition.trouble
         with troubles.attempt(DUTY):
-            return await self._work(partition, request)
-        return f"log {partition.number}: {troubles[DUTY]}"
+            try:
+                return await self._work(partition, request)
+            except (NotLeader, Unconfirmed) as error:  # The call goes on to the next leader.
+                return NotLeader(str(error))
+        return Unavailable(f"log {partition.number}: {troubles[DUTY]}")
 
     async def _work(self, partition: Partition, request: AskStretch) -> Report:
         if not isinstance(state := partition.state, StripeState):

@@ -8,7 +8,7 @@ from kestrel.cluster import layouts
 from kestrel.cluster.layouts import Layout
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.identities import own_ranges
-from kestrel.errors import Unavailable
+from kestrel.errors import Conflict, Unavailable
 from kestrel.partition.partition import Partition
 from kestrel.stripes.host import Host
 from kestrel.timeline.records import Drained, Opened, Planned, Unplanned
@@ -16,6 +16,11 @@ from kestrel.timeline.stripes import MOST_STRIPES, stripe_number
 
 DUTY, PUBLISHING = "resizing", "publishing the layout"
 CLAIM_S = 30.0
+"""For how long `make_room_for` keeps a partition on one log."""
+_NEEDS_ONE_LOG = (
+    "it can't be spread while it keeps minutes whose definition has its own `identity`. "
+    "Replay those under another definition, or run `kestrel cluster spread ADVERTISER --over auto`"
+)
 
 
 async def resize(node: Host, partition: Partition) -> bool:
@@ -26,7 +31,12 @@ async def resize(node: Host, partition: Partition) -> bool:
     wanted = _wanted(node, partition)
     is_broken = any(stripe.broken for stripe in spread.stripes)
     if wanted == len(spread.stripes) and not is_broken and not spread.is_draining:
-        return plan is not None and await partition.propose(Unplanned())
+        if plan:
+            return await partition.propose(Unplanned())
+        wish = layouts.wish(node.view.documents, partition.number)
+        if wish.by_operator and wish.stripes and not wanted and not node.closed:
+            raise Conflict(_NEEDS_ONE_LOG)
+        return False
     # While impressions are refused, new stripes would take too long to warm.
     if (
         plan is None

@@ -4,7 +4,7 @@ A planned stripe goes on asking, and follows the archive until the home opens it
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from functools import partial
 
 from msgspec import Struct
@@ -23,7 +23,7 @@ from kestrel.slowpath.lost_files import fold_without
 from kestrel.storage.store import Unfetchable, with_files
 from kestrel.stripes.host import Host
 from kestrel.timeline.files import FileRef
-from kestrel.timeline.stripes import Lineage, home_of
+from kestrel.timeline.stripes import Lineage, home_of, stripe_number
 from kestrel.topics import topic
 
 ASK_EVERY_S, DRAINING_EVERY_S = 0.25, 0.02
@@ -63,10 +63,10 @@ async def _tell_history(node: Host, request: AskHistory) -> History:
     if request.unfetchable:
         await fold_without(node.files.fetch, partition, request.unfetchable, partition.replica.route.nodes)
     timeline, spread = partition.timeline, partition.timeline.spread
-    if timeline.archived < request.released:
+    if timeline.archived < request.released or request.stripe > stripe_number(partition.number, spread.serials):
         raise NotLeader(f"{node.name} no longer leads partition {partition.number}")
     if (share := spread.share_of(request.stripe)) is None:
-        raise NotFound(f"partition {partition.number} does not use log {request.stripe}")
+        raise NotFound(f"partition {partition.number} no longer uses log {request.stripe}")
     if request.is_warm_leader and request.after == timeline.archived:
         partition.rounds.warm.add(request.stripe)
     is_open = any(each.number == request.stripe for each in spread.stripes)
@@ -81,8 +81,12 @@ async def fold_from_archive(node: Host, partition: Partition, state: StripeState
     """A fold with all ids up to the point where `rebuild` takes up the stripe's log."""
     store, first = node.files.store, AskHistory(partition.number, state.timeline.exact_until, state.following.released)
 
-    def ask(request: AskHistory) -> Awaitable[History]:
-        return node.leaders.call(home_of(partition.number), request, History, _TIMEOUT_S, bulk=True)
+    async def ask(request: AskHistory) -> History:
+        try:
+            return await node.leaders.call(home_of(partition.number), request, History, _TIMEOUT_S, bulk=True)
+        except NotFound:
+            await asyncio.sleep(_TIMEOUT_S)  # This replica is about to be deleted, so there is nothing to report yet.
+            raise
 
     async def in_thread(work: Callable[[Callable[[], bool]], None]) -> None:
         """Remembering an id twice does no harm, so work that lacked a file is simply done again."""
