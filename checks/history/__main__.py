@@ -67,7 +67,7 @@ def _arguments() -> argparse.Namespace:
         type=os.path.abspath,
         help="begin with this interpreter's Kestrel, and upgrade under the load",
     )
-    add("--finishing", choices=["kill", "kill-all"], help="what happens at each step of finishing that upgrade")
+    add("--finishing", choices=["kill", "kill-all", "power-cut"], help="what happens at each step of finishing")
     names = NODE_FAULTS + PART_FAULTS + ZONE_FAULTS + ETCD_FAULTS + BUCKET_FAULTS
     names += STRAINS + DISASTERS + THREE_NODE_DISASTERS + ETCD_DISASTERS
     add(

@@ -30,7 +30,10 @@ DISASTERS = [
     *("disks-by-healthz", "disks-by-wait", "clock-of-leader", "clocks-ahead", "clocks-behind", "clocks-while-stopped"),
     *("lose-archive", "lose-recent-archive", "metadata-emptied", "metadata-outdated", *RULE_DISASTERS),
 ]
-THREE_NODE_DISASTERS = ["empty-and-outdated", "two-empty", "all-outdated", "restart-beside-dead", "flip-two-logs"]
+THREE_NODE_DISASTERS = [
+    *("empty-and-outdated", "two-empty", "all-outdated", "restart-beside-dead", "flip-two-logs"),
+    *("crash-beside-dead", "overwrite-beside-dead"),
+]
 ETCD_DISASTERS = ["etcd-full", "etcd-stopped"]
 HOSTILE = ["18446744073709551621", "-9223372036854775809", "[" * 100 + "]" * 100, "[" * 50_000 + "]" * 50_000]
 _YEAR = 365 * DAY
@@ -101,7 +104,11 @@ class Disasters(Faults):
 
     @contextlib.asynccontextmanager
     async def _stopped(self, processes: Sequence[Process]) -> AsyncIterator[None]:
+        """As by a power cut."""
         await asyncio.gather(*(each.end() for each in processes))
+        for each in processes:
+            if isinstance(each, Node):
+                each.clear_memory()
         yield
         for each in processes:
             each.start()
@@ -185,6 +192,30 @@ class Disasters(Faults):
                 await node.end(signal.SIGTERM)
                 node.start()
                 await self._expect_answers()
+
+    async def crash_beside_dead(self) -> None:
+        dead, *others = self._nodes(3)
+        async with self._stopped([dead]), self._ordeal(unsafe=True, cause=dead.name):
+            await self._expect_answers()
+            for nodes in others[:1], others[1:], others:
+                await self._down(nodes)
+                await self._expect_answers()
+
+    async def overwrite_beside_dead(self) -> None:
+        """Two nodes save events alone. One of them dies, and the other's log goes back in place, so it looks sound."""
+        behind, outdated, dead = self._nodes(3)
+        await behind.end()
+        await self._expect_answers()
+        outdated.send(signal.SIGSTOP)
+        old = await asyncio.to_thread(_read_files, outdated.folder / "log")
+        outdated.send(signal.SIGCONT)
+        await self._expect_answers()
+        await asyncio.sleep(self._draw.choice([0.2, 3]))
+        async with self._stopped([dead]):
+            await self._down([outdated], lambda: _overwrite(outdated.folder / "log", old))
+            behind.start()
+            async with self._ordeal(unsafe=True, outage=True, cause="", notice_ms=0):
+                await asyncio.sleep(_WATCH_S)
 
     async def flip_two_logs(self) -> None:
         async with self._stopped(self._cluster.nodes):
@@ -304,7 +335,7 @@ class Disasters(Faults):
         note = await self._operators.order({}, None, activate=True)
         while any(each["note"] == note and each["state"] != "active" for each in await self._operators.list_epochs()):
             await asyncio.sleep(0.3)
-        await self.kill_all()
+        await self.power_cut()
         await self._expect_answers()
 
     async def hostile_parameters(self) -> None:
@@ -416,3 +447,15 @@ def _put_back(paths: list[Path], suffix: str) -> None:
     for path in paths:
         if _beside(path, suffix).exists():
             _beside(path, suffix).rename(path)
+
+
+def _read_files(folder: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in folder.iterdir() if path.is_file()}
+
+
+def _overwrite(folder: Path, contents: dict[Path, bytes]) -> None:
+    for path in folder.iterdir():
+        if path.is_file() and path not in contents:
+            path.unlink()
+    for path, content in contents.items():
+        path.write_bytes(content)

@@ -21,6 +21,7 @@ NODE_FAULTS = [
     *("kill", "bounce", "kill-two", "kill-all", "pause", "pause-two", "pause-in-turn", "empty", "kill-all-empty-one"),
     *("roll-back", "flip-bits", "tear", "lose-file", "rot", "rolling-restart", "add-and-drain", "replace"),
     *("storm", "lose-machine", "long-pause", "kill-workers", "hang-worker", "hang-workers"),
+    *("power-cut", "power-cut-two", "power-cut-and-kill", "crash-and-harm"),
 ]
 ZONE_FAULTS = ["lose-zone"]
 ETCD_FAULTS = ["etcd-kill", "etcd-pause", "etcd-outage", "etcd-outage-and-kill"]
@@ -138,6 +139,17 @@ class Faults:
         for each in processes:
             each.start()
 
+    async def _cut_power(self, nodes: Sequence[Node], meanwhile: Callable[[], object] | None = None) -> None:
+        """Unlike a kill, this leaves a node no proof that its disk is current."""
+
+        def while_down() -> None:
+            for node in nodes:
+                node.clear_memory()
+            if meanwhile:
+                meanwhile()
+
+        await self._down(nodes, while_down)
+
     async def _freeze(self, processes: Sequence[Process]) -> None:
         for each in processes:
             each.send(signal.SIGSTOP)
@@ -161,6 +173,22 @@ class Faults:
 
     async def kill_all(self) -> None:
         await self._down(self._cluster.nodes)
+
+    async def power_cut(self) -> None:
+        await self._cut_power(self._cluster.nodes)
+
+    async def power_cut_two(self) -> None:
+        await self._cut_power(self._nodes(2))
+
+    async def power_cut_and_kill(self) -> None:
+        """One machine loses power, and the processes on all others crash."""
+        await self._down(self._cluster.nodes, self._nodes(1)[0].clear_memory)
+
+    async def crash_and_harm(self) -> None:
+        """The machine stays up, so its memory tells of more than the disk still has."""
+        [node] = self._nodes(1)
+        harm = self._draw.choice([flip, _tear])
+        await self._down([node], lambda: self._harm(node, harm))
 
     async def pause(self) -> None:
         await self._freeze(self._nodes(1))
@@ -236,11 +264,11 @@ class Faults:
 
     async def empty(self) -> None:
         [node] = self._nodes(1)
-        await self._down([node], lambda: empty_folder(node.folder))
+        await self._cut_power([node], lambda: empty_folder(node.folder))
 
     async def kill_all_empty_one(self) -> None:
         [node] = self._nodes(1)
-        await self._down(self._cluster.nodes, lambda: empty_folder(node.folder))
+        await self._cut_power(self._cluster.nodes, lambda: empty_folder(node.folder))
 
     async def roll_back(self) -> None:
         """To a snapshot taken now, or in an earlier fault of this kind."""
@@ -258,19 +286,19 @@ class Faults:
             shutil.rmtree(node.folder)
             shutil.copytree(snapshot, node.folder)
 
-        await self._down([node], restore)
+        await self._cut_power([node], restore)
 
     async def flip_bits(self) -> None:
         [node] = self._nodes(1)
-        await self._down([node], lambda: self._harm(node, flip))
+        await self._cut_power([node], lambda: self._harm(node, flip))
 
     async def tear(self) -> None:
         [node] = self._nodes(1)
-        await self._down([node], lambda: self._harm(node, _tear))
+        await self._cut_power([node], lambda: self._harm(node, _tear))
 
     async def lose_file(self) -> None:
         [node] = self._nodes(1)
-        await self._down([node], lambda: self._harm(node, lambda path, _: path.unlink()))
+        await self._cut_power([node], lambda: self._harm(node, lambda path, _: path.unlink()))
 
     async def rot(self) -> None:
         """Flips bits under a running node."""
@@ -336,7 +364,7 @@ class Faults:
             for node in nodes:
                 empty_folder(node.folder)
 
-        await self._down(nodes, empty_all)
+        await self._cut_power(nodes, empty_all)
 
     async def etcd_kill(self) -> None:
         await self._down(self._draw.sample(self._cluster.etcd, 1))

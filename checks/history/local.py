@@ -36,6 +36,14 @@ class Node(Process):
     def url(self) -> str:
         return f"{'https' if self.flag('--tls-cert') else 'http'}://127.0.0.1:{self.flag('--port')}"
 
+    def clear_memory(self) -> None:
+        """Deletes a dead node's note of its progress, as a power cut does. Each note begins with its log's path."""
+        own = bytes((self.folder / "log").resolve()) + b"\0"
+        for path in Path("/dev/shm").glob("kestrel-progress-*"):
+            with contextlib.suppress(OSError), path.open("rb") as note:
+                if note.read(len(own)) == own:
+                    path.unlink()
+
     def workers(self) -> dict[str, int]:
         """One pid for each kind."""
         return {kind: pid for pid, kind in self.children().items()}

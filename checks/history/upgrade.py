@@ -76,10 +76,13 @@ class Upgrade(Strains):
                 continue
             seen |= tripped
             frozen, nodes = {int(path.readlink().name) for path in tripped}, cluster.nodes + cluster.spares
-            everything = self._finishing == "kill-all"
+            everything = self._finishing != "kill"
             victims = [each for each in [*nodes, *cluster.etcd] if everything or each.pid in frozen]
             self._note(f"{self._finishing} {' and '.join(path.name for path in tripped)},")
             await asyncio.gather(*(each.end() for each in victims))
+            if self._finishing == "power-cut":
+                for node in nodes:
+                    node.clear_memory()
             for each in victims:
                 each.start()
 
