@@ -41,7 +41,7 @@ EventSource._ending = ending  # type: ignore[method-assign, assignment]  # The g
 
 def main() -> int:
     flags = "--lateness", "10s", "--ahead", "5s"
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder, Cluster(Path(folder), *flags) as cluster:
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as folder, Cluster(Path(folder), *flags, nodes=6) as cluster:
         if declared := DECLARED[sys.argv[1]]:
             cluster.cli("replay", *declared, "--from", "91d", "--yes").check_returncode()
         os.environ["KESTREL_TOKEN"] = cluster.admin_token

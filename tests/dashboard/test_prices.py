@@ -54,6 +54,19 @@ def test_an_invoice_shows_prices_and_causes_and_currencies_are_never_added(clust
     expect(column(board.page, "invoice-lines", 5)).to_have_text(["$2.00", "$1.00"])
 
 
+def test_spend_and_an_invoice_include_added_types(cluster, dashboard):
+    start = minutes_ago(25)
+    assert cluster.post("/v1/settings", {"add_types": ["conversion"]}).status == 200
+    set_rates(cluster, "shop", cpc="1", prices={"conversion": {"each": "5"}})
+    save(cluster, [each for name in ("click", "conversion") for each in events(2, "shop", type=name, time=start)])
+    assert cluster.post("/v1/invoices", {"advertiser": "shop", "from": start, "to": start + MINUTE}).status == 200
+
+    board = dashboard(cluster, "shop", range="1h")
+    board.expect_tiles(clicks="2", spend="$12.00")
+    press(board.page, "Invoices")
+    expect(column(board.page, "invoice-lines", 6)).to_have_text(["conversion: 2; conversion costs 5 each"])
+
+
 def test_traffic_before_the_first_rates_is_free(cluster, dashboard):
     start = minutes_ago(20)
     set_rates(cluster, "newcomer", cpc="1", **{"from": start + MINUTE})

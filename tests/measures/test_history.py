@@ -34,7 +34,9 @@ from kestrel.cli.evidence import Sums, periods_of
 from kestrel.counting import reference, tallies
 from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch, Rules
+from kestrel.counting.fields import NamedFields
 from kestrel.counting.fold import Fold
+from kestrel.epochs.restating import compare_totals, only_changed
 from kestrel.errors import Conflict
 from kestrel.serving import top
 from kestrel.serving.exact import decode_windows, read_sums, source_of
@@ -52,6 +54,7 @@ from tests.measures.test_rows import packed
 from tests.slowpath.conftest import tiny_sizes  # noqa: F401
 from tests.slowpath.test_audit_query import QUERY, SET_UP
 from tests.slowpath.world import MIDNIGHT, World
+from tests.slowpath.world import event as new_event
 
 START = MIDNIGHT - 4
 VIEWS = {"geo": ("country", "device"), "mix": ("campaign", "device")}
@@ -331,14 +334,26 @@ def test_every_reader_agrees_with_the_model(seed: int, tmp_path: Path, monkeypat
 
 
 def test_an_audit_finds_a_wrong_sum_that_the_kernel_would_repeat(tmp_path: Path, monkeypatch) -> None:
-    sound = tallies.read_amounts
-    monkeypatch.setattr(tallies, "read_amounts", lambda *given: (found := sound(*given)) + (found == 250_000))
+    sound = NamedFields.amounts
+    monkeypatch.setattr(NamedFields, "amounts", lambda *given: (found := sound(*given)) + (found == 250_000))
     story = Story(tmp_path, 0, 10_000)
     story.enforce(replace(story.new_epoch(), sums={"impression": "price", "click": "price"}))
     story.live(12)
     findings = compare(story.store, Evidence.of(story.timeline, None, START, story.timeline.exact_until))
     assert {each.view for each in findings.differences} == {"", *VIEWS}
     assert all(each.served.counts == each.recounted.counts for each in findings.differences)
+
+
+def test_a_replay_that_changes_only_an_added_type_is_noticed(tmp_path: Path) -> None:
+    world = World(tmp_path, now=START)
+    events = [new_event("x", START, "conversion", publisher="p1"), new_event("y", START, "conversion", "b")]
+    world.append(len(events), True, packed(events))
+    world.wait(5)
+    world.settle()
+    world.begin(Rules(("p1",)), START)
+    world.stage()
+    scope = world.files("block"), world.timeline.schedule, 2, START, world.timeline.exact_until
+    assert only_changed(compare_totals(world.store, *scope)).minutes == {"a": {"c": ((START, START + 1),)}}
 
 
 def test_the_query_for_duckdb_gives_the_same(tmp_path: Path, monkeypatch) -> None:

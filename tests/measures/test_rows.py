@@ -15,10 +15,10 @@ from kestrel.counting.columns import Columns, select_rows
 from kestrel.counting.decode import Router
 from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import Epoch, Rules
+from kestrel.counting.fields import NamedFields
 from kestrel.counting.subtotal import Subtotal, Uncapped, Unordered
-from kestrel.counting.text import Text
 from kestrel.errors import Damaged
-from tests.measures.model import ADDED, AMOUNTS, Event, Model, amount_of, as_lines, draw
+from tests.measures.model import ADDED, AMOUNTS, Event, Model, amount_of, as_lines, draw, minute_of
 
 MINUTE = 30_000_000
 EPOCH = Epoch(
@@ -48,6 +48,13 @@ def rows(counter: Counter) -> list[tuple]:
     return sorted(tuple(row.values()) for row in counter.table().to_pylist())
 
 
+def prices(extras: list[str]) -> list[int]:
+    columns = Columns.from_arrow(
+        pa.table({"extra": extras, "type": ["click"] * len(extras), "time": [0] * len(extras)})
+    )
+    return NamedFields(columns, Epoch(2, sums={"click": "price"})).amounts("price", np.arange(len(extras))).tolist()
+
+
 def test_amounts_are_read_exactly_and_rounded_half_to_even() -> None:
     random, texts = Random(1), [*AMOUNTS]
     for _ in range(5000):
@@ -55,7 +62,7 @@ def test_amounts_are_read_exactly_and_rounded_half_to_even() -> None:
         exponent = random.choice(["", f"e{random.randrange(-12, 12)}"])
         texts.append(f"{random.randrange(10 ** random.randrange(11))}{'.' * bool(fraction)}{fraction}{exponent}")
     extras = [f'{{"price":1,"a":{{"price":2}},"pric\\u0065": {text}}}' for text in texts]
-    found = tallies.read_amounts(Text.from_arrow(pa.array(extras)), np.arange(len(texts)), "price").tolist()
+    found = prices(extras)
     for text, extra, millionths in zip(texts, extras, found, strict=True):
         amount = amount_of(text)
         assert millionths == (-1 if amount is None else amount * 10**6), text
@@ -66,7 +73,7 @@ def test_amounts_are_read_exactly_and_rounded_half_to_even() -> None:
     ("text", "millionths"), [("1e" + "9" * 60_000, -1), ("1e-" + "9" * 60_000, 0), ("9" * 60_000, -1)], ids="abc"
 )
 def test_a_number_of_any_length_is_no_error(text: str, millionths: int) -> None:
-    assert tallies.read_amounts(Text.from_arrow(pa.array([f'{{"p":{text}}}'])), np.arange(1), "p") == millionths
+    assert prices([f'{{"price":{text}}}']) == [millionths]
     assert reference.amount_of(text) == (None if millionths else 0)
 
 
@@ -96,6 +103,7 @@ def test_counts_from_several_logs_add_up_in_any_order(seed: int, monkeypatch: py
         merged.load(table)
     assert rows(merged) == rows(whole)
     assert merged.digest(0, MINUTE + 2) == whole.digest(0, MINUTE + 2)
+    assert merged.render("a", MINUTE) == msgspec.json.encode(merged.figures("a", MINUTE))
     for view in "", *EPOCH.views:
         expected, found = model.window("a", MINUTE, MINUTE + 1, view), merged.figures("a", MINUTE, view=view)
         named = {
@@ -128,7 +136,9 @@ def test_a_sum_goes_far_beyond_64_bits() -> None:
             }
         ]
     )
-    for _ in range(45):
+    for doubled in range(45):
+        if doubled <= 32:  # No live minute holds more events.
+            assert counter.render("a", MINUTE) == msgspec.json.encode(counter.figures("a", MINUTE))
         counter.load(counter.table())
     conversions = counter.figures("a", MINUTE)["c"].types["conversion"]
     assert (conversions.count, conversions.millionths) == (2**45, 2**45 * (10**15 - 1))
@@ -169,3 +179,11 @@ def test_a_backfill_adds_just_what_is_uncounted(most_keys: int, monkeypatch: pyt
     assert all(total.tallies(view) == whole.tallies(view) for view in ("", *EPOCH.views))
     assert not uncounted(served, [whole])
     assert not uncounted(series_of(Counter().tallies), [])
+
+
+def test_new_rules_take_over_only_the_open_minutes() -> None:
+    events, epoch = traffic(Random(6), 100), Epoch(3, views={"geo": ("country",)})
+    counter, expected = counted(events), counted([each for each in events if minute_of(each) == MINUTE])
+    expected.load(counted(events, epoch).table(MINUTE + 1))
+    counter.take_over(counted(events, epoch), MINUTE + 1)
+    assert rows(counter) == rows(expected)

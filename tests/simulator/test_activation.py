@@ -13,9 +13,10 @@ from kestrel.epochs.restating import compare_totals
 from kestrel.epochs.staging import staged_view
 from kestrel.errors import Unavailable
 from kestrel.settings import MINUTE_MS, Change, Settings
-from kestrel.slowpath.replay import count_range, preview
+from kestrel.slowpath.replay import count_range
 from kestrel.slowpath.subtotals import subtotal_archive, subtotal_tail
 from kestrel.times import format_time
+from tests.previews import preview
 from tests.simulator.run import simulate
 from tests.simulator.test_hard_times import jobs_go_through, leading, order, soon
 from tests.simulator.test_named_failures import SEED, Scene

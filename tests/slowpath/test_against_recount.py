@@ -11,9 +11,9 @@ from kestrel.counting.fold import Fold
 from kestrel.epochs.restating import compare_totals, only_changed
 from kestrel.settings import DAY_MINUTES, END_OF_TIME, MINUTE_MS
 from kestrel.slowpath.raw import recount
-from kestrel.slowpath.replay import preview
 from kestrel.slowpath.step import forget_partition, run_step
 from kestrel.timeline.records import Cancel, Expire
+from tests.previews import preview
 from tests.slowpath.traffic import ADVERTISERS, RULE_SETS, Traffic
 from tests.slowpath.world import MIDNIGHT, NEXT_DEFINITION, SETTINGS, World, as_table, roll_up
 

@@ -1,8 +1,10 @@
 """Counts in memory, in the order that blocks store them: by advertiser, campaign and minute."""
 
 from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import count
 from typing import Any
 
 import numpy as np
@@ -105,25 +107,30 @@ class Series:
     def from_table(cls, table: pa.Table, value_names: Sequence[str], combine: np.ufunc) -> "Series":
         """From columns `advertiser`, `minute`, the values, and optionally `campaign`."""
         advertisers, key = rank_texts(pc.cast(table["advertiser"], _binary_like(table["advertiser"].type)))
+        # With the separator, they are in the order of their keys. So only numbers need sorting, and no key does.
+        prefixes, ranks = rank_texts(pc.binary_join_element_wise(advertisers, b"", SEPARATOR))
         if "campaign" in table.column_names:
             campaigns, campaign = rank_texts(pc.cast(table["campaign"], _binary_like(table["campaign"].type)))
         else:
             campaigns, campaign = pa.array([b""]), np.zeros(len(table), np.int64)
-        pairs = pc.dictionary_encode(pa.array(key.astype(np.int64) * len(campaigns) + campaign))
-        left, right = np.divmod(pairs.dictionary.to_numpy(), max(1, len(campaigns)))
-        keys, ranks = rank_texts(pc.binary_join_element_wise(advertisers.take(left), campaigns.take(right), SEPARATOR))
+        order = sort_order(pairs := ranks.astype(np.int64).take(key) * len(campaigns) + campaign)
+        starts = run_starts(pairs := pairs.take(order))
+        left, right = np.divmod(pairs.take(starts), max(1, len(campaigns)))
+        keys = pc.binary_join_element_wise(prefixes.take(left), campaigns.take(right), b"")
+        key = np.empty(len(table), np.int32)
+        key[order] = np.arange(len(starts), dtype=np.int32).repeat(np.diff(starts, append=len(table)))
         values = np.stack([table[name].to_numpy() for name in value_names])
         minute = table["minute"].to_numpy().astype(np.int64)
-        return cls._arrange(
-            keys.to_numpy(False).tolist(), ranks.take(pairs.indices.to_numpy()), minute, values, combine
-        )
+        return cls._arrange(keys.to_numpy(False).tolist(), key, minute, values, combine)
 
     @classmethod
     def merge(cls, parts: Sequence["Series"], combine: np.ufunc) -> "Series":
         """Needs at least one part. The parts' rows may be in any order, and may repeat."""
-        keys = sorted({key for part in parts for key in part.keys})
-        rank = {key: index for index, key in enumerate(keys)}
-        key = np.concatenate([np.array([rank[key] for key in part.keys], np.int64).take(part.key) for part in parts])
+        found: dict[bytes, int] = defaultdict(count().__next__)
+        numbers = [np.fromiter(map(found.__getitem__, part.keys), np.int64, len(part.keys)) for part in parts]
+        keys, rank = sorted(found), np.empty(len(found), np.int64)  # They come in sorted runs, which a set would undo.
+        rank[np.fromiter(map(found.__getitem__, keys), np.int64, len(keys))] = np.arange(len(keys))
+        key = np.concatenate([rank.take(own).take(part.key) for own, part in zip(numbers, parts, strict=True)])
         minute = np.concatenate([part.minute for part in parts])
         return cls._arrange(keys, key, minute, np.concatenate([part.values for part in parts], axis=1), combine)
 

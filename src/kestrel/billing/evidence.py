@@ -31,11 +31,11 @@ from kestrel.billing.money import Price
 from kestrel.billing.stored import decode
 from kestrel.billing.tariff import Tariff, read_tariff
 from kestrel.counting.columns import SCHEMA as EVENT
+from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch, Exemption, Schedule
+from kestrel.counting.fields import NamedFields
 from kestrel.counting.figures import sum_text
 from kestrel.counting.schedule import piece_ranges
-from kestrel.counting.tallies import read_amounts
-from kestrel.counting.text import Text
 from kestrel.errors import Damaged, NotFound
 from kestrel.limits import EVIDENCE_RECORDS
 from kestrel.settings import DAY_MINUTES, MINUTE_MS, Settings
@@ -205,12 +205,16 @@ def _price_texts(price: Price | None, kind: str) -> dict[str, str]:
 
 def _values(schedule: Schedule, minutes: Period, minute: NDArray[np.int64], records: pa.Table) -> pa.Array:
     """Null where it is missing, or where the record's minute doesn't sum its type."""
-    amounts, extra = np.full(len(records), -1), Text.from_arrow(records["extra"].combine_chunks())
+    amounts = np.full(len(records), -1)
     for start, end, piece in piece_ranges(schedule, *minutes):
         for kind, field in piece.sums.items():
             some = np.flatnonzero((minute >= start) & (minute < end) & pc.equal(records["type"], kind).to_numpy())
-            amounts[some] = read_amounts(extra, some, field)
+            amounts[some] = _amounts(records.take(some), piece, field) if len(some) else 0
     return pa.array([None if amount < 0 else sum_text(amount) for amount in amounts.tolist()], pa.string())
+
+
+def _amounts(records: pa.Table, epoch: Epoch, field: str) -> NDArray[np.int64]:
+    return NamedFields(Columns.from_arrow(records), epoch).amounts(field, np.arange(len(records)))
 
 
 def write_page(store: FileStore, job: Job) -> Pieces:

@@ -47,11 +47,17 @@ def member(text: Text, name: bytes, /) -> tuple[bytes, bytes]: ...
 def split(text: Text, arrays: bool, /) -> tuple[bytes, bytes]:
     """Each record's number of members, and for each member where its quoted name and its value begin and end."""
 
-def read_amounts(extra: Text, name: bytes, out: NDArray[np.int64], /) -> None:
-    """The member `name` of each JSON object, in millionths. -1 where it is missing."""
+def read_members(extra: Text, names: Text, keys: int, /) -> tuple[bytes, bytes]:
+    """The bounds and text of each JSON object's last member with each name, if that is text or a number.
 
-def view_keys(extra: Text, /, *fields: Text | bytes) -> tuple[bytes, bytes]:
-    """The bounds and text of each record's key, a JSON array. A field is a column, or the name of a member."""
+    For the first `keys` names, a number must be an integer.
+    """
+
+def read_amounts(text: Text, out: NDArray[np.int64], /) -> None:
+    """In millionths. -1 stands for a missing one."""
+
+def view_keys(*fields: Text) -> tuple[bytes, bytes]:
+    """The bounds and text of each record's key, a JSON array."""
 
 def hash_keys(texts: tuple[Text, ...], flag: Mask | None, out: Keys, /) -> None: ...
 
@@ -127,6 +133,8 @@ def sum_words(
 
 class Tally:
     def __init__(self, most_cells: int = 0, wide: bool = False, /) -> None: ...
+    def swap(self, other: Tally, until: int, /) -> None:
+        """Exchanges the minutes that the other has before `until`, without copying them."""
     def collapse(self, judge: Tally, start: int, end: int, /) -> None:
         """Each window that has overflowed in `judge` keeps all its counts under the empty name, from now on."""
     def add(
@@ -144,7 +152,15 @@ class Tally:
     def cells(
         self, advertiser: bytes, start: int, end: int, campaign: bytes | None, named: bool, /
     ) -> list[tuple[int, bytes, bytes]]: ...
-    def render(self, advertiser: bytes, minute: int, campaign: bytes | None, /) -> bytes: ...
+    def render(
+        self,
+        advertiser: bytes,
+        minute: int,
+        campaign: bytes | None,
+        types: list[tuple[bytes, bool, Tally, Tally]] = ...,
+        /,
+    ) -> bytes:
+        """Each of `types` has a name, whether it is summed, its tally, and the tally of its rare measures."""
     def changed(
         self, since: int, until: int, among: list[str] | None, stamp: int, /
     ) -> list[tuple[int, int, list[str]]]: ...

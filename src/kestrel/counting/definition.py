@@ -159,7 +159,7 @@ class Counter:
     def take_over(self, other: "Counter", start: int) -> None:
         """The minutes from `start` on get the other's counts. The earlier ones keep theirs, and must be closed."""
         other.forget(start)
-        other.load(self.table(0, start))
+        other.tallies.take(self.tallies, start)
         self.tallies, self._tally, self._clicks = other.tallies, other._tally, other._clicks
         self._definitions, self._prepared = {}, other._prepared
 
@@ -240,18 +240,15 @@ class Counter:
 
     def render(self, advertiser: str, minute: int, campaign: str | None = None) -> bytes:
         """One window's `campaigns` object, as JSON. Given a campaign, it holds no other."""
-        if self.tallies.has_types():
-            return msgspec.json.encode(self.figures(advertiser, minute, campaign))
-        return self._tally.render(utf8(advertiser), minute, None if campaign is None else utf8(campaign))
+        only = None if campaign is None else utf8(campaign)
+        return self._tally.render(utf8(advertiser), minute, only, self.tallies.types)
 
     def render_each(self, advertisers: list[str], minute: int, most_rows: int) -> list[bytes] | None:
         """`render` for many. None if they have over `most_rows` counts in all."""
         names, minutes = [*map(str.encode, advertisers)], repeat(minute)
         if sum(map(self._tally.size, names, minutes, repeat(minute + 1))) > most_rows:
             return None
-        if self.tallies.has_types():
-            return [*map(self.render, advertisers, minutes)]
-        return [*map(self._tally.render, names, minutes, repeat(None))]
+        return [*map(self._tally.render, names, minutes, repeat(None), repeat(self.tallies.types))]
 
     def changed(
         self, since: int = 0, until: int = END_OF_TIME, among: list[str] | None = None, stamp: int = 0

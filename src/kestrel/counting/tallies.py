@@ -1,5 +1,6 @@
 """The rows of every space in memory, and the rows that an event adds to them."""
 
+from bisect import insort
 from typing import Any
 
 import numpy as np
@@ -11,17 +12,16 @@ from kestrel.counting import _native
 from kestrel.counting.cells import Cells
 from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch
+from kestrel.counting.fields import NamedFields
 from kestrel.counting.spaces import CAMPAIGNS, COUNT_NAMES, LIMB_BITS, VIEW_KEYS, Part, Space, split_space
 from kestrel.counting.text import BOOL, INT32, INT64, Mask, Text, utf8
-from kestrel.counting.types import BUILT_IN_TYPES, Types
+from kestrel.counting.types import BUILT_IN_TYPES
 from kestrel.settings import END_OF_TIME
 
 Kinds = NDArray[np.uint8]
 """For each record: 1 for a click, plus 2 if it is invalid. Added types apart, that is a place in `COUNT_NAMES`."""
 
 _INVALID, _LIMB = 2, 2**LIMB_BITS - 1
-_COLUMNS = ("advertiser", "campaign", "publisher", "server")
-"""The fields of a view that events keep apart from `extra`, besides `type`."""
 
 
 class Tallies:
@@ -31,6 +31,8 @@ class Tallies:
         self.campaigns = _native.Tally()
         self._others: dict[str, dict[Space, _native.Tally]] = {}
         """By view. It stays empty in a cluster that has no added types, sums or views."""
+        self.types: list[tuple[bytes, bool, _native.Tally, _native.Tally]] = []
+        """The campaigns' types in order, as `Tally.render` takes them."""
 
     def __bool__(self) -> bool:
         """Whether it may have rows beyond the campaigns' basic counts."""
@@ -41,6 +43,9 @@ class Tallies:
             return self.campaigns
         if space not in (tallies := self._others.setdefault(space.view, {})):
             tallies[space] = _native.Tally(VIEW_KEYS) if space.part == Part.BASIC else _native.Tally(0, True)
+            if not space.view and space.part != Part.RARE:
+                rare = self._tally(space._replace(part=Part.RARE))
+                insort(self.types, (space.type.encode(), space.part == Part.SUMMED, tallies[space], rare))
         return tallies[space]
 
     def _each(self) -> list[tuple[Space, _native.Tally]]:
@@ -48,12 +53,12 @@ class Tallies:
 
     def measure(self, columns: Columns, epoch: Epoch, kinds: Kinds, where: Mask) -> None:
         """Adds the selected records to every row but the campaigns' counts of impressions and clicks."""
-        types = columns.types or Types((), columns.click.view(np.uint8))
-        typed = _typed_rows(columns, types, epoch, kinds, where)
-        advertiser, minute, added = columns.text("advertiser"), columns.minute, types.is_added
+        fields = NamedFields(columns, epoch)
+        typed = _typed_rows(fields, epoch, kinds, where)
+        advertiser, minute, added = columns.text("advertiser"), columns.minute, fields.types.is_added
         amounts = np.logical_not(added).astype(INT64)
         for view in "", *epoch.views:
-            names = _keys(columns, types, epoch.views[view]) if view else columns.text("campaign")
+            names = fields.keys(epoch.views[view]) if view else columns.text("campaign")
             if view or columns.types:
                 self._tally(Space(view)).add(
                     advertiser, names, minute, kinds, where if view else where & added, amounts
@@ -72,6 +77,11 @@ class Tallies:
                 self._tally(space).add(advertiser, names, minute, None, some, measures)
             if self._others:
                 self._apply_overflow(int(minute.min()), int(minute.max()) + 1)
+
+    def take(self, other: "Tallies", until: int) -> None:
+        """Takes the other's minutes before `until`, where it must have none of its own. It copies no row."""
+        for space, tally in other._each():
+            self._tally(space).swap(tally, until)
 
     def _apply_overflow(self, start: int, end: int) -> None:
         for view, tallies in self._others.items():
@@ -137,21 +147,21 @@ def differing(old: pa.Table, new: pa.Table) -> tuple[str, ...]:
 
 
 def _typed_rows(
-    columns: Columns, types: Types, epoch: Epoch, kinds: Kinds, where: Mask
+    fields: NamedFields, epoch: Epoch, kinds: Kinds, where: Mask
 ) -> list[tuple[str, Part, Mask, NDArray[np.int64]]]:
     """Each type and part that gets rows, the records that add to it, and every record's four measures."""
-    rows = []
+    rows, types = [], fields.types
     for number, name in enumerate(types.names):
         field = epoch.sums.get(name)
         if (field is None and name in BUILT_IN_TYPES) or not (some := where & (types.numbers == number)).any():
             continue
-        measures, valid = np.zeros((len(columns), len(COUNT_NAMES)), INT64), kinds < _INVALID
+        measures, valid = np.zeros((len(where), len(COUNT_NAMES)), INT64), kinds < _INVALID
         measures[:, 0], measures[:, 1] = valid, ~valid
         rows.append((name, Part.COUNTED if field is None else Part.SUMMED, some, measures))
         if field is None:
             continue
         records = (some & valid).nonzero()[0]
-        amounts = read_amounts(columns.text("extra"), records, field)
+        amounts = fields.amounts(field, records)
         missing, amounts = amounts < 0, np.maximum(amounts, 0)
         measures[records, 2], measures[records, 3] = amounts & _LIMB, amounts >> LIMB_BITS & _LIMB
         if (high := amounts >> 2 * LIMB_BITS).any() or missing.any():
@@ -159,20 +169,6 @@ def _typed_rows(
             rare[records, 0], rare[records, 1] = missing, high
             rows.append((name, Part.RARE, np.logical_or(rare[:, 0], rare[:, 1]), rare))
     return rows
-
-
-def read_amounts(extra: Text, records: NDArray[np.intp], field: str) -> NDArray[np.int64]:
-    """Some records' values of a summed field, in millionths. -1 stands for a missing one."""
-    amounts = np.empty(len(records), INT64)
-    _native.read_amounts(extra.take(records.astype(INT32)), utf8(field), amounts)
-    return amounts
-
-
-def _keys(columns: Columns, types: Types, fields: tuple[str, ...]) -> Text:
-    """Each record's key in a view."""
-    sources = [types.text if f == "type" else columns.text(f) if f in _COLUMNS else utf8(f) for f in fields]
-    bounds, data = _native.view_keys(columns.text("extra"), *sources)
-    return Text(data, bounds, 0, 1, len(columns))
 
 
 def _export(tally: _native.Tally, start: int, end: int) -> list[Any]:

@@ -6,8 +6,8 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from kestrel.archive.block import read_batches
-from kestrel.archive.series import ALL_KEYS, Sum, key_range, run_starts, split_key
+from kestrel.archive.comparable import read_comparable
+from kestrel.archive.series import Sum, key_range, run_starts, split_key
 from kestrel.counting.epoch import Schedule
 from kestrel.settings import DAY_MINUTES
 from kestrel.slowpath.replay import served_and_staged
@@ -57,7 +57,7 @@ def _differing(store: FileStore, shown: _Shown, keys: list[bytes], step: int) ->
         low, high = max(low, block.start), min(high, block.end)
         starts = np.arange(low - low % step, high, step)
         edges = np.append(starts, high).clip(low)
-        for rows in read_batches(store.need([block])[0], block, edges, ALL_KEYS, keys):
+        for rows in read_comparable(store.need([block])[0], block, edges, keys):
             if (room := room - len(rows)) < 0 and step == 1:
                 return None
             values = rows.values.astype(np.int64) * (1 if side else -1)

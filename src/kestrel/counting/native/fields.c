@@ -4,6 +4,9 @@
 #include "views.h"
 
 #define VIEW_FIELDS 3
+/* Eight views and sixteen sums. */
+#define MOST_MEMBERS (8 * VIEW_FIELDS + 16)
+#define TOO_MUCH "a text column must be under 2 GiB; use smaller batches"
 #define KEY_BYTES 128
 #define NESTING 1000
 #define PLACES 6
@@ -11,23 +14,45 @@
 #define DIGITS 15
 #define MISSING (-1)
 
-/* `scratch` has room for the value's text. */
-static inline Slice text_of(const JsonValue *value, uint8_t *scratch) {
-    return value->escaped ? (Slice){scratch, (size_t)(json_unescape(value, scratch) - scratch)} : value->text;
-}
+PyObject *read_members(PyObject *module, PyObject *args) {
+    PyObject *source, *wanted;
+    Py_ssize_t keys;
+    if (!PyArg_ParseTuple(args, "OOn", &source, &wanted, &keys)) return NULL;
+    SCOPED_VIEWS(views);
+    Text extra = view_text(&views, source), listed = view_text(&views, wanted);
+    size_t count = listed.records;
+    if (!views.failed && count > MOST_MEMBERS) return PyErr_Format(PyExc_ValueError, "there are too many names");
+    SCOPED_OBJECT *bounds = views.failed ? NULL : new_bytes((extra.records * count + 1) * sizeof(uint32_t));
+    if (!bounds) return NULL;
 
-/* Finds the last member with each name. `found` is left alone where there is none. */
-static ALWAYS_INLINE void find_members(Slice object, const uint8_t *readable, const Slice *names, size_t count,
-                                       JsonValue *found, uint8_t *scratch) {
-    /* The decoder has checked the object, so no string or number runs past its end. */
-    Json json = {object.at, object.at + object.size, readable};
-    for (bool more = json_take(&json, '{'); more; more = json_take(&json, ',')) {
-        JsonValue name, value;
-        if (!json_name(&json, &name) || !json_value(&json, &value, NESTING)) return;
-        Slice text = text_of(&name, scratch);
-        for (size_t i = 0; i < count; i++)
-            if (names[i].at && slices_equal(text, names[i])) found[i] = value;
+    Slice names[MOST_MEMBERS];
+    for (size_t field = 0; field < count; field++) names[field] = text_at(&listed, field);
+    SCOPED_BUFFER data = {0};
+    uint32_t *bound = bytes_of(bounds);
+    *bound++ = 0;
+    for (size_t i = 0; i < extra.records; i++) {
+        Slice object = text_at(&extra, i);
+        uint8_t *out = buffer_reserve(&data, (count + 1) * object.size);
+        if (!out) return NULL;
+        JsonValue found[MOST_MEMBERS], name, value;
+        for (size_t field = 0; field < count; field++) found[field].kind = JSON_NULL;
+        /* The decoder has checked the object, so no string or number runs past its end. */
+        Json json = {object.at, object.at + object.size, extra.data.at + extra.data.size};
+        for (bool more = json_take(&json, '{'); more; more = json_take(&json, ',')) {
+            if (!json_name(&json, &name) || !json_value(&json, &value, NESTING)) break;
+            Slice text = name.escaped ? (Slice){out, (size_t)(json_unescape(&name, out) - out)} : name.text;
+            for (size_t field = 0; field < count; field++)
+                if (slices_equal(text, names[field])) found[field] = value;
+        }
+        for (size_t field = 0; field < count; field++) {
+            JsonKind kind = found[field].kind;
+            if (kind == JSON_STRING || kind == JSON_INTEGER || (kind == JSON_DECIMAL && field >= (size_t)keys))
+                out = json_unescape(&found[field], out);
+            *bound++ = (uint32_t)(out - data.at);
+        }
+        if ((data.size = (size_t)(out - data.at)) > INT32_MAX) return PyErr_Format(PyExc_OverflowError, TOO_MUCH);
     }
+    return Py_BuildValue("ON", bounds, buffer_to_bytes(&data));
 }
 
 /* A JSON number from 0 to below 10^9, in millionths, rounded half to even. */
@@ -63,61 +88,44 @@ static int64_t millionths(Slice text) {
 }
 
 PyObject *read_amounts(PyObject *module, PyObject *args) {
-    PyObject *source, *field, *output;
-    if (!PyArg_ParseTuple(args, "OSO", &source, &field, &output)) return NULL;
+    PyObject *source, *output;
+    if (!PyArg_ParseTuple(args, "OO", &source, &output)) return NULL;
     SCOPED_VIEWS(views);
-    Text extra = view_text(&views, source);
-    int64_t *amounts = view_output(&views, output, extra.records * sizeof *amounts);
+    Text text = view_text(&views, source);
+    int64_t *amounts = view_output(&views, output, text.records * sizeof *amounts);
     if (views.failed) return NULL;
-
-    SCOPED_BUFFER scratch = {0};
-    Slice name = slice_of(field);
-    for (size_t i = 0; i < extra.records; i++) {
-        Slice object = text_at(&extra, i);
-        JsonValue value = {0};
-        if (!buffer_reserve(&scratch, object.size)) return NULL;
-        find_members(object, extra.data.at + extra.data.size, &name, 1, &value, scratch.at);
-        amounts[i] = millionths(text_of(&value, scratch.at));
-    }
+    for (size_t i = 0; i < text.records; i++) amounts[i] = millionths(text_at(&text, i));
     Py_RETURN_NONE;
 }
 
 PyObject *view_keys(PyObject *module, PyObject *args) {
-    PyObject *source, *fields[VIEW_FIELDS] = {0};
-    if (!PyArg_ParseTuple(args, "OO|OO", &source, fields, fields + 1, fields + 2)) return NULL;
+    PyObject *fields[VIEW_FIELDS] = {0};
+    if (!PyArg_ParseTuple(args, "O|OO", fields, fields + 1, fields + 2)) return NULL;
     SCOPED_VIEWS(views);
-    Text extra = view_text(&views, source), columns[VIEW_FIELDS];
-    Slice names[VIEW_FIELDS] = {0};
+    Text columns[VIEW_FIELDS];
     size_t count = 0;
     for (; count < VIEW_FIELDS && fields[count]; count++) {
-        if (PyBytes_Check(fields[count])) names[count] = slice_of(fields[count]);
-        else if ((columns[count] = view_text(&views, fields[count])).records != extra.records && !views.failed)
+        columns[count] = view_text(&views, fields[count]);
+        if (!views.failed && columns[count].records != columns[0].records)
             return PyErr_Format(PyExc_TypeError, "the columns differ in length");
     }
-    SCOPED_OBJECT *bounds = views.failed ? NULL : new_bytes((extra.records + 1) * sizeof(uint32_t));
+    SCOPED_OBJECT *bounds = views.failed ? NULL : new_bytes((columns[0].records + 1) * sizeof(uint32_t));
     if (!bounds) return NULL;
 
-    SCOPED_BUFFER keys = {0}, scratch = {0};
+    SCOPED_BUFFER keys = {0};
     uint32_t *bound = bytes_of(bounds);
-    bound[0] = 0;
-    for (size_t i = 0; i < extra.records; i++) {
-        Slice object = text_at(&extra, i);
-        JsonValue found[VIEW_FIELDS] = {0};
+    *bound++ = 0;
+    for (size_t i = 0; i < columns[0].records; i++) {
         uint8_t *out = buffer_reserve(&keys, VIEW_FIELDS * (6 * KEY_BYTES + 4));
-        if (!out || !buffer_reserve(&scratch, object.size)) return NULL;
-        find_members(object, extra.data.at + extra.data.size, names, count, found, scratch.at);
+        if (!out) return NULL;
         for (size_t field = 0; field < count; field++) {
-            bool is_key = found[field].kind == JSON_STRING || found[field].kind == JSON_INTEGER;
-            Slice key = !names[field].at ? text_at(&columns[field], i)
-                        : is_key         ? text_of(&found[field], scratch.at)
-                                         : SLICE("");
+            Slice key = text_at(&columns[field], i);
             *out++ = field ? ',' : '[';
             out = key.size && key.size <= KEY_BYTES ? json_quote(key, out) : (uint8_t *)memcpy(out, "null", 4) + 4;
         }
         *out++ = ']';
-        if ((keys.size = (size_t)(out - keys.at)) > INT32_MAX)
-            return PyErr_Format(PyExc_OverflowError, "a view's keys must be under 2 GiB; use smaller batches");
-        bound[i + 1] = (uint32_t)keys.size;
+        if ((keys.size = (size_t)(out - keys.at)) > INT32_MAX) return PyErr_Format(PyExc_OverflowError, TOO_MUCH);
+        *bound++ = (uint32_t)keys.size;
     }
     return Py_BuildValue("ON", bounds, buffer_to_bytes(&keys));
 }

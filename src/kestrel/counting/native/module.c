@@ -8,6 +8,7 @@ static PyMethodDef functions[] = {
     METHOD("gather", text_gather, METH_O),
     METHOD("member", text_member, METH_VARARGS),
     METHOD("split", text_split, METH_VARARGS),
+    METHOD("read_members", read_members, METH_VARARGS),
     METHOD("read_amounts", read_amounts, METH_VARARGS),
     METHOD("view_keys", view_keys, METH_VARARGS),
     METHOD("hash_keys", hash_keys, METH_VARARGS),

@@ -26,6 +26,7 @@ PyObject *read_batches(PyObject *module, PyObject *args);
 PyObject *text_gather(PyObject *module, PyObject *text);
 PyObject *text_member(PyObject *module, PyObject *args);
 PyObject *text_split(PyObject *module, PyObject *args);
+PyObject *read_members(PyObject *module, PyObject *args);
 PyObject *read_amounts(PyObject *module, PyObject *args);
 PyObject *view_keys(PyObject *module, PyObject *args);
 PyObject *hash_keys(PyObject *module, PyObject *args);

@@ -207,6 +207,19 @@ static PyObject *tally_collapse(Tally *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *tally_swap(Tally *self, PyObject *args) {
+    Tally *other;
+    long long until;
+    if (!PyArg_ParseTuple(args, "O!L", &TallyType, &other, &until)) return NULL;
+    FOR_MINUTES(index, &other->minutes, 0, until) {
+        Minute item = minutes_at(&other->minutes, index);
+        Sheet *own = minutes_state(&self->minutes, item.minute, sizeof(Sheet)), taken = *(Sheet *)item.state;
+        if (!own) return NULL;
+        *(Sheet *)item.state = *own, *own = taken;
+    }
+    Py_RETURN_NONE;
+}
+
 static PyObject *tally_forget(Tally *self, PyObject *args) {
     long long until;
     if (!PyArg_ParseTuple(args, "L", &until)) return NULL;
@@ -243,7 +256,7 @@ static void tally_dealloc(Tally *self) {
 }
 
 DEFINE_TYPE(Tally, tally_new, tally_dealloc, METHOD("add", tally_add, METH_VARARGS),
-            METHOD("collapse", tally_collapse, METH_VARARGS),
+            METHOD("collapse", tally_collapse, METH_VARARGS), METHOD("swap", tally_swap, METH_VARARGS),
             METHOD("size", tally_size, METH_VARARGS), METHOD("cells", tally_cells, METH_VARARGS),
             METHOD("render", tally_render, METH_VARARGS),
             METHOD("changed", tally_changed, METH_VARARGS), METHOD("export", tally_export, METH_VARARGS),

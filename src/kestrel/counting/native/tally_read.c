@@ -1,9 +1,13 @@
 /* A tally's counts as Python objects, JSON and a checksum. */
 #include "json.h"
+#include "module.h"
+#include "row.h"
 #include "tally.h"
 
 /* Readers come to a sheet with cold caches, so they fetch this many cells at once, and then their names. */
 #define BLOCK 32
+#define LIMB_BITS 17
+#define MILLION 1000000
 
 typedef struct {
     const uint32_t *numbers;
@@ -83,49 +87,106 @@ PyObject *tally_cells(Tally *self, PyObject *args) {
     return Py_NewRef(result);
 }
 
-static inline uint8_t *write_count(uint8_t *out, Slice label, uint32_t count) {
+static inline uint8_t *write_count(uint8_t *out, Slice label, uint64_t count) {
     memcpy(out, label.at, label.size);
     uint8_t *end = out + label.size + 1;
-    for (uint32_t rest = count; rest >= 10; rest /= 10) end++;
+    for (uint64_t rest = count; rest >= 10; rest /= 10) end++;
     out = end;
     do *--out = (uint8_t)('0' + count % 10);
     while (count /= 10);
     return end;
 }
 
+/* The sheets that hold one minute's added and summed types. `spaces.Part` says what their counts are. */
+typedef struct {
+    struct {
+        Slice name;
+        const Sheet *sheet, *rare;
+        int is_summed;
+    } each[2 * (ROW_TYPE + 1)];
+    size_t count;
+} Types;
+
+static const Sheet *sheet_of(const Tally *tally, int64_t minute) {
+    FOR_MINUTES(index, &tally->minutes, minute, Py_MIN(minute, END_OF_TIME) + 1)
+    return minutes_at(&tally->minutes, index).state;
+    return NULL;
+}
+
+/* Writes a campaign's member `types`, if it has any, as `figures.tallies_of` would give it. */
+static uint8_t *write_types(uint8_t *out, const Types *types, Key key) {
+    const uint8_t *start = out;
+    for (__auto_type type = types->each; type < types->each + types->count; type++) {
+        const Cell *cell = map_find(&type->sheet->cells, key, sizeof *cell);
+        if (!cell) continue;
+        out = json_quote(type->name, (uint8_t *)stpcpy((char *)out, out == start ? ",\"types\":{" : ","));
+        out = write_count(out, SLICE(":{\"count\":"), sheet_count(type->sheet, cell, 0));
+        out = write_count(out, SLICE(",\"invalid\":"), sheet_count(type->sheet, cell, 1));
+        if (type->is_summed) {
+            const Cell *rare = type->rare ? map_find(&type->rare->cells, key, sizeof *rare) : NULL;
+            unsigned __int128 sum = rare ? sheet_count(type->rare, rare, 1) : 0;
+            for (size_t limb = 3; limb >= 2; limb--) sum = (sum << LIMB_BITS) + sheet_count(type->sheet, cell, limb);
+            uint8_t *point = write_count(out, SLICE(",\"sum\":\""), (uint64_t)(sum / MILLION));
+            /* The point takes the place of the million's 1, and the zeros after it stay. */
+            out = write_count(point, SLICE(""), MILLION + (uint64_t)(sum % MILLION)), *point = '.';
+            out = write_count(out, SLICE("\",\"missing\":"), rare ? sheet_count(type->rare, rare, 0) : 0);
+        }
+        *out++ = '}';
+    }
+    if (out > start) *out++ = '}';
+    return out;
+}
+
 /* Writes a member of the `campaigns` object, and a comma. */
-static bool write_cell(Buffer *json, const Sheet *sheet, const Cell *cell) {
-    enum { ROOM_FOR_COUNTS = 160 };
-    uint8_t *out = buffer_reserve(json, 6 * (size_t)cell->campaign.size + ROOM_FOR_COUNTS);
+static bool write_cell(Buffer *json, const Sheet *sheet, const Cell *cell, const Types *types) {
+    enum { ROOM_FOR_COUNTS = 200 };
+    uint8_t *out = buffer_reserve(json, 6 * (size_t)cell->campaign.size + (1 + types->count) * ROOM_FOR_COUNTS);
     if (!out) return false;
     out = json_quote(sheet_name(sheet, cell->campaign), out);
     out = write_count(out, SLICE(":{\"impressions\":"), cell->counts[0]);
     out = write_count(out, SLICE(",\"clicks\":"), cell->counts[1]);
     out = write_count(out, SLICE(",\"invalid_impressions\":"), cell->counts[2]);
     out = write_count(out, SLICE(",\"invalid_clicks\":"), cell->counts[3]);
+    if (types->count) out = write_types(out, types, cell->key);
     *out++ = '}';
     *out++ = ',';
     json->size = (size_t)(out - json->at);
     return true;
 }
 
-static bool write_cells(Buffer *json, const Sheet *sheet, PyObject *advertiser, PyObject *campaign) {
-    uint32_t only;
-    Cells cells = cells_of(sheet, advertiser, campaign, &only);
-    for (size_t i = 0; i < cells.count; i++)
-        if (!write_cell(json, sheet, cell_at(sheet, cells, i))) return false;
+/* `listed` is as `_native.pyi` describes it. */
+static bool find_types(PyObject *listed, int64_t minute, Types *types) {
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(listed); i++) {
+        if (types->count == Py_ARRAY_LENGTH(types->each)) return PyErr_Format(PyExc_ValueError, "too many types");
+        __auto_type type = &types->each[types->count];
+        PyObject *name;
+        Tally *tally, *rare;
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(listed, i), "SpO!O!", &name, &type->is_summed, &TallyType, &tally,
+                              &TallyType, &rare))
+            return false;
+        type->name = slice_of(name), type->sheet = sheet_of(tally, minute), type->rare = sheet_of(rare, minute);
+        types->count += type->sheet != NULL;
+    }
     return true;
 }
 
 PyObject *tally_render(Tally *self, PyObject *args) {
     enum { USUAL_BYTES = 2048 };
-    PyObject *advertiser, *campaign;
+    PyObject *advertiser, *campaign, *listed = NULL;
     long long minute;
-    if (!PyArg_ParseTuple(args, "SLO&", &advertiser, &minute, bytes_or_none, &campaign)) return NULL;
+    if (!PyArg_ParseTuple(args, "SLO&|O!", &advertiser, &minute, bytes_or_none, &campaign, &PyList_Type, &listed))
+        return NULL;
+    Types types;
+    types.count = 0;
+    if (listed && !find_types(listed, minute, &types)) return NULL;
+
     SCOPED_BUFFER json = {0};
     if (!buffer_reserve(&json, USUAL_BYTES) || !buffer_append(&json, "{", 1)) return NULL;
-    FOR_MINUTES(index, &self->minutes, minute, Py_MIN(minute, END_OF_TIME) + 1)
-    if (!write_cells(&json, minutes_at(&self->minutes, index).state, advertiser, campaign)) return NULL;
+    uint32_t only;
+    const Sheet *sheet = sheet_of(self, minute);
+    Cells cells = sheet ? cells_of(sheet, advertiser, campaign, &only) : (Cells){0};
+    for (size_t i = 0; i < cells.count; i++)
+        if (!write_cell(&json, sheet, cell_at(sheet, cells, i), &types)) return NULL;
     json.size -= json.size > 1; /* The last comma. */
     return buffer_append(&json, "}", 1) ? buffer_to_bytes(&json) : NULL;
 }

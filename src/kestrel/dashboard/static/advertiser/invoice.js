@@ -20,6 +20,21 @@ const unread = ({ notices }, line) => !notices && line.causes?.includes("epoch")
 const priceOf = ({ rates }, line, name) =>
   line.unpriced ? "0" : (line[name] ?? rates.campaigns[line.campaign]?.[name] ?? rates[name]);
 
+/** A line's added and summed types and their prices, in words. Its amount includes them. */
+function typesOf({ types = {}, prices = {} }) {
+  const counted = Object.entries(types).map(([name, each]) => {
+    const missing = each.missing ? `, ${each.missing} without a value` : "";
+    return `${name}: ${each.count}${each.sum ? `, sum ${each.sum}${missing}` : ""}`;
+  });
+  const priced = Object.entries(prices).map(([name, { each, of_sum }]) => {
+    const parts = [each && `${each} each`, of_sum && `${of_sum} times its sum`];
+    return `${name} costs ${parts.filter(Boolean).join(" plus ")}`;
+  });
+  return [...counted, ...priced].join("; ");
+}
+
+const typesColumn = (rows) => (rows.some(typesOf) ? [{ title: "By type", kind: "words", value: typesOf }] : []);
+
 export const isCredit = ({ total }) => Number(total) < 0;
 
 /** Keeps an amount's own digits, since the browser may know another minor unit for the currency. */
@@ -80,10 +95,16 @@ export function showInvoice(invoice, times, whole) {
   new Table(byId("invoice-lines"), {
     ...paging,
     label: "Lines",
-    key: (line) => `${line.cpm} ${line.cpc} ${line.campaign}`,
+    key: (line) => `${line.cpm} ${line.cpc} ${JSON.stringify(line.prices)} ${line.campaign}`,
     sortBy: 3,
     empty: "There was no billable traffic in this period.",
-    columns: [campaign, ...figures(count), priced("Per 1,000 impressions", "cpm"), priced("Per click", "cpc")],
+    columns: [
+      campaign,
+      ...figures(count),
+      priced("Per 1,000 impressions", "cpm"),
+      priced("Per click", "cpc"),
+      ...typesColumn(lines),
+    ],
   }).show(lines);
   new Table(byId("invoice-adjustments"), {
     ...paging,
@@ -94,6 +115,7 @@ export function showInvoice(invoice, times, whole) {
       campaign,
       { title: "Corrects invoice", kind: "words", value: (line) => line.from, show: corrected },
       ...figures(signed),
+      ...typesColumn(adjustments),
       { title: "Because of", kind: "words", value: causesOf, show: explained },
     ],
   }).show(adjustments);
@@ -101,10 +123,11 @@ export function showInvoice(invoice, times, whole) {
 
 export function saveInvoice(invoice, times) {
   const { id, advertiser, currency, lines, adjustments } = invoice;
+  const columns = [...lines, ...adjustments].some(typesOf) ? [...COLUMNS, "by_type"] : COLUMNS;
   const row = (kind, { from = invoice.from, to = invoice.to, amount, ...given }, elsewhere = {}) => {
     const when = { local_start: localTime(times, from), local_end: localTime(times, to), time_zone: times.zone };
     const cells = { ...given, ...when, invoice: id, advertiser, row: kind, amount: decimal(amount), currency };
-    return COLUMNS.map((name) => elsewhere[name] ?? cells[name]);
+    return columns.map((name) => (name === "by_type" ? typesOf(given) : (elsewhere[name] ?? cells[name])));
   };
   const prices = (line) => ({ cpm: priceOf(invoice, line, "cpm"), cpc: priceOf(invoice, line, "cpc") });
   const reasons = (line) => ({
@@ -115,7 +138,7 @@ export function saveInvoice(invoice, times) {
   saveCsv(
     [advertiser, daysOf(times, Date.parse(invoice.from), Date.parse(invoice.to)), id],
     [
-      COLUMNS,
+      columns,
       ...lines.map((line) => row("line", { ...line, ...prices(line) })),
       row("subtotal of lines", { amount: subtotal(invoice, lines) }),
       ...adjustments.map((line) => row("adjustment", { ...line, ...reasons(line) })),

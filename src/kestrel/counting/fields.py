@@ -1,0 +1,50 @@
+"""Reads the fields that an epoch's sums and views name."""
+
+from collections.abc import Iterable
+from functools import lru_cache
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from kestrel.counting import _native
+from kestrel.counting.columns import Columns
+from kestrel.counting.epoch import Epoch
+from kestrel.counting.text import INT64, Text
+from kestrel.counting.types import Types
+
+_COLUMNS = ("advertiser", "campaign", "publisher", "server")
+"""The fields of a view that events keep apart from `extra`, besides `type`."""
+
+
+class NamedFields:
+    """Parsing `extra` costs more than counting does, so it is done once for all the fields."""
+
+    def __init__(self, columns: Columns, epoch: Epoch) -> None:
+        self.types = columns.types or Types((), columns.click.view(np.uint8))
+        viewed = dict.fromkeys(field for fields in epoch.views.values() for field in fields)
+        self._keys = {field: columns.text(field) for field in _COLUMNS if field in viewed}
+        self._keys |= {"type": self.types.text} if "type" in viewed else {}
+        further, summed = [field for field in viewed if field not in self._keys], [*dict.fromkeys(epoch.sums.values())]
+        texts = []
+        if names := (*further, *summed):
+            bounds, data = _native.read_members(columns.text("extra"), _as_text(names), len(further))
+            texts = [Text(data, bounds, at, len(names), len(columns)) for at in range(len(names))]
+        self._keys.update(zip(further, texts, strict=False))
+        self._amounts = dict(zip(summed, texts[len(further) :], strict=True))
+
+    def amounts(self, field: str, records: NDArray[np.intp]) -> NDArray[np.int64]:
+        """Some records' values of a summed field, in millionths. -1 stands for a missing one."""
+        amounts = np.empty(len(records), INT64)
+        _native.read_amounts(self._amounts[field].take(records.astype(np.int32)), amounts)
+        return amounts
+
+    def keys(self, fields: Iterable[str]) -> Text:
+        """Each record's key in a view."""
+        bounds, data = _native.view_keys(*map(self._keys.__getitem__, fields))
+        return Text(data, bounds, 0, 1, len(self.types.numbers))
+
+
+@lru_cache(maxsize=16)
+def _as_text(names: tuple[str, ...]) -> Text:
+    return Text.from_arrow(pa.array(names))

@@ -1,0 +1,16 @@
+"""What a staged epoch would change, campaign by campaign."""
+
+from collections import defaultdict
+from operator import sub
+from typing import Any
+
+from kestrel.slowpath.replay import compare
+
+
+def preview(store: Any, blocks: Any, schedule: Any, number: int, start: int, end: int, frozen: Any = ()) -> dict:
+    """What it would add to the four counts in the exact minutes [start, end), where that is not zero."""
+    changes = defaultdict(dict)
+    for (advertiser, campaign), before, after in compare(store, blocks, schedule, number, start, end, frozen):
+        if before != after:
+            changes[advertiser][campaign] = tuple(map(sub, after[:4], before[:4]))
+    return dict(changes)
