@@ -62,7 +62,8 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
     changed: tuple[str, ...] = ()
     if (own := orders.known(node.view, number)) and own.notice:
         counters = state.fold.counter, state.recount.counter, state.striped.pending
-        changed = await asyncio.to_thread(_changed, *(each.table(timeline.closed_until) for each in counters))
+        tables = [each.tallies.table(timeline.closed_until, views=False) for each in counters]
+        changed = await asyncio.to_thread(_changed, *tables)
     return await partition.propose(Enforce(number, changed, needs_lists=True))
 
 

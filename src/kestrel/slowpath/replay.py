@@ -5,23 +5,21 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from itertools import count
-from operator import sub
-from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from kestrel import limits
 from kestrel.archive import sharing
-from kestrel.archive.block import read_batches
+from kestrel.archive.comparable import WIDTH, read_comparable
 from kestrel.archive.minutes import Minutes
 from kestrel.archive.repeats import find_duplicates, is_unjudged
 from kestrel.archive.scan import END_OF_LOG, Part, Selection
-from kestrel.archive.series import ALL_KEYS, distinct, run_starts, split_key
+from kestrel.archive.series import distinct, run_starts, split_key
 from kestrel.archive.tally import caps_clicks, count_parts, prime_parts, write_blocks
 from kestrel.counting.caught import Caught
 from kestrel.counting.columns import Columns
-from kestrel.counting.definition import COUNT_NAMES, Counter, Counts
+from kestrel.counting.definition import Counter
 from kestrel.counting.epoch import IDENTITY, Epoch, Exemption, Schedule
 from kestrel.counting.explaining import Catcher
 from kestrel.counting.identities import own_ranges
@@ -219,24 +217,6 @@ def _narrow(selection: Selection, parts: Sequence[Part]) -> Selection:
     return replace(selection, minutes=Minutes.of(np.concatenate([np.empty(0, np.int64), *minutes])))
 
 
-def preview(
-    store: FileStore,
-    blocks: Sequence[FileRef],
-    schedule: Schedule,
-    new_epoch_number: int,
-    start: int,
-    end: int,
-    frozen: Sequence[Range] = (),
-) -> dict[str, dict[str, Counts]]:
-    """What a staged epoch would add to each campaign's counts in the exact minutes [start, end), where not zero."""
-    compared = compare(store, blocks, schedule, new_epoch_number, start, end, frozen)
-    changes: dict[str, dict[str, Counts]] = {}
-    for (advertiser, campaign), before, after in compared:
-        if before != after:
-            changes.setdefault(advertiser, {})[campaign] = cast(Counts, tuple(map(sub, after, before)))
-    return changes
-
-
 def served_and_staged(
     blocks: Sequence[FileRef], schedule: Schedule, number: int, start: int, end: int, frozen: Sequence[Range]
 ) -> Iterator[tuple[int, FileRef, Range]]:
@@ -255,12 +235,12 @@ def compare(
     end: int,
     frozen: Sequence[Range],
 ) -> Iterator[tuple[tuple[str, str], list[int], list[int]]]:
-    """Each advertiser and campaign, with its served and its staged counts."""
+    """Each advertiser and campaign, with its served and its staged counts, as `read_comparable` has them."""
     places: dict[bytes, int] = defaultdict(count().__next__)
-    sums = np.zeros((0, 2, len(COUNT_NAMES)), np.int64)
+    sums = np.zeros((0, 2, WIDTH), np.int64)
     shown = list(served_and_staged(blocks, schedule, number, start, end, frozen))
     for (side, block, minutes), path in zip(shown, store.need(block for _, block, _ in shown), strict=True):
-        for rows in read_batches(path, block, np.array(minutes), ALL_KEYS):
+        for rows in read_comparable(path, block, np.array(minutes)):
             own = np.fromiter(map(places.__getitem__, rows.keys), np.int64, len(rows.keys))
             if len(places) > len(sums):
                 sums = np.pad(sums, ((0, len(places)), (0, 0), (0, 0)))
