@@ -61,12 +61,18 @@ def test_a_refused_body_is_skipped_and_its_connection_goes_on(stage, monkeypatch
 
 
 def test_a_request_inside_a_refused_body_is_not_carried_out(stage):
+    """The client has joined the batch, whose pass takes any read that is exactly one request."""
     client, inner = stage.connect(), post("inner", 1)
+    for _ in range(3):
+        assert client.send(post("outer", 1)).read().status == 200
     with shut_window():
-        for _ in range(2):
-            assert client.call("POST", "/v1/events", inner * 400).status == 429
+        assert client.send(request("POST", "/v1/events", inner * 400).removesuffix(inner * 400)).read().status == 429
+    [served] = stage.server.connections
+    client.send(inner)
+    eventually(lambda: served.unwanted_bytes < 400 * len(inner) or len(stage.written[2]) > 3)
+    client.send(inner * 399)
     assert client.send(post("outer", 1)).read().status == 200
-    assert stage.written[2] == ["outer0"]
+    assert stage.written[2] == ["outer0"] * 4
 
 
 def test_a_client_that_asks_first_is_refused_before_it_sends_its_body(stage):

@@ -271,6 +271,7 @@ class Connection(Input):
         (length, rest), head = sizes, self.head
         if not (rest > 0 and SMALL_BYTES < length <= head.endpoint.body_bytes and self._welcome):
             return False
+        self._batch = None  # Its pass would look for requests in a body that is being dropped.
         self._reserved_bytes = len(data)
         self._server.incoming_bytes += len(data)
         self._hold(LongBody(self, head, length, partial(self._try, self._decide_unparsed, data, rest)))
