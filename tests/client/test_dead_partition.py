@@ -7,6 +7,7 @@ import time
 import pytest
 
 from kestrel.client import AsyncClient
+from kestrel.client.delivery import Parcel, encode_event
 from tests.client.fake_gateway import FakeGateway, event
 from tests.cluster import wait_until
 
@@ -72,3 +73,13 @@ async def test_requests_that_wait_for_a_leader_leave_room_for_fresh_events(concu
         gateway.back.set()
         await sender.flush()
         assert len(gateway.written) == 22
+
+
+@pytest.mark.parametrize(("advertisers", "is_overload"), [(["up", "down"], False), (["down"], True)])
+async def test_only_a_request_that_was_held_and_refused_whole_buys_a_gateway_patience(advertisers, is_overload):
+    """Otherwise, while a partition is down, each request to a frozen gateway would wait 10 s."""
+    async with Waiting(verdict) as gateway, AsyncClient(gateway.url, "t") as client:
+        gateway.wait_s, noted = 0.3, []
+        client.transport._patience.note = lambda took_s, status: noted.append(status)
+        await Parcel.of([encode_event(event(0, name)) for name in advertisers]).attempt(client.transport)
+    assert noted == [429 if is_overload else 200]

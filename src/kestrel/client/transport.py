@@ -19,7 +19,7 @@ from kestrel.client.access import Access
 from kestrel.client.backoff import Backoff
 from kestrel.client.errors import error_for
 from kestrel.client.gateways import Gateways
-from kestrel.client.watchdog import READY_S, Patience, Watchdog
+from kestrel.client.watchdog import LEADERLESS_S, READY_S, Patience, Watchdog
 from kestrel.errors import Invalid, KestrelError, Outdated, Overloaded, Unavailable, Unconfirmed, Unreachable
 from kestrel.hints import AVOID_COMMENT, AVOID_HEADER, IF_DONE, VERSION_HEADER
 from kestrel.net.tls import trusting
@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 CONNECT_S = 3.0
 ANSWER_S = 15.0
 """A request that has no answer for this long goes to another gateway, even if its own seems ready."""
+_HELD_S = 0.2
 STUCK_S = 1.0
 """After this long without a success, requests state the clock. Until then their heads stay alike, and so cheap."""
 
@@ -223,7 +224,9 @@ class Transport:
                         allow_redirects=False,
                     )
             async with response:
-                self._patience.note(time.monotonic() - began, response.status)
+                took_s = time.monotonic() - began
+                is_sound = response.status == 429 and _is_for_a_partition(await response.read(), took_s)
+                self._patience.note(took_s, 200 if is_sound else response.status)
                 if response.status not in (429, 503):
                     self._failing_since = math.inf
                 self.gateways.answered(gateway, began, avoid=AVOID_HEADER in response.headers)
@@ -267,6 +270,20 @@ class Transport:
                 headers={"Authorization": f"Bearer {self.access.token}"},
             )
         return self._session
+
+
+class _Taken(msgspec.Struct):
+    saved: int
+    pending: list[int]
+
+
+def _is_for_a_partition(refusal: bytes, took_s: float) -> bool:
+    """Whether it came promptly for a partition that is down or behind. A busy gateway waits, and saves nothing."""
+    try:
+        taken = msgspec.json.decode(refusal, type=_Taken)
+    except msgspec.DecodeError:
+        return False
+    return took_s < (LEADERLESS_S if taken.saved or taken.pending else _HELD_S)
 
 
 def _payload(body: bytes) -> Any:
