@@ -1,0 +1,35 @@
+"""Runs any test of a real cluster with all partitions spread: `python -m pytest -p tests.spread tests/billing`."""
+
+from itertools import count
+
+import pytest
+
+from kestrel.names import partition_of
+from tests.cluster import Cluster, wait_until
+
+LOGS = 2
+
+
+@pytest.fixture(scope="session", autouse=True)
+def spread_every_partition():
+    start = Cluster.start
+
+    def start_spread(cluster, *flags, **options):
+        is_new = cluster.up is None and not (cluster.dir / "logs").exists()
+        start(cluster, *flags, **options)
+        if is_new and "--restoring" not in (*cluster._flags, *flags):
+            spread(cluster)
+        return cluster
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Cluster, "start", start_spread)
+        yield
+
+
+def spread(cluster):
+    partitions = len(cluster.status()["partitions"])
+    for number in range(partitions):
+        advertiser = next(name for name in map(str, count()) if partition_of(name, partitions) == number)
+        assert cluster.post("/v1/spread", {"advertiser": advertiser, "over": LOGS}).status < 300
+    wait_until(lambda: all(each["logs"] == LOGS for each in cluster.status()["partitions"]), "the stripes to open")
+    cluster.wait_healthy()
