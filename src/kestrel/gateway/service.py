@@ -33,6 +33,7 @@ from kestrel.http.tokens import Tokens
 from kestrel.ingest.answers import Context
 from kestrel.ingest.endpoint import Ingest
 from kestrel.ingest.receipts import Receipts
+from kestrel.ingest.spreading import Spreading
 from kestrel.ingest.stated_clocks import StatedClocks
 from kestrel.overload import Level
 from kestrel.partition.saving import ANSWER_S, AskCanSave
@@ -74,6 +75,8 @@ class Front:
         receipts = Receipts(node.keyring, node.leaders, view.cluster.id, node.restore_lock.source)
         notes, server = (self._acknowledged.note, self._stated_clocks.note), self.server
         context = Context(view.settings, receipts.issue, node.rejections, *notes, lambda: added_types(view))
+        spreading = Spreading(view, node.leaders)
+        context = context._replace(logs=spreading.logs, note_refusal=spreading.note_refusal)
         self._ingest = Ingest(
             node,
             context,

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from kestrel import metrics, times
 from kestrel.counting.decode import Chunk
+from kestrel.counting.shares import Logs
 from kestrel.http.api import Exchange
 from kestrel.http.messages import JSON, Response
 from kestrel.ingest.dispatch import PartitionBatch
@@ -40,6 +41,8 @@ class Context(NamedTuple):
     note_date: Callable[[str], None] = lambda date: None
     """Takes the `Date` of a request whose events were not all taken."""
     added_types: Callable[[], tuple[str, ...]] = tuple
+    logs: Callable[[], Logs | None] = lambda: None
+    note_refusal: Callable[[int, Result], None] = lambda log, result: None
 
 
 @dataclass(slots=True)
@@ -140,6 +143,7 @@ class RequestGroup:
         self._context.note_committed(batch.chunk.partition, result.position, result.log_time)
         if result.status != "done" or result.outcomes:
             self._note_outcomes(batch, result, cause)
+            self._context.note_refusal(batch.chunk.partition, result)
         if self.on_settled is not None:
             self.on_settled(batch, result)
 

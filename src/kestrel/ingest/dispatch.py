@@ -10,9 +10,10 @@ once, apart from one batch at a time, which probes it.
 
 import bisect
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import count
 from typing import Protocol
 
@@ -23,6 +24,7 @@ from kestrel.ingest.neighbours import Neighbours
 from kestrel.net.session import Session
 from kestrel.partition.credits import INTERVAL_S
 from kestrel.partition.submit import Outcome, Part, Result, Submitted
+from kestrel.timeline.stripes import is_stripe
 from kestrel.times import TICK_S
 
 INFLIGHT_BYTES = 4 * limits.MIB
@@ -101,7 +103,8 @@ class Dispatcher:
     def __init__(self, routes: Routes, session_with: Callable[[str], Session | None], partitions: int) -> None:
         self._routes, self._session_with = routes, session_with
         self._capacity = max(limits.MIB, min(limits.QUEUED_BYTES_PER_PARTITION, limits.QUEUED_BYTES // partitions))
-        self._queues = [_Queue(self._capacity) for _ in range(partitions)]
+        self._queues = defaultdict[int, _Queue](partial(_Queue, self._capacity))
+        """By log: a partition's own, or a stripe."""
         self._attempts: dict[int, _Attempt] = {}
         self._numbers = count()
         self._congested: set[int] = set()
@@ -205,8 +208,10 @@ class Dispatcher:
     def review(self, now: float) -> None:
         """Takes batches back from leaders that won't answer, and gives up on those that are due. Call it often."""
         due_before = now - (_CUT_OFF_DEADLINE_S if self.cut_off else limits.INGEST_DEADLINE_S)
-        for partition, queue in enumerate(self._queues):
+        for partition, queue in list(self._queues.items()):
             if not queue.unsettled:
+                if is_stripe(partition) and not self._routes.leader_of(partition):  # It has ended.
+                    self._forget(partition)
                 continue
             leader, oldest = self._routes.leader_of(partition), next(iter(queue.unsettled))
             is_blocked = queue.waiting and not queue.inflight_bytes and now > oldest.offered_at + RETRY_S / 2
@@ -233,6 +238,11 @@ class Dispatcher:
         for probe in [batch for batch in queue.unsettled if now > batch.offered_at + PROBE_S]:
             queue.failed_leader, queue.retry_at = leader, now + PROBE_AGAIN_S
             self._settle(queue, probe, _REFUSED, "deadline")
+
+    def _forget(self, log: int) -> None:
+        del self._queues[log]
+        for logs in self.sendable, self._congested, self._silent:
+            logs.discard(log)
 
     def _answered(self, attempt: _Attempt, result: Result, credit: int, now: float) -> None:
         batch = attempt.batch

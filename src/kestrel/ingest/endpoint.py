@@ -250,7 +250,9 @@ class Ingest:
             decoded, self._decoded = self._decoded, ([], [], {})
             if metrics.is_sampled():
                 metrics.WAITS.kernel.observe(max(0.0, now - self._due_at) + self._admission.wait_s(now))
-            group = RequestGroup(self._context, *decoded, self._router.drain(first_bytes=allowances))
+            group = RequestGroup(
+                self._context, *decoded, self._router.drain(first_bytes=allowances, logs=self._context.logs())
+            )
             self._inflight[group] = work, parsed, places
             self._window.inflight += work
             self._window.parsed += parsed

@@ -169,7 +169,7 @@ class LargeBodies:
         router = Router(self._context.settings.partitions, self._context.added_types)
         events, invalid = router.add(content if coding else body, document)
         text = bytes((content if coding else body)[:SEARCHED_BYTES]) if invalid else b""
-        return events, Invalid(causes_of(invalid), invalid), router.drain(_PIECE_BYTES), text
+        return events, Invalid(causes_of(invalid), invalid), router.drain(_PIECE_BYTES, logs=self._context.logs()), text
 
     async def _deliver(
         self, exchange: Exchange, batches: list[PartitionBatch], taken: dict[PartitionBatch, asyncio.Future[bool]]

@@ -12,6 +12,7 @@ from kestrel.http.messages import Request, Response, json_response
 from kestrel.http.tokens import Signer, decode, encode
 from kestrel.keyring import Keyring
 from kestrel.partition.submit import Archived, Positions
+from kestrel.timeline.stripes import home_of
 
 _PREFIX = "r2."
 _UNNAMED_PREFIX = "r1."
@@ -64,4 +65,6 @@ class Receipts:
 
     async def _reached(self, partition: int, positions: Positions) -> bool:
         first, last = (positions, positions) if isinstance(positions, int) else positions
-        return await self._leaders.call(partition, Archived(partition, last, first), int, _ASK_TIMEOUT_S) >= last
+        return (
+            await self._leaders.call(home_of(partition), Archived(partition, last, first), int, _ASK_TIMEOUT_S) >= last
+        )
