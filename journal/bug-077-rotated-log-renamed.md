@@ -16,3 +16,7 @@
   such name costs a listing of one partition's advertisers. [Bug 315](bug-315-campaign-renamed.md) has campaigns, and
   [bug 298](bug-298-padded-ids-of-many-advertisers.md) the cost of padded ids. Refusing a shipped id, as with names, would come after earlier
   parts were sent trimmed, and `--verbatim` would then count those again.
+
+## Since 0.5.0
+
+The loaders' questions and their tests are gone, and [the user says whether to clean](cleaning-is-declared.md).

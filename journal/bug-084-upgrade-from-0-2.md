@@ -51,3 +51,8 @@ Stopping at that 403 was tried too, and undone. It counts nothing twice, but a n
 
 One fix is left to try, and was not built: the consumer sends both ids, and the gateway searches and chooses without saying which.
 That puts reads of the archive into the ingest processes, and an answer's delay would still show an advertiser's volume.
+
+## Closed in 0.5.0
+
+The search for 0.2.0's ids is deleted. Only a consumer that is killed leaves sent messages uncommitted, so the upgrade step is to stop
+0.2.0's consumers cleanly, and not to rewind the group to before that point. That holds for every kind of token.

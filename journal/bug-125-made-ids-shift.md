@@ -75,3 +75,8 @@ protocol of ingest:
   caused a new bug.
 - Imports that run at once on different machines. The data would decide if they took turns. That needs a lock in the cluster, with a
   lease that fences a paused importer's sends, and so a condition on `POST /v1/events`.
+
+## Closed in 0.5.0
+
+The comparison is deleted, in favour of [named sources](named-sources.md). A moved or edited row now refuses the file, with any token and on any machine.
+The tests are `tests/loading/test_sources.py` and `test_source_histories.py`.

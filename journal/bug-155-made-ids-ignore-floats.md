@@ -32,3 +32,7 @@ was tried, and undone: it was [bug 182](bug-182-made-ids-changed-for-flat-files.
 ## Cost
 
 That of bug 125. Such a file that 0.3.0 imported with `--drop-unmapped` needs `--lookalikes skip` to be imported again.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

@@ -32,3 +32,7 @@ campaign had been mistyped the first time.
 ## Cost
 
 That of bug 125. Importing a file again with other flags needs `--lookalikes skip`.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

@@ -28,3 +28,7 @@ and then the import waits.
 ## Cost
 
 Two reads for each such name. A name that has rates and no events no longer stops an import.
+
+## Since 0.5.0
+
+The loaders' questions and their tests are gone, and [the user says whether to clean](cleaning-is-declared.md).

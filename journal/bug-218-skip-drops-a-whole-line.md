@@ -27,3 +27,7 @@ None.
 ## Cost
 
 A file with skipped rows is hashed once more.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

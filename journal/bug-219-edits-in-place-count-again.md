@@ -29,3 +29,7 @@ Comparing number and time for any file would refuse the reports of two campaigns
 ## Cost
 
 One more mark for each row.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

@@ -28,3 +28,7 @@ A made id does not show which file it came from, so this stays a guess. An edite
 ## Cost
 
 None.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

@@ -27,3 +27,7 @@ The wrong guess was that a line holds one row.
 ## Cost
 
 None beyond that of bug 218.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

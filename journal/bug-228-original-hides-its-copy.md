@@ -29,3 +29,7 @@ too little, as [bug 238](bug-238-original-hides-its-conversion.md).
 ## Cost
 
 Not timed.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

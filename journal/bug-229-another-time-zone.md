@@ -29,3 +29,7 @@ read two more days, so one question with a sample of each advertiser's rows come
 
 One more search of the log, and two more days of it. On a busy machine, sending 600,000 rows again took 41 s with `--tz` and 28
 s without, in one run each.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

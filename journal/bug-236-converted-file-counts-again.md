@@ -38,3 +38,7 @@ fits nothing made that 1.
 ## Cost
 
 Four more marks for each row. Reports with the same times and different fields need a salt each, unless they are imported in one run.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

@@ -30,3 +30,7 @@ Marking each event with a name for its run worked too. It put a field in the raw
 ## Cost
 
 Files of one run that share only scattered rows count them all, as in 0.3.0.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

@@ -30,3 +30,7 @@ Equal times alone don't make files of one run versions: whoever names two campai
 ## Cost
 
 That of [bug 236](bug-236-converted-file-counts-again.md).
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

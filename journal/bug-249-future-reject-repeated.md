@@ -27,3 +27,7 @@ Leaving the whole reason out would hide that a row is now rejected for another.
 ## Cost
 
 None.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

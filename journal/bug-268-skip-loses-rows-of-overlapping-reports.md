@@ -29,3 +29,7 @@ Asking for a row that has kept its id would miss a file whose first row's time w
 ## Cost
 
 None that was measured.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

@@ -45,3 +45,9 @@ last, below `c10`, needs its line end.
 No fix is possible for a copy that is cut to a cell against which no other row speaks: a known name, the start of a new one, a
 user. RFC 4180 lets a whole file end that way, and editors save it so. The same bytes must then count. A later import of the
 whole row can't mend it either, since the first event with an id is the one that counts.
+
+## A stated limit since 0.5.0
+
+The argument above was checked, and holds. `test_a_finished_file_needs_no_last_line_end` requires a file that ends in `springtime` to count.
+The test that was expected to fail required the very same bytes, cut from `springtime-offer`, not to. No program passes both, so that test is
+deleted. All three protections stay, and `docs/import.md` says what to do.

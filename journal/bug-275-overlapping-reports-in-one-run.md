@@ -38,3 +38,7 @@ was undone.
 ## Cost
 
 32 more bytes of memory for each row, and some sorts for files that share rows with others.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

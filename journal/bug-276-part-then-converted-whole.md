@@ -27,3 +27,7 @@ The share of the earlier import that matches is unknown, since the cluster shows
 ## Cost
 
 That of bug 275.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

@@ -28,3 +28,7 @@ Joining only neighbouring minutes would leave a sparse file as slow. `/v1/lookal
 ## Cost
 
 A sparse file of a busy advertiser makes up to twice the requests, half of them given up early.
+
+## Since 0.5.0
+
+The loaders' questions and their tests are gone, and [the user says whether to clean](cleaning-is-declared.md).

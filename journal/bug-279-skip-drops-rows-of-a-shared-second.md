@@ -29,3 +29,7 @@ Never pairing by the time alone would count a row again that was edited and move
 ## Cost
 
 An edited row counts again if more than one row for every eight known ones was inserted too (bug 125).
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

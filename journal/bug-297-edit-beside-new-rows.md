@@ -27,3 +27,7 @@ With times in whole seconds that row can't be told from bug 279's, and still cou
 ## Cost
 
 None that was measured.
+
+## Since 0.5.0
+
+The search for lookalikes and its tests are gone, in favour of [named sources](named-sources.md).

@@ -30,3 +30,7 @@ advertisers in all the minutes would need less code, but reads far more where pa
 ## Cost
 
 An endpoint for admins, and a message between nodes.
+
+## Since 0.5.0
+
+The loaders' questions and their tests are gone, and [the user says whether to clean](cleaning-is-declared.md).

@@ -43,3 +43,8 @@ trimmed. Whichever the consumer chooses, the event counts twice in one of them.
 
 Only sending nothing is exact, and that is left to try: rejecting, for this token too, each padded id that the search doesn't find.
 It was not built, since it would reject every new event of a padded feed that has one route and counts rightly today.
+
+## Closed in 0.5.0
+
+No loader searches any more: [the user says whether to clean](cleaning-is-declared.md). A padded id is rejected unless a flag says what to do.
+The test is in `tests/loading/test_cleaning.py`.

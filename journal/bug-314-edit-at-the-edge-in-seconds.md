@@ -39,3 +39,8 @@ rows for each case, in the model of `tests/loading/test_pairing.py`:
 
 That trades a doubled row for lost ones, so it was undone. The data can't decide: a row with an event's second and user, and
 another campaign, is a correction or that page's second ad.
+
+## Closed in 0.5.0
+
+`--lookalikes` is deleted, in favour of [named sources](named-sources.md). An edit at the edge refuses the file, like any other. The test is in
+`tests/loading/test_sources.py`.

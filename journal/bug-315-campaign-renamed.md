@@ -39,3 +39,7 @@ advertisers, all with padded campaigns, took 20 s on two cores shared with the c
 With an ingest token, it takes a request for every eight such campaigns. On a new cluster, 30,000 rows with a padded campaign each
 took 9.5 s for 3,000 advertisers and 16.2 s for one. Clean rows took 1.9 s. Each is one run, made while the search used the audit
 workers.
+
+## Since 0.5.0
+
+The loaders' questions and their tests are gone, and [the user says whether to clean](cleaning-is-declared.md).

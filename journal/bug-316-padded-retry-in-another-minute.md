@@ -27,3 +27,7 @@ Restoring an id at any distance would count a row again that an earlier run had 
 ## Cost
 
 Bug 298's 30,000 rows took 3.5 s, and 2 s before, in one run each.
+
+## Since 0.5.0
+
+The loaders' questions and their tests are gone, and [the user says whether to clean](cleaning-is-declared.md).

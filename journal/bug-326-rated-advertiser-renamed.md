@@ -28,3 +28,7 @@ The list of advertisers has both, but waits for every partition.
 ## Cost
 
 One more request for each such name.
+
+## Since 0.5.0
+
+The loaders' questions and their tests are gone, and [the user says whether to clean](cleaning-is-declared.md).

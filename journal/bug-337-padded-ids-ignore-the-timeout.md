@@ -27,3 +27,7 @@ Resuming in mid-answer would need a cursor. A question is short enough to ask ag
 ## Cost
 
 None.
+
+## Since 0.5.0
+
+The loaders' questions and their tests are gone, and [the user says whether to clean](cleaning-is-declared.md).

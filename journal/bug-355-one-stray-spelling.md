@@ -30,3 +30,8 @@ That fix was not built for lack of time. With an ingest token it needs the gatew
 ## Cost
 
 None.
+
+## Closed in 0.5.0
+
+What the cluster knows no longer matters: [the user says whether to clean](cleaning-is-declared.md). With `--clean`, a stray spelling changes nothing.
+The test in `tests/loading/test_cleaning.py` shows that a consumer only sends.

@@ -30,3 +30,7 @@ A proxy that drops the connection, as nginx does for 444, still looks like an ou
 ## Cost
 
 If a proxy fails a question twice while it passes events in between, that check is left out.
+
+## Since 0.5.0
+
+The loaders' questions and their tests are gone, and [the user says whether to clean](cleaning-is-declared.md).

@@ -29,3 +29,8 @@ None yet.
 ## Cost
 
 None.
+
+## Closed in 0.5.0
+
+The questions are deleted, and [the user says whether to clean](cleaning-is-declared.md). The test in `tests/loading/test_cleaning.py` shows that a
+consumer only sends.

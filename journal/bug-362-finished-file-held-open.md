@@ -30,3 +30,8 @@ Leaving out the callers was tried first, and was bug 318.
 ## Cost
 
 None.
+
+## Not a bug
+
+The refusal is right: it loses nothing, and names the remedy. The test that was expected to fail is deleted.
+`test_it_waits_for_a_writer_that_has_started_it` requires the refusal.

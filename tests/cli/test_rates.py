@@ -176,13 +176,15 @@ def test_a_campaign_that_looks_like_a_priced_or_an_active_one_is_refused(cluster
     click_daily(cluster, "twins", "spring")
     assert load(cluster, "advertiser,currency,campaign,cpc\ntwins,USD,,1\ntwins,,launch,2\n").returncode == 0
     assert "looks like 'launch'" in load(cluster, "advertiser,campaign,cpc\ntwins,Launch,3\n").stderr
-    for unseen in "launch\u200b", "laun\xadch", "launch\0":
+    for unseen in "launch\u200b", "laun\xadch", "laun\0ch":
         assert "looks like 'launch'" in load(cluster, f"advertiser,campaign,cpc\ntwins,{unseen},3\n").stderr
     assert "looks like 'spring'" in fail(cluster.cli("invoice", "rates", "twins", "--campaign", "Spring", "--cpc", "3"))
     assert "looks like 'twins'" in fail(cluster.cli("invoice", "rates", "Twins", "--currency", "USD", "--cpc", "3"))
     assert list(as_json(cluster, "invoice", "rates", "twins")["campaigns"]) == ["launch"]
     assert load(cluster, "advertiser,campaign,cpc\ntwins,Launch,3\n", "--verbatim").returncode == 0
     assert load(cluster, "advertiser,campaign,cpc\ntwins,launch,4\n").returncode == 0
+    assert load(cluster, "advertiser,campaign,cpc\ntwins,launch\0,5\n").returncode == 0  # Cleaned, as by an import.
+    assert as_json(cluster, "invoice", "rates", "twins")["campaigns"].keys() == {"launch", "Launch"}
 
 
 def test_a_file_that_one_advertiser_refuses_sets_nobody(cluster, client):

@@ -18,7 +18,7 @@ import pytest
 
 from kestrel.client.transport import Reply
 from kestrel.errors import Conflict, Invalid, KestrelError
-from kestrel.loading import loader, parquet
+from kestrel.loading import claiming, loader, parquet
 from kestrel.loading.claiming import Spool
 from kestrel.loading.duplicates import Duplicates
 from kestrel.loading.mapping import Mapping
@@ -166,6 +166,7 @@ class World:
 
 @pytest.mark.parametrize("first_seed", [0, 100])
 async def test_no_row_counts_twice_and_none_is_dropped_without_an_error(tmp_path, monkeypatch, first_seed):
+    monkeypatch.setattr(claiming, "monotonic", lambda: 0)
     monkeypatch.setattr(loader, "BODY_BYTES", 2000)
     monkeypatch.setattr(parquet, "ROWS_IN_BATCH", 20)
     outcomes = Counter()

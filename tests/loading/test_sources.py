@@ -12,6 +12,7 @@ import pytest
 
 from kestrel.backup.take import Backup
 from kestrel.cli.main import main
+from kestrel.loading import claiming
 from kestrel.loading.fingerprints import Comparison, hashed
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.source import Layout, Source
@@ -113,6 +114,15 @@ def test_a_rejected_first_row_can_be_mended_once(load, flaw):
     assert not load([first, *rest]) and load.clicks == 5
     assert "row 1" in load([first.replace("n0", "again"), *rest]) and load.clicks == 5
     assert "same first row" in load([first], source="2")
+
+
+def test_a_row_that_is_written_during_a_long_read_is_not_in_the_future(load, monkeypatch):
+    async def ask_an_hour_ago(claimant, names, real=claiming.Claimant._ask):
+        return {name: answer.after(-3_600_000) for name, answer in (await real(claimant, names)).items()}
+
+    monkeypatch.setattr(claiming.Claimant, "_ask", ask_an_hour_ago)
+    monkeypatch.setattr(claiming, "monotonic", iter([0, 3600]).__next__)
+    assert not load(load.rows) and load.clicks == 100
 
 
 def test_rejected_rows_can_be_mended_by_a_flag(load):

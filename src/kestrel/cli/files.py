@@ -225,8 +225,8 @@ async def _load(
         loader = Loader(client, rejects, duplicates, args.concurrency, parse_duration(args.timeout, "--timeout") / 1000)
         try:
             async with task_group() as tasks:
-                showing = tasks.create_task(_show_progress(loader, sources))
                 await loader.learn_settings(sources)
+                showing = tasks.create_task(_show_progress(loader, sources))
                 if names:
                     spool = Spool(cleanup.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
                     named = dict(zip(names, sources, strict=True))
@@ -265,8 +265,13 @@ def _explain_stop(loader: Loader, sources: Sequence[Source]) -> None:
 
 
 async def _show_progress(loader: Loader, sources: Sequence[Source]) -> None:
-    began = time.monotonic()
     total = None if any(source.size is None for source in sources) else sum(source.size or 0 for source in sources)
+    with Progress("reading before it sends") as progress:
+        while loader.claiming:
+            rows = plural(sum(source.row_ids.rows for source in sources), "row")
+            progress.show(sum(source.bytes_read for source in sources), total, rows)
+            await asyncio.sleep(0.2)
+    began = time.monotonic()
     with Progress("sending") as progress:
         while loader.sending:
             sent = loader.saved + loader.pending

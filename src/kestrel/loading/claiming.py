@@ -9,17 +9,19 @@ import os
 import pickle
 import threading
 from collections import Counter, deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from tempfile import gettempdir
+from time import monotonic
 from typing import IO
 
 import msgspec
 import pyarrow as pa
 from msgspec.structs import replace
 
+from kestrel.client.tasks import task_group
 from kestrel.client.transport import Reply, Request, Transport
 from kestrel.errors import Conflict, Invalid, NotFound
 from kestrel.limits import MIB
@@ -31,6 +33,7 @@ from kestrel.sources import wire
 from kestrel.sources.wire import SOURCES_IN_COMMAND, Answer, Claim, check_name
 
 PARTS_AT_ONCE = 4
+QUESTIONS_AT_ONCE = 16
 SPANS_BYTES = 4 * MIB
 """In one claim. Past that, a source has one span for all its advertisers."""
 
@@ -77,14 +80,17 @@ class Claimant:
         self._transport, self._patience = transport, patience
         self._spool, self._imported_before = spool, imported_before
         self._parts: dict[Source, list[Part]] = {}
+        self._answered_at = 0.0
 
     async def claim(self, sources: dict[str, Source], from_line: int) -> None:
         """Raises unless the cluster has recorded them all, each under its name."""
         while True:
             claimed, room = {}, SPANS_BYTES
+            answers = await self._ask(sources)
+            self._answered_at = monotonic()
             for index, (name, source) in enumerate(sources.items()):
                 parts = source.parts() if index == 0 and from_line > 1 else usable_parts(source)
-                if found := await self._read(name, source, parts):
+                if found := await self._read(name, source, parts, answers[name]):
                     claimed[name] = found if len(found.spans) <= room else replace(found, spans=b"")
                     room -= len(claimed[name].spans)
             body = msgspec.json.encode(Claim(claimed, self._imported_before))
@@ -100,8 +106,19 @@ class Claimant:
             if part.last_line >= from_line:
                 yield part
 
-    async def _read(self, name: str, source: Source, parts: Iterator[Part]) -> wire.Source | None:
-        answer = msgspec.convert((await self._call(Request("GET", "/v1/sources", {"name": name}))).json(), Answer)
+    async def _ask(self, names: Iterable[str]) -> dict[str, Answer]:
+        async def keep_asking() -> None:
+            for name in waiting:
+                reply = await self._call(Request("GET", "/v1/sources", {"name": name}))
+                answers[name] = msgspec.convert(reply.json(), Answer)
+
+        waiting, answers = iter(names), dict[str, Answer]()
+        async with task_group() as tasks:
+            for _ in range(QUESTIONS_AT_ONCE):
+                tasks.create_task(keep_asking())
+        return answers
+
+    async def _read(self, name: str, source: Source, parts: Iterator[Part], answer: Answer) -> wire.Source | None:
         source.id_seed = answer.source.first_rows[0] if answer.source else b""
         try:
             comparison = Comparison(answer.source, source.mapping)
@@ -117,7 +134,8 @@ class Claimant:
         self, source: Source, parts: Iterator[Part], answer: Answer, comparison: Comparison
     ) -> list[Part]:
         def convert(part: Part) -> tuple[Part, Hashed, list[Reject]]:
-            events, hashes = hashed(part, answer, source.mapping.added_types or ())
+            now = answer.after(round(1000 * (monotonic() - self._answered_at)))  # A pipe may take hours.
+            events, hashes = hashed(part, now, source.mapping.added_types or ())
             return self._spool.add(part.last_line, events), hashes, events.rejects
 
         spooled: list[Part] = []

@@ -11,18 +11,17 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from kestrel.counting.text import Text, hash_keys
-from kestrel.errors import Conflict
+from kestrel.errors import Conflict, Invalid
 from kestrel.loading.mapping import Mapping
 from kestrel.loading.rowids import RowIds, numbers_in
 from kestrel.loading.rows import Events, Integers, Mask, Reject
 from kestrel.loading.source import Part
 from kestrel.sources import wire
-from kestrel.sources.wire import BLOCKS, REJECTED_BYTES, SPAN, Answer, Fingerprint
+from kestrel.sources.wire import BLOCKS, REJECTED_BYTES, SPAN, TIME_BITS, Answer, Fingerprint
 from kestrel.times import format_time
 
 Hashes = NDArray[np.uint64]
@@ -129,7 +128,7 @@ class Comparison:
         if not taken.any():
             return None
         if len(rejected := zlib.compress(np.packbits(~taken).tobytes())) > REJECTED_BYTES:
-            raise Conflict(f"{np.count_nonzero(~taken):,} rows are rejected, which are too many to remember")
+            raise Invalid(f"{np.count_nonzero(~taken):,} rejected rows are too many for one source; see --dry-run")
         self._new.cover(ids.rows)
         first_rows = tuple(dict.fromkeys([ids.seed, ids.first_row]))
         digests = self._new.blocks.tobytes(), self._new.events.tobytes()
@@ -176,7 +175,8 @@ def _taken_by(known: Fingerprint | None) -> Mask:
 
 
 def _widened(spans: NDArray[np.void], advertisers: Hashes, times: NDArray[np.uint64]) -> NDArray[np.void]:
-    columns = zip(("advertiser", "first", "last"), (advertisers, times, times), strict=True)
-    table = pa.table({name: np.append(spans[name], added) for name, added in columns})
-    table = table.group_by("advertiser", use_threads=False).aggregate([("first", "min"), ("last", "max")])
-    return np.stack([table[name] for name in ("advertiser", "first_min", "last_max")], axis=1).view(SPAN).ravel()
+    names, places = np.unique(np.append(spans["advertiser"], advertisers), return_inverse=True)
+    first, last = np.full(len(names), 2**TIME_BITS, "<u8"), np.zeros(len(names), "<u8")
+    np.minimum.at(first, places, np.append(spans["first"], times))
+    np.maximum.at(last, places, np.append(spans["last"], times))
+    return np.stack([names, first, last], axis=1).view(SPAN).ravel()

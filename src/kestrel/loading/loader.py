@@ -37,6 +37,7 @@ class Loader:
         self._next = (0, 1)
         self._parts_of: Callable[[Source, int], Iterator[Part]] = usable_parts
         self.rejects = rejects
+        self.claiming = False
         self.sending = True
 
     @property
@@ -65,11 +66,12 @@ class Loader:
     async def claim(self, sources: dict[str, Source], from_line: int, spool: Spool, imported_before: bool) -> None:
         """For made ids: has the cluster record each source under its name. `load` then sends what was recorded."""
         claimant = Claimant(self._client.transport, self._patience, spool, imported_before)
+        self.claiming = True
         try:
             await claimant.claim(sources, from_line)
         except (Conflict, Invalid) as error:
             raise type(error)(f"{error}. Nothing was sent") from error
-        self._parts_of = claimant.parts
+        self._parts_of, self.claiming = claimant.parts, False
         for source in sources.values():
             source.bytes_read = 0
 

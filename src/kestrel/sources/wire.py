@@ -52,6 +52,9 @@ class Answer(Struct, frozen=True):
     newest: int
     """The cluster now takes events from `oldest` to `newest`. The loader rejects others, so that they can be mended."""
 
+    def after(self, milliseconds: int) -> "Answer":
+        return Answer(self.source, *(time + milliseconds for time in (self.clock, self.oldest, self.newest)))
+
 
 class Source(Struct, frozen=True, forbid_unknown_fields=True):
     """As it is sent and stored."""
