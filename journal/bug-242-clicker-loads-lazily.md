@@ -27,3 +27,7 @@ Giving 8 s to every failed call would outlast the 30 s of a trial. So it stops f
 ## Cost
 
 An event that really hangs holds back the others for 8 s more, about once a minute in each worker.
+
+## Since 0.5.0
+
+A call on real events gets no extra time for loading. A plugin loads in its `open` hook: see [Opening plugins](opening-plugins.md).

@@ -30,3 +30,7 @@ not help: every process that compiles its epoch calls it on that event, without 
 ## Cost
 
 A leader gives up on such a rule 8 s later in each try.
+
+## Since 0.5.0
+
+A call on real events gets no extra time for loading. A plugin loads in its `open` hook: see [Opening plugins](opening-plugins.md).

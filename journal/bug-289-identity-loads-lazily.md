@@ -27,3 +27,7 @@ None.
 ## Cost
 
 That of bug 242.
+
+## Since 0.5.0
+
+A call on real events gets no extra time for loading. A plugin loads in its `open` hook: see [Opening plugins](opening-plugins.md).

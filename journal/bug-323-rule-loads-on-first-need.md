@@ -31,3 +31,7 @@ kept hangs cheap, but exempted an event from each rule that loads for longer.
 
 An event on which a rule really hangs holds back the others for 8 s more, once an hour in each worker. A first load within that hour
 still counts as a hang.
+
+## Since 0.5.0
+
+A call on real events gets no extra time for loading. A plugin loads in its `open` hook: see [Opening plugins](opening-plugins.md).

@@ -21,13 +21,12 @@ field that the batch lacks. A verdict depends only on its own record, so all pat
 If it still raises, no node ends. The fold is built again, and if that or a step meets the error too, the leader exempts the batch
 by the record of [bug 271](bug-271-untried-event-in-old-log.md).
 
-**Open for exact minutes,** if the definition raises for the values that a part holds. Audits, the log, breakdowns and replays under
+That left it open for exact minutes, if the definition raises for the values that a part holds. Audits, the log, breakdowns and replays under
 it then fail, and so can the step that caps a late click there, until the plugin is mended.
 
 ## Test
 
 `tests/node/test_failing_batches.py` and `tests/counting/test_plugin_inputs.py`.
-`tests/known_bugs/test_324_definition_fails_on_a_part.py` shows what is left.
 
 ## Options and wrong guesses
 
@@ -42,3 +41,25 @@ a plugin's calls by the size of a batch, and would still miss a failure on two e
 
 A call that raises is made twice. An error in counting interrupts its partition for a rebuild. A plugin may see a record that nobody
 sent.
+
+## How closings were freed
+
+A step meets records of exact minutes in three ways. It reads earlier clicks to apply the cap to a late one. It reads earlier records to
+compare a late one's identity with theirs. And a closing under an identity reads the exact minutes within `dedup-window`.
+
+| Option | Verdict |
+|---|---|
+| Exempt the earlier records | It changes what a recount gives, and not the published count. |
+| Judge them by the built-in version, just for this step | The late click's verdict would then depend on how the step cut its batches. |
+| Keep the late records pending | Only records older than `dedup-window` can be put off, and only all of them together. |
+| **Exempt the late records from the comparison** | Chosen. It is a record in the log, so every recount follows it, and the invoice is held. |
+
+A late click is exempted as `definition N (cap)`. That name is new, so it is logged only at level 5. A late record that an identity
+can't compare gets the existing exemption, and a step no longer reads earlier records on its behalf. For a closing, the identity is
+suspended in the open minutes that would read the record. `slowpath/blame.py` picks the late records.
+
+Two more ways to stop closings turned up on the way. A late record that had been put off counted as archived, so it could not be
+exempted. And a plugin's own `OSError`, as for a missing data file, was taken for a bad disk and retried for ever.
+
+Audits, the raw log and replays of such minutes still fail while the plugin raises, and the error names it. That is a stated limit. The
+plugin is the only source of those verdicts, and an audit that made some up would prove nothing.

@@ -24,13 +24,13 @@ After a slow call, the same child gets the events with one field's values altere
 value, and the call fails. Neither the worker nor a node repeats it. In the two runs above, the longest waits fell to 9.0 s and 8.8 s,
 and every slow event was exempted. All time for loading also counts against the 8 s of an hour, or of a minute for a definition.
 
-**Open** if the altered values are quick, as when the cache's key is only the start of a value. Such an event does all that one does
+That left it open if the altered values are quick, as when the cache's key is only the start of a value. Such an event does all that one does
 which needs a table loaded: it is slow once in each process. No trial can tell the two apart.
 
 ## Test
 
 `test_the_first_slow_event_is_exempted_although_its_verdict_is_cached` and those after it in `tests/counting/test_sandbox.py`, and one
-for definitions in `tests/counting/test_plugin_inputs.py`. What remains is in `tests/known_bugs/test_358_cached_slow_events.py`.
+for definitions in `tests/counting/test_plugin_inputs.py`.
 
 ## Options and wrong guesses
 
@@ -42,3 +42,8 @@ if an exact value starts the load. One alteration would fail a rule that has a s
 
 A plugin sees values that nobody sent. One that loads for over 0.25 s for any new value, such as a model for each publisher, has
 those events exempted, and their invoices held. A rule that loads for over 8 s in all has further slow calls fail.
+
+## How it was closed
+
+A plugin now says what is loading, by doing it in its `open` hook. The altered values and the allowance are gone. See
+[Opening plugins](opening-plugins.md).

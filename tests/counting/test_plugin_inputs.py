@@ -57,7 +57,7 @@ class Careless(AsLogged):
         return super().blocked(events) | np.array([agent is None for agent in agents])
 
 
-def load(events, method):
+def dawdle(events):
     servers = events.text("server").to_arrow().to_pylist()
     if "hangs" in servers:
         time.sleep(600)
@@ -66,25 +66,22 @@ def load(events, method):
     for server in {each for each in servers if each and each.startswith("cached")} - _loaded:
         time.sleep(0.6)
         _loaded.add(server)
-    if method in servers and method not in _loaded:
-        time.sleep(0.6)
-        _loaded.add(method)
     assert "raises" not in servers
 
 
 @version(LAZY)
 class Lazy(AsLogged):
     def blocked(self, events):
-        load(events, "blocked")
+        dawdle(events)
         return super().blocked(events)
 
     def clicker(self, clicks):
-        load(clicks, "clicker")
+        dawdle(clicks)
         return super().clicker(clicks)
 
     @staticmethod
     def identity(events):
-        load(events, "identity")
+        dawdle(events)
         return pc.ascii_lower(events.text("id").to_arrow())
 
 
@@ -99,7 +96,11 @@ def screen(monkeypatch):
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_counting_gives_a_definition_what_its_trial_did(screen, seed):
+def test_counting_gives_a_definition_what_its_trial_did(screen, seed, monkeypatch):
+    def in_this_process(box, call, seconds):
+        return sandbox._call(*call._replace(warms_up=False))
+
+    monkeypatch.setattr(sandbox.Sandbox, "_run", in_this_process)
     rules = epoch(2, NOTING, max_clicks_per_user=1)
     _seen.clear()
     assert screen(rules, EVENTS) == []
@@ -167,29 +168,10 @@ def clicks(*servers):
     return [event(id=str(n), type="click", user="u", server=server) for n, server in enumerate(servers)]
 
 
-def test_each_part_of_a_definition_may_load_data_when_it_is_first_reached(screen):
-    rules = epoch(2, LAZY, max_clicks_per_user=1)
-    assert screen(rules, [event()]) == []
-    for method in "clicker", "blocked", "identity":
-        assert screen(rules, clicks(method, method)) == []
-
-
-def test_loading_beside_an_event_at_fault_exempts_only_that(screen):
-    rules = epoch(2, LAZY, max_clicks_per_user=1)
-    assert screen(rules, [event()]) == []
-    assert [each.records for each in screen(rules, clicks("blocked", "raises", "blocked"))] == [[1], [1]]
-
-
 def test_a_slow_event_is_exempted_although_the_definition_caches_its_verdict(screen):
     assert [each.records for each in screen(epoch(2, LAZY), clicks("sound", "cached"))] == [[1], [1]]
 
 
-@pytest.mark.parametrize("server", ["hangs", "slow"])
-def test_calls_that_stay_slow_fail_and_are_soon_given_no_more_time(screen, monkeypatch, server):
-    monkeypatch.setattr(sandbox, "FIRST_CALL_S", 1.0)
-    monkeypatch.setattr(sandbox, "LOADS_EVERY_S", 3600.0)
-    rules, loads, real = epoch(2, LAZY), [], sandbox.Sandbox._load
-    assert screen(rules, [event()]) == []
-    monkeypatch.setattr(sandbox.Sandbox, "_load", lambda *given: loads.append(given[1].name) or real(*given))
-    assert [each.records for each in screen(rules, clicks(server, "sound", server))] == [[0, 2], [0, 2]]
-    assert loads == ["definition 7242", "definition 7242 (identity)"]
+@pytest.mark.parametrize("server", ["hangs", "slow", "raises"])
+def test_only_the_events_at_fault_are_exempted(screen, server):
+    assert [each.records for each in screen(epoch(2, LAZY), clicks(server, "sound", server))] == [[0, 2], [0, 2]]

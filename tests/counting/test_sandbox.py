@@ -2,7 +2,6 @@
 
 import errno
 import hashlib
-import ipaddress
 import itertools
 import os
 import re
@@ -146,13 +145,6 @@ def loading(events, seconds):
     return [False] * len(events)
 
 
-@rule("lazy", fields={"ip": str})
-def lazy(events):
-    if events["ip"].null_count < len(events):
-        loading(events, 0.6)
-    return [False] * len(events)
-
-
 @rule("broken", fields={"user_agent": str})
 def broken(events):
     raise OSError("its data is gone")
@@ -172,11 +164,6 @@ def test_a_rule_that_has_come_to_load_slowly_is_loaded_once(monkeypatch):
     assert _screen_once(monkeypatch, {"loading": {"seconds": 1.5 * sandbox.CONTROL_S}}) == []
 
 
-def test_a_rule_may_load_data_when_an_event_first_needs_it(monkeypatch):
-    monkeypatch.setitem(globals(), "_loaded", [])
-    assert _screen_once(monkeypatch, {"lazy": {}}) == []
-
-
 def test_a_rule_that_has_come_to_raise_on_the_bare_event_reports_its_rows(monkeypatch):
     assert _screen_once(monkeypatch, {"broken": {}}) == [("broken", [0, 1], 0)]
 
@@ -188,21 +175,6 @@ def caching(events, slow=".*", seconds=0.6):
             time.sleep(seconds)
             _loaded.append(agent)
     return [False] * len(events)
-
-
-@rule("two_tables", fields={"type": str, "user_agent": str})
-def two_tables(events):
-    for agent in events["user_agent"].drop_null().to_pylist():
-        if (table := "browsers" if agent == "firefox" else "others") not in _loaded:
-            time.sleep(0.6)
-            _loaded.append(table)
-    return [False] * len(events)
-
-
-@rule("parsing", fields={"ip": str})
-def parsing(events):
-    lazy(events)
-    return [ip is not None and ipaddress.ip_address(ip).is_loopback for ip in events["ip"].to_pylist()]
 
 
 @pytest.fixture
@@ -217,48 +189,12 @@ def screen(try_rule, monkeypatch):
     return screen
 
 
-def test_the_first_slow_event_is_exempted_although_its_verdict_is_cached(screen):
-    assert screen({"caching": {}}, "user_agent", "slow") == [("caching", [0], 1)]
+@pytest.mark.parametrize("slow", [".*", "slow"], ids=["all are slow", "similar ones are quick"])
+def test_the_first_slow_event_is_exempted_although_its_verdict_is_cached(screen, slow):
+    assert screen({"caching": {"slow": slow}}, "user_agent", "slow") == [("caching", [0], 1)]
     assert _loaded == []
 
 
 def test_a_slow_event_whose_verdict_is_cached_takes_no_other_with_it(screen):
     found = screen({"caching": {"slow": "a+!"}}, "user_agent", "firefox", "aaa!", "chrome")
     assert [each.records for each in found] == [[1]]
-
-
-def test_a_cache_may_fill_with_many_quick_verdicts(screen):
-    assert screen({"caching": {"seconds": 0.002}}, "user_agent", *(f"agent {n}x" for n in range(200))) == []
-
-
-@rule("steady", fields={"id": str, "campaign": str, "advertiser": str})
-def steady(events, calls):
-    if len(events) > sandbox.FEW_EVENTS:
-        with open(calls, "a") as file:
-            file.write(".")
-        time.sleep(0.4)
-    return [False] * len(events)
-
-
-def test_a_rule_that_is_slow_for_any_large_batch_is_not_tried_again_for_each_field(screen, tmp_path):
-    calls = tmp_path / "calls"
-    assert screen({"steady": {"calls": str(calls)}}, "user", *map(str, range(64)))[0].records == []
-    assert len(calls.read_text()) == 6  # The first call, its load, one alteration, the worker's, and two more trials.
-
-
-def test_other_values_may_need_other_data(screen):
-    for agent in "firefox", "chrome":
-        assert screen({"two_tables": {}}, "user_agent", agent) == []
-
-
-def test_a_rule_that_loads_may_raise_on_values_that_nobody_sent(screen):
-    assert screen({"parsing": {}}, "ip", "10.0.0.200") == []
-
-
-def test_slow_events_do_not_pass_as_loading_for_ever_if_similar_ones_are_quick(try_rule, monkeypatch):
-    monkeypatch.setitem(globals(), "_loaded", [])
-    monkeypatch.setattr(sandbox, "FIRST_CALL_S", 2.0)
-    epoch = Epoch(2, Rules(custom={"caching": {"slow": "."}}))
-    found = [screening.screen(epoch, columns_of([event(user_agent=each)]), 0, END_OF_TIME, 40) for each in "abcdef"]
-    assert found[0] == []
-    assert found[-1] == [("caching", [0], 1)]

@@ -25,6 +25,8 @@ def fail(events, method):
     if f"{method} crashes" in servers:
         os._exit(1)
     assert f"{method} raises" not in servers
+    if f"{method} reads" in servers:
+        open(f"{__file__}.data").close()
 
 def lower(events, field):
     # Arrow has no such function for a column in which every value is absent.
@@ -180,3 +182,23 @@ def test_a_clicker_may_be_any_bytes(start):
     assert audited_clicks(cluster, minute) == (3, 1)
     invoice = ok(cluster.post("/v1/invoices", period(minute)))
     assert invoice["total"] == "3.00" and cluster.cli("invoice", "verify", invoice["id"]).returncode == 0
+
+
+def test_an_error_on_records_of_exact_counts_stops_no_late_event_and_no_closing(start, tmp_path):
+    """Their verdicts stand. The audits show that a recount follows what was done about the late clicks."""
+    (data := tmp_path / "frail.py.data").touch()
+    (cluster, number), day = start(3, cap=1), story.days_ago(1)
+    minutes = {method: day + 100 * MINUTE * at for at, method in enumerate(["blocked", "clicker", "identity", "none"])}
+    save(cluster, *(click("first", minute, server=f"{method} reads") for method, minute in minutes.items()))
+    data.unlink()
+    for minute in minutes.values():  # A step that saves these would also close any window that is due.
+        save(cluster, click("late", minute))
+    failed = cluster.post("/v1/audit", period(day))
+    assert failed.status == 500 and "Mend the plugin" in failed.json()["detail"]
+    data.touch()
+    assert [audited_clicks(cluster, minute) for minute in minutes.values()] == [(2, 0)] * 3 + [(1, 1)]
+    rules = [each["rule"] for each in ok(cluster.get(f"/v1/epochs/{number}/exemptions"))["exemptions"]]
+    assert sorted(rules) == ["definition 3 (cap)"] * 3 + ["definition 3 (identity)"]
+    assert ok(cluster.post("/v1/invoices", period(minutes["none"])))["total"] == "1.00"
+    assert billed_once_accepted(cluster, number, day) == "2.00"
+    assert all(map(cluster.running, range(3)))

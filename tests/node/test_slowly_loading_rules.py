@@ -22,8 +22,15 @@ def listed():
     time.sleep(2 * (os.environ["SLOW"] == "first call"))
     return "bot"
 
-@rule("listed", fields={"user": str})
+OPENED = []
+
+def load(**parameters):
+    time.sleep(2 * (os.environ["SLOW"] == "open"))
+    OPENED.append(True)
+
+@rule("listed", fields={"user": str}, open=load)
 def is_listed(events, sleep=0, mark=None):
+    assert OPENED
     if mark:
         pathlib.Path(mark).write_text(str(os.getpid()))
     time.sleep(600 if os.path.exists(f"{__file__}.hangs") else sleep)
@@ -44,7 +51,7 @@ def start(start_cluster, tmp_path, monkeypatch):
     return start
 
 
-@pytest.mark.parametrize("slow", ["import", "first call"])
+@pytest.mark.parametrize("slow", ["import", "first call", "open"])
 def test_it_is_taken_and_so_are_later_orders_at_every_node(start, slow):
     (cluster, number), minute = start(slow), this_minute()
     with Client(cluster.gateways, cluster.admin_token, timeout=120) as client:
@@ -52,6 +59,9 @@ def test_it_is_taken_and_so_are_later_orders_at_every_node(start, slow):
         counts = client.counts("a1", minute, minute + MINUTE)["windows"][0]["campaigns"]["c1"]
     assert (counts["impressions"], counts["invalid_impressions"]) == (1, 1)
     assert ok(cluster.get(f"/v1/epochs/{number}/exemptions")) == {"exemptions": []}
+    if slow == "open":
+        cluster.restart(0, 1, 2)
+        cluster.wait_healthy()
     for node in range(3):
         assert cluster.post("/v1/epochs", {"add": {"block_users": [f"u{node}"]}}, node=node).status == 202
 

@@ -31,11 +31,8 @@ class Sandbox:
     def __init__(self, seed):
         self.random = random.Random(seed)
 
-    def bind(self, epoch, table, caps):
+    def bind(self, epoch, caps):
         return None
-
-    def bind_identity(self, name, version, table):
-        return version
 
     def attempt(self, name, parameters, table, seconds):
         agents = [] if name.startswith(PLUGIN) else table["user_agent"].to_pylist()

@@ -2,12 +2,13 @@
 
 import pytest
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.archive.scan import END_OF_LOG
 from kestrel.counting.epoch import Epoch
-from kestrel.counting.guarded import DefinitionFailed
+from kestrel.counting.guarded import CAP, DefinitionFailed
 from kestrel.log.entry import Entry
 from kestrel.settings import MINUTE_MS, Settings
+from kestrel.slowpath.blame import LateRecordsFailed
 from kestrel.slowpath.untried import at_fault, exempting
 from kestrel.timeline.records import AcceptUnjudged, encode_record
 from kestrel.timeline.timeline import Timeline
@@ -34,7 +35,24 @@ def failure(*records, rule=RULE):
 @pytest.mark.parametrize(("rule", "positions"), [(RULE, [11, 12, 21]), (f"{RULE} (identity)", [12, 21])])
 def test_no_record_of_an_exact_count_is_exempted(timeline, rule, positions):
     found = at_fault(timeline, failure((10, 99), (11, 100), (12, 102), (21, 60), (22, 10), rule=rule))
-    assert [(number, each.first) for number, each in found] == [(2, each) for each in positions]
+    assert [(number, each.first) for number, each in found if each.first] == [(2, each) for each in positions]
+    suspended = [(each.start, each.end) for _, each in found if not each.first]
+    assert suspended == ([] if rule == RULE else [(100, 102), (100, 103)])
+
+
+def test_a_late_record_is_exempted_even_if_it_was_archived_unjudged(timeline, monkeypatch):
+    error = LateRecordsFailed(RULE, "", [(10, 60, "a")])
+    for room in 1, 0:
+        monkeypatch.setattr(limits, "RULE_EXEMPTIONS", room)
+        found = [each for _, each in at_fault(timeline, error)]
+        assert [any(each.covers(RULE, position, 60) for each in found) for position in (10, 11)] == [True, False]
+
+
+def test_no_click_is_exempted_from_the_cap_while_the_previous_release_may_count_it(timeline):
+    error = LateRecordsFailed(RULE + CAP, "", [(21, 60, "a")])
+    assert len(at_fault(timeline, error)) == 1
+    timeline.level = levels.PREVIOUS
+    assert at_fault(timeline, error) == []
 
 
 def test_it_takes_effect_once_and_outdates_folds_and_steps(timeline):

@@ -13,6 +13,7 @@ import pyarrow as pa
 
 from kestrel.counting.columns import SCHEMA, Columns
 from kestrel.counting.decode import Router
+from kestrel.counting.opening import HOOKS, Hook, open_plugin
 from kestrel.counting.plugins import Registry
 from kestrel.counting.text import Mask
 from kestrel.counting.threads import plugin_threads
@@ -41,17 +42,20 @@ _RULES: Registry[str, _Rule] = Registry("custom rule")
 _checking = ContextVar("checking", default=True)
 
 
-def rule(name: str, fields: Mapping[str, type]) -> Callable[[Function], Function]:
+def rule(name: str, fields: Mapping[str, type], open: Hook | None = None) -> Callable[[Function], Function]:
     """Register `function(events, **parameters)`, which returns true for each invalid event.
 
     `events` is an Arrow table of `fields`, each read as `str`, `int`, `float` or `bool`. A value that is absent, or
     can't be read so, is null. A verdict may depend only on the event's own row and on the parameters.
+
+    `open(**parameters)` is called before that, once in each process. It may take seconds, to load what the rule needs.
     """
     if not fields or not set(fields.values()) <= {str, *_READABLE_AS}:
         raise ValueError(f"rule {name!r} must name at least one field, each as str, int, float or bool")
 
     def register(function: Function) -> Function:
         _RULES.add(name, _Rule(function, dict(fields)))
+        HOOKS[name] = open
         return function
 
     return register
@@ -79,7 +83,7 @@ class BoundRule:
 
     def checked(self) -> Self:
         """Raises `Invalid` if the rule fails on a bare event, unless a shortage may be the cause."""
-        name = self._name
+        open_plugin(name := self._name, self._parameters)
         try:
             self._call(read_fields(name, bare_event()))
         except Exception as error:
@@ -104,6 +108,7 @@ class BoundRule:
 
     def try_table(self, table: pa.Table) -> tuple[Mask, list[int]]:
         """The verdicts, and the rows on which the rule raises. None of those has raised only once."""
+        open_plugin(self._name, self._parameters)
         try:
             return self._call(table), []
         except (Exception, SystemExit) as error:

@@ -3,6 +3,7 @@
 Those are exempt from it, and are judged by the built-in version that it extends, under the same rules.
 """
 
+import traceback
 from collections.abc import Callable, Iterator
 from functools import cached_property, partial
 from typing import TypeVar, cast
@@ -12,7 +13,8 @@ import pyarrow as pa
 
 from kestrel.counting.as_logged import AsLogged
 from kestrel.counting.columns import TEXT_FIELDS, Columns
-from kestrel.counting.epoch import Rules
+from kestrel.counting.epoch import IDENTITY, Rules
+from kestrel.counting.opening import open_plugin
 from kestrel.counting.rules import Definition
 from kestrel.counting.text import BOOL, INT32, INT64, Mask, Text
 from kestrel.counting.threads import plugin_threads
@@ -20,6 +22,9 @@ from kestrel.errors import JobFailed, KestrelError
 from kestrel.shortage import is_shortage, require_spare_resources
 
 Values = TypeVar("Values", bound=Mask | pa.Array)
+
+CAP = " (cap)"
+"""After a definition's name, in an exemption: the click is not held to the cap, and doesn't use it up."""
 
 
 class DefinitionFailed(JobFailed):
@@ -30,7 +35,10 @@ class DefinitionFailed(JobFailed):
         self.rule, self.cause, self.records = rule, cause, records
 
     def __str__(self) -> str:
-        return f"{self.rule!r} raised on a batch of {len(self.records):,} events: {self.cause}"
+        return (
+            f"{self.rule!r} raised on a batch of {len(self.records):,} events: {self.cause}. "
+            "Mend the plugin so that it judges each event by itself, or replay those minutes under another definition"
+        )
 
 
 def built_in_of(version: type[Definition]) -> type[Definition]:
@@ -63,21 +71,32 @@ def call_plugin(name: str, function: Callable[[Columns], Values], events: Column
     Code that judges each record by itself may still raise on a column without any value, to which Arrow gives no
     type. Every path cuts its batches differently, so such a batch gets its verdicts beside a record that lacks nothing.
     """
-    errors = []
+    open_plugin(name.removesuffix(IDENTITY))
+    errors: list[BaseException] = []
     for batch in for_plugin, _beside_full_record:
         try:
             with plugin_threads.watching():
                 return cast(Values, function(batch(events, some))[: np.count_nonzero(some)])
-        except (KestrelError, OSError):
-            raise
-        except Exception as error:
-            if is_shortage(error):
+        except (Exception, SystemExit) as error:
+            if isinstance(error, KestrelError) or is_shortage(error) or _is_failed_read(error):
                 raise
             errors.append(error)
     require_spare_resources()
-    taken = events.take(some)
-    fields = taken.position().tolist(), taken.minute.tolist(), taken.text("advertiser").to_arrow().to_pylist()
-    raise DefinitionFailed(name, repr(errors[0])[:500], [*zip(*fields, strict=True)]) from errors[0]
+    raise DefinitionFailed(name, repr(errors[0])[:500], records_of(events.take(some))) from errors[0]
+
+
+def _is_failed_read(error: BaseException) -> bool:
+    """Columns and lists are read when a plugin first asks for them, so a bad disk's error also passes through it."""
+    if not isinstance(error, OSError):
+        return False
+    modules = (frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_tb(error.__traceback__))
+    innermost = [each for each in modules if each.startswith("kestrel.")][-1]
+    return innermost not in (__name__, "kestrel.counting.identities")  # These two call plugins, and read nothing.
+
+
+def records_of(events: Columns) -> list[tuple[int, int, str]]:
+    fields = events.position().tolist(), events.minute.tolist(), events.text("advertiser").to_arrow().to_pylist()
+    return [*zip(*fields, strict=True)]
 
 
 class _FullExtra(Text):
@@ -156,6 +175,7 @@ class Guarded(Definition):
         return blocked
 
     def apply_rules(self, events: Columns, blocked: Mask) -> Iterator[str]:
+        open_plugin(self._name)
         for definition, some in self._shares(events):
             for rule in definition.apply_rules(for_plugin(events, some), own := blocked[some]):
                 blocked[some] = own
@@ -166,7 +186,8 @@ class Guarded(Definition):
             return clicks.text("user")
         texts = [call_plugin(self._name, partial(_clickers, definition), clicks, some) for definition, some in shares]
         rows = np.concatenate([some.nonzero()[0] for _, some in shares])
-        return Text.from_arrow(pa.concat_arrays(texts).take(rows.argsort()))
+        order = pa.array(rows.argsort(), mask=clicks.exempted(self._name + CAP))
+        return Text.from_arrow(pa.concat_arrays(texts).take(order))
 
     def _shares(self, events: Columns) -> list[tuple[Definition, Mask]]:
         """Who judges which records."""

@@ -16,7 +16,7 @@ Code = TypeVar("Code")
 
 
 @cache
-def _import_plugins() -> list[str]:
+def import_plugins() -> list[str]:
     """Returns the failures. A broken plugin must not stop a node whose epochs don't need it."""
     modules = [point.module for point in entry_points(group="kestrel.plugins")]
     failures: list[str] = []
@@ -40,7 +40,7 @@ class Registry(Generic[Name, Code]):
         self._known[name] = code
 
     def find(self, name: Name) -> Code:
-        failures: list[str] = [] if name in self._known else _import_plugins()
+        failures: list[str] = [] if name in self._known else import_plugins()
         if name not in self._known:
             known = ", ".join(map(str, sorted(self._known))) or "none"
             problem = f"{self._kind} {name!r} is not installed on this node (it has: {known})"

@@ -1,4 +1,7 @@
-"""Calls rules and definitions of plugins in a child process, which is ended if it takes too much time or memory."""
+"""Calls rules and definitions of plugins in a child process, which is ended if it takes too much time or memory.
+
+A child first opens the plugin, which has its own time limit. After that, every call has one deadline.
+"""
 
 import contextlib
 import ctypes
@@ -22,9 +25,10 @@ import pyarrow as pa
 
 from kestrel import limits
 from kestrel.counting.columns import Columns
-from kestrel.counting.custom import BoundRule, unchecked
+from kestrel.counting.custom import BoundRule, bare_event, unchecked
 from kestrel.counting.epoch import IDENTITY, PLUGIN, Epoch, Exemption
 from kestrel.counting.identities import Identity, keys_under
+from kestrel.counting.opening import open_plugin
 from kestrel.counting.rules import Definition
 from kestrel.counting.threads import plugin_threads
 from kestrel.counting.versions import definition_of, version_of
@@ -42,13 +46,6 @@ CONTROL_S = 4 * limits.RULE_CALL_S
 STALLED_S = 30.0
 """A child that has neither computed nor slept for this long, as on a hung mount, is replaced."""
 DEFINITIONS = 16
-FIRST_EVENTS, FIRST_CALL_S = 1024, 8.0
-LOADS_EVERY_S = 60.0
-"""In this time, a definition is given `FIRST_CALL_S` until it has used that much."""
-RULE_LOADS_EVERY_S = 3600.0
-"""The same for a custom rule. A sender can often make one hang, and live events wait meanwhile."""
-FEW_EVENTS = 32
-"""A call on so few is slow only if one of them is, not because small costs add up."""
 
 _definitions: dict[int, Definition] = {}
 
@@ -57,7 +54,7 @@ class Fault(enum.StrEnum):
     HUNG = "took too long"
     CRASHED = "ended its process"
     RAISED = "raised an error"
-    """Only of a definition. An event on which a rule raises needs no exemption."""
+    """Only of a definition or an `open` hook. An event on which a rule raises needs no exemption."""
     MEMORY = "took too much memory"
     DENIED = "was denied memory, threads, descriptors or CPU time"
     """Never the rule's fault."""
@@ -70,146 +67,85 @@ class Trial(NamedTuple):
     """The rows on which the rule raised an ordinary error."""
     threaded: bool = False
     """Whether a plugin has started threads in the child."""
+    error: str = ""
 
 
 class _Call(NamedTuple):
     name: str
     parameters: bytes
     table: bytes | None
-    """None only binds the rule, which calls it on an event without optional fields."""
-    made_up: bool = False
-    """Nobody sent these events, so errors on them mean nothing."""
+    """None opens the plugin."""
+    warms_up: bool = True
+    """Opening ends with a call on an event without optional fields, since libraries load much at their first use."""
 
 
 class Sandbox:
-    """For a worker process, which can fork: a new child costs milliseconds, and has the rule's code loaded."""
+    """For a worker process, which can fork: a new child costs milliseconds, and has the plugin's code loaded."""
 
     def __init__(self) -> None:
         self._child: tuple[psutil.Process, Connection] | None = None
-        self._identities: set[str] = set()
-        self._wasted: dict[str, tuple[float, float]] = {}
-        """By rule or definition: since when, and how many seconds `_load` has taken."""
+        self._opened: set[_Call] = set()
+        """In the present child."""
+        self._ever_opened: set[_Call] = set()
+        self._never_warmed_up: set[str] = set()
 
-    def bind(self, epoch: Epoch, table: pa.Table, caps: bool) -> tuple[int, list[str], bool]:
-        """The parameters for trying its plugin's definition on the table, and its `clicker` too if it `caps`.
-
-        New children inherit it with its lists compiled, and with whatever it loads at its first call.
-        """
+    def bind(self, epoch: Epoch, caps: bool) -> tuple[int, dict[str, Any], bool]:
+        """The parameters for trying its plugin's definition, and its `clicker` too if it `caps`."""
         with unchecked():
             definition = definition_of(epoch).compile()
-        parameters = (key := id(definition)), [*epoch.rules.custom], caps
-        if key not in _definitions:
+        if (key := id(definition)) not in _definitions:
             _definitions[key] = definition
             if len(_definitions) > DEFINITIONS:
                 del _definitions[next(iter(_definitions))]
-            self._call_first(epoch.plugin, parameters, table)
-        return parameters
+            self._end_child()  # The next one inherits it, with its lists compiled.
+        return key, epoch.rules.custom, caps
 
-    def bind_identity(self, name: str, version: int, table: pa.Table) -> int:
-        """The same for a version's `identity`."""
-        if name not in self._identities:
-            self._identities.add(name)
-            self._call_first(name, version, table)
-        return version
+    def attempt(self, name: str, parameters: Any, table: pa.Table, seconds: float) -> Trial:
+        """A fault stands only if it repeats in a new child, in which the plugin has opened soundly.
 
-    def _call_first(self, name: str, parameters: Any, table: pa.Table) -> None:
-        self._end_child()
-        if (trial := self._load(_Call(name, msgspec.json.encode(parameters), _serialize(table[:FIRST_EVENTS])))).fault:
-            self._waste(name, trial)
-
-    def _load(self, call: _Call) -> Trial:
-        """If the call passes when given time, it is made here too, and new children inherit what it loads.
-
-        Threads can't be inherited. A child that has some is kept instead, and its successor loads for itself.
+        Raises `Unavailable` if the events are not to blame.
         """
-        began = time.monotonic()
-        trial = self._run(call, FIRST_CALL_S)
-        if trial.seconds > limits.RULE_CALL_S and not trial.fault:
-            if self._is_slow_for_each_value(call, max(FIRST_CALL_S - trial.seconds, CONTROL_S)):
-                trial = Trial(Fault.HUNG)
-            elif trial.threaded and not self._child:
-                trial = self._run(call, FIRST_CALL_S)
-        if not trial.fault and not trial.threaded:
-            self._end_child()
-            _call(*call)
-        return Trial(trial.fault, time.monotonic() - began)
-
-    def _is_slow_for_each_value(self, call: _Call, seconds: float) -> bool:
-        """Whether the child, which has just made this slow call, is slow again on values that differ a little.
-
-        Then it has cached verdicts, not loaded data, and each such event would stop every node that counts it.
-        Slowness must show twice, since the first new values may need other data. Those may take `seconds`.
-        """
-        if call.table is None:
-            return False
-        table = pa.ipc.open_stream(call.table).read_all()
-
-        def run(events: pa.Table, seconds: float) -> Trial:
-            return self._run(call._replace(table=_serialize(events), made_up=True), seconds)
-
-        for field in table.column_names:
-            if field == "type" or table[field].type != pa.string():
-                continue
-            trial = run(altered := _alter(table, field), seconds)
-            if trial.fault:
-                return trial.fault is Fault.HUNG
-            if trial.seconds > limits.RULE_CALL_S:  # No further field is tried: each might take as long.
-                altered = _alter(altered, field)
-                pieces = (altered[at : at + FEW_EVENTS] for at in range(0, len(altered), FEW_EVENTS))
-                return any(run(piece, limits.RULE_CALL_S).fault is Fault.HUNG for piece in pieces)
-        return False
-
-    def _waste(self, name: str, trial: Trial) -> None:
-        since, seconds = self._wasted_lately(name)
-        self._wasted[name] = since, seconds + trial.seconds
-
-    def _wasted_lately(self, name: str) -> tuple[float, float]:
-        since, seconds = self._wasted.get(name, fresh := (time.monotonic(), 0.0))
-        period_s = LOADS_EVERY_S if name.startswith(PLUGIN) else RULE_LOADS_EVERY_S
-        return (since, seconds) if time.monotonic() - since < period_s else fresh
-
-    def _run_loading(self, call: _Call, seconds: float) -> Trial:
-        """Any call may be the first to reach code that loads data."""
-        trial = self._run(call, seconds)
-        if trial.fault is Fault.HUNG and call.table is not None and self._wasted_lately(call.name)[1] < FIRST_CALL_S:
-            if not (loading := self._load(call)).fault:
-                trial = self._run(call, seconds)
-            # A cached verdict looks like loading if similar values are quick, so a load that helps is charged too:
-            # for one of its two runs.
-            self._waste(call.name, loading if trial.fault else Trial(None, loading.seconds / 2))
-        return trial
-
-    def attempt(self, name: str, parameters: Any, table: pa.Table | None, seconds: float) -> Trial:
-        """A fault stands only if it repeats in a new child, which the rule's call on a bare event has left sound.
-
-        Without a table, that call is itself the one on trial. Raises `Unavailable` if the machine is to blame.
-        """
-        call = _Call(name, msgspec.json.encode(parameters), None if table is None else _serialize(table))
+        call = _Call(name, msgspec.json.encode(parameters), _serialize(table))
+        self._require_open(name, parameters)
         kills, began = _kills_for_memory(), time.monotonic()
-        trial, repeats = self._run_loading(call, seconds), 0
-        if trial.fault is Fault.HUNG and seconds >= FIRST_CALL_S:
-            return trial
+        trial, repeats = self._run(call, seconds), 0
         while trial.fault and repeats < (CRASH_REPEATS if trial.fault is Fault.CRASHED else 1):
-            if table is not None:
+            lived_s = time.monotonic() - began
+            self._require_open(name, parameters)
+            if trial.fault is Fault.CRASHED:
                 # Whatever kills children so often that no call can end also kills this one while it idles.
-                idle_s = LOOK_EVERY_S + 2 * (time.monotonic() - began) if trial.fault is Fault.CRASHED else 0.0
-                self._require_sound_child(call, min(idle_s, CONTROL_S))
+                time.sleep(min(LOOK_EVERY_S + 2 * lived_s, CONTROL_S))
+                if fault := self._run(call._replace(table=None, warms_up=False), CONTROL_S).fault:
+                    raise _no_verdict(name, fault)
             began = time.monotonic()
             trial, repeats = self._run(call, seconds), repeats + 1
-        if trial.fault is Fault.DENIED or (trial.fault is Fault.CRASHED and _kills_for_memory() != kills):
-            raise _no_verdict(name, Fault.DENIED)
+        return _unless_denied(name, trial, kills)
+
+    def open(self, name: str, parameters: Any) -> Trial:
+        """Opens the plugin in the child, unless that has been done. Raises `Unavailable` if the machine fails it."""
+        call = _Call(name, msgspec.json.encode(parameters), None, name not in self._never_warmed_up)
+        if call in self._opened:
+            return Trial(None)
+        kills = _kills_for_memory()
+        for _ in range(1 + CRASH_REPEATS):
+            if (trial := self._run(call, limits.RULE_OPEN_S)).fault is not Fault.CRASHED:
+                break
+        if not _unless_denied(name, trial, kills).fault:
+            if call in self._ever_opened and not trial.threaded:
+                # Children are being replaced, so let the next ones inherit the data. A fork would lack any threads.
+                _call(*call)
+            self._opened.add(call)
+            self._ever_opened.add(call)
+        elif call.warms_up and name.startswith(PLUGIN) and trial.fault is not Fault.RAISED:
+            # No order checks that a definition can take such an event. If it can't, only real ones are exempted.
+            self._never_warmed_up.add(name)
+            if (trial := self.open(name, parameters)).fault:
+                self._never_warmed_up.remove(name)
         return trial
 
-    def _require_sound_child(self, call: _Call, idle_s: float) -> None:
-        control = call._replace(table=None)
-        fault = self._run(control, CONTROL_S).fault
-        if fault is Fault.HUNG and not self._load(control).fault:  # It is slow only to load its data.
-            fault = self._run(control, CONTROL_S).fault
-        if not fault and idle_s:
-            time.sleep(idle_s)
-            fault = self._run(control, CONTROL_S).fault
-        if fault:
-            raise _no_verdict(call.name, fault)
+    def _require_open(self, name: str, parameters: Any) -> None:
+        if (trial := self.open(name, parameters)).fault:
+            raise Unavailable(trial.error) if trial.error else _no_verdict(name, trial.fault)
 
     def _run(self, call: _Call, seconds: float) -> Trial:
         """Only time in which the rule computes or sleeps counts, so a busy machine is not taken for a hang."""
@@ -227,10 +163,17 @@ class Sandbox:
     def _end_child(self) -> None:
         if self._child:
             (process, pipe), self._child = self._child, None
+            self._opened.clear()
             pipe.close()
             with contextlib.suppress(psutil.Error):
                 process.kill()
                 process.wait()
+
+
+def _unless_denied(name: str, trial: Trial, kills_before: list[str]) -> Trial:
+    if trial.fault is Fault.DENIED or (trial.fault is Fault.CRASHED and _kills_for_memory() != kills_before):
+        raise _no_verdict(name, Fault.DENIED)
+    return trial
 
 
 def _no_verdict(name: str, fault: Fault) -> Unavailable:
@@ -256,19 +199,9 @@ def _fork() -> tuple[psutil.Process, Connection]:
             Path("/proc/self/oom_score_adj").write_text("1000")
         plugin_threads.started = False
         while True:
-            call = theirs.recv()
-            logging.disable(logging.ERROR if call.made_up else logging.NOTSET)
-            theirs.send(_call(*call)._replace(threaded=plugin_threads.started))
+            theirs.send(_call(*theirs.recv())._replace(threaded=plugin_threads.started))
     finally:
         os._exit(1)
-
-
-def _alter(table: pa.Table, field: str) -> pa.Table:
-    """Doubles the last letter or digit of each value, which keeps its form."""
-    import pyarrow.compute as pc  # Slow to import, and most processes never run a custom rule.
-
-    values = pc.replace_substring_regex(table[field], r"([\pL\pN])([^\pL\pN]*)$", r"\1\1\2")
-    return table.set_column(table.column_names.index(field), field, values)
 
 
 def _serialize(table: pa.Table) -> bytes:
@@ -307,25 +240,41 @@ def _try_definition(parameters: bytes, table: pa.Table) -> None:
         definition.clicker(events.take(passed))
 
 
-def _call(name: str, parameters: bytes, table: bytes | None, made_up: bool) -> Trial:
+def _open(name: str, parameters: bytes, warms_up: bool) -> None:
+    if not name.startswith(PLUGIN):
+        open_plugin(name, msgspec.json.decode(parameters))
+        _bind(name, parameters)
+        return
+    open_plugin(name.removesuffix(IDENTITY))
+    bare = bare_event().to_arrow()
+    if not name.endswith(IDENTITY):
+        bare = bare.append_column("position", pa.array([0]))
+        for rule, own in msgspec.json.decode(parameters)[1].items():
+            _open(rule, msgspec.json.encode(own), warms_up)
+    if warms_up:
+        with contextlib.suppress(Exception), plugin_threads.watching():
+            _try_plugin(name, parameters, bare)
+
+
+def _call(name: str, parameters: bytes, table: bytes | None, warms_up: bool) -> Trial:
     raised: list[int] = []
     peak_kib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
     try:
         events = None if table is None else pa.ipc.open_stream(table).read_all()
-        if name.startswith(PLUGIN):
-            if events is not None:
-                with plugin_threads.watching():
-                    _try_plugin(name, parameters, events)
-        elif (rule := _bind(name, parameters)) and events is not None:
-            _, raised = rule.try_table(events)
+        if events is None:
+            _open(name, parameters, warms_up)
+        elif name.startswith(PLUGIN):
+            with plugin_threads.watching():
+                _try_plugin(name, parameters, events)
+        else:
+            _, raised = _bind(name, parameters).try_table(events)
     except Exception as error:
         if shortage := find_shortage(error):
             return Trial(Fault.MEMORY if isinstance(shortage, MemoryError) and _has_room() else Fault.DENIED)
-        if name.startswith(PLUGIN) and not made_up:
-            log.exception("%s has raised", name)
-            return Trial(Fault.DENIED if _lacks_spare_resources() else Fault.RAISED)
-        if not (made_up or isinstance(error, Invalid)):
+        if table is not None and not name.startswith(PLUGIN):
             raise
+        log.exception("%s has raised", name)
+        return Trial(Fault.DENIED) if _lacks_spare_resources() else Trial(Fault.RAISED, error=str(error))
     grown = (resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - peak_kib) * limits.KIB
     return Trial(Fault.MEMORY if grown > limits.RULE_MEMORY_BYTES else None, raised=raised)
 

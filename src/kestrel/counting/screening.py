@@ -21,7 +21,7 @@ from kestrel.counting.definition import by_epoch
 from kestrel.counting.epoch import IDENTITY, Epoch, Exemption
 from kestrel.counting.guarded import for_plugin
 from kestrel.counting.identities import own_ranges
-from kestrel.counting.sandbox import FIRST_CALL_S, Fault, Sandbox
+from kestrel.counting.sandbox import Fault, Sandbox
 from kestrel.counting.text import Mask
 from kestrel.counting.versions import version_of, without_plugin
 from kestrel.errors import Invalid
@@ -50,11 +50,17 @@ class Raising(Finding):
 
 
 def check_rules(epoch: Epoch) -> None:
-    """Raises `Invalid` for a rule that can't even be tried safely on an event without optional fields."""
+    """Raises `Invalid` for a plugin that fails to open, or a rule that fails on an event without optional fields."""
+    definition = {epoch.plugin + IDENTITY: epoch.definition} if epoch.plugin else {}
+    for name, parameters in (definition | epoch.rules.custom).items():
+        if (trial := _sandbox.open(name, parameters)).fault:
+            raise Invalid(
+                trial.error
+                or f"{name.removesuffix(IDENTITY)!r} {trial.fault} on an event without optional fields, or in its open "
+                f"hook. Together they may take {limits.RULE_OPEN_S:g} s and {limits.RULE_MEMORY_BYTES >> 20} MiB"
+            )
     for name, parameters in epoch.rules.custom.items():
-        # Its first call may import its module, and load data.
-        fault = _sandbox.attempt(name, parameters, None, FIRST_CALL_S).fault
-        if fault := fault or _sandbox.attempt(name, parameters, read_fields(name, bare_event()), _allowance(1)).fault:
+        if fault := _sandbox.attempt(name, parameters, read_fields(name, bare_event()), _allowance(1)).fault:
             raise Invalid(f"custom rule {name!r} {fault} on an event without optional fields; check its parameters")
 
 
@@ -79,7 +85,7 @@ def screen(epoch: Epoch, events: Columns, start: int, end: int, patience: int, m
     def search_definition(piece: Epoch, asked: Mask, judged: Mask, caps: bool) -> Mask:
         """Its custom rules are called only on the `judged` events."""
         table = events.take(asked).to_arrow().append_column("position", pa.array(judged[asked].astype(np.int64)))
-        return search(piece.plugin, _sandbox.bind(piece, table, caps), table, asked)
+        return search(piece.plugin, _sandbox.bind(piece, caps), table, asked)
 
     for piece, governed in by_epoch(events, epoch.pieces(), (events.minute >= start) & (events.minute < end)):
         sound = governed & ~events.exempted(piece.plugin) if piece.plugin else governed
@@ -98,8 +104,7 @@ def screen(epoch: Epoch, events: Columns, start: int, end: int, patience: int, m
     for low, high, identity in own_ranges([(0, replace(epoch, exempt=tuple(events.exempt)))], start, end):
         near = (events.minute >= low - margin) & (events.minute < high + margin)
         if (asked := near & ~identity.exempts(events.position())).any():
-            table, number = events.take(asked).to_arrow(), epoch.at(low).definition
-            search(identity.name, _sandbox.bind_identity(identity.name, number, table), table, asked)
+            search(identity.name, epoch.at(low).definition, events.take(asked).to_arrow(), asked)
     return findings
 
 
