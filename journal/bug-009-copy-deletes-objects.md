@@ -30,10 +30,15 @@ A copy that runs under its original's `--archive` leaves the same mark, once its
 **Tests.** `test_a_copy_deletes_nothing_of_a_stopped_original_until_it_is_given_the_objects` and
 `test_a_cluster_whose_disks_were_all_replaced_still_deletes` in `tests/bucket/test_archive.py`, and
 `tests/bucket/test_copies_of_clusters.py`.
-The half that remains is in `tests/known_bugs/test_009_original_deletes_copys_objects.py`, expected to fail.
 
 **Given up.** No fix is possible for a copy that has never run. Copying folders changes neither them nor the bucket, so the original can't
 tell whether a copy exists, and it must delete for retention. That also ends a mark's protection. Keeping every merged object until then
 would only put the loss off, and break the promise that a dropped object goes in two minutes. A clone with the same host name,
 path and inodes sees exactly what its original would see after a restart, so it can't be told apart either. Nor can a copy that has
 taken files under 0.3.0, which left no record of the original's folders.
+
+**Checked again, and now a stated limit.** Take two histories that differ only in whether somebody copied the stopped cluster's disks. The
+original reads the same bytes in both, so it acts the same in both. In the one without a copy it must delete, since the objects hold
+users' addresses. So it deletes in the other too. Times of last access could betray a plain `cp`, but not a snapshot, and any virus
+scanner would look like a copy. `docs/bucket.md` tells the operator to take a backup instead. Every protection above stays, and the
+test that was expected to fail is gone.

@@ -24,8 +24,7 @@ A leader dates the objects that its log doesn't name in the same way, and delete
 
 ## Test
 
-`tests/storage/test_leftovers.py` and `tests/bucket/test_strays.py`. `tests/known_bugs/test_129_addresses_outlast_retention.py`
-shows the former `--archive`.
+`tests/storage/test_leftovers.py` and `tests/bucket/test_strays.py`.
 
 ## Options and wrong guesses
 
@@ -38,10 +37,19 @@ the owner would have deleted anyway.
 Each node lists two folders every ten seconds. A leader lists its objects once more at its start, and whenever the floor has risen
 by an hour.
 
-## Given up
+## A former bucket
 
-A former `--archive` stays open, and no fix is possible that keeps another promise: 0.3.0's manual says that a cluster which is given
+A former `--archive` stayed open at first, since no automatic fix keeps another promise: 0.3.0's manual says that a cluster which is given
 another `--archive` deletes nothing in the old one. That guards data. A clone of the machines, with the same host names, paths and
 inodes, that is given another `--archive` leaves the same bytes everywhere as a cluster that has moved, and its original may be
 stopped. Whatever the moved cluster deleted there, the clone would delete too. Going by the retention at the time of the move
 would not be safe either, since the original may have raised its own. This was reasoned, and not built.
+
+That argument holds, so the operator now says which it is. With `--moved-from`, a leader treats the old bucket's objects as it does
+unnamed ones, and deletes them once its floor has passed them (`files/former.py`). It must also pass as the owner there, since a copy
+of the folders may inherit the flag. The flag also works for a move that was made under an earlier release. The test is in
+`tests/bucket/test_strays.py`.
+
+Deleting each object as soon as it is copied would save storage. But a flag that was given to a clone by mistake would then cost its
+original all its history at once, and not only what the clone's retention has passed. Without the flag nothing is deleted there, and
+status mentions it only while the move lasts.

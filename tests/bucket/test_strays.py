@@ -1,6 +1,7 @@
 """Objects that the log doesn't name stay until their records expire, and no longer."""
 
 import io
+import shutil
 import time
 from types import SimpleNamespace
 
@@ -10,8 +11,8 @@ import pyarrow.parquet as pq
 from kestrel.files.strays import Strays
 from kestrel.settings import DAY_MINUTES, MINUTE_MS
 from kestrel.storage.bucket import Bucket
-from tests.bucket.test_archive import DAY, QUICK, START, key_of, offload
-from tests.cluster import event, wait_until
+from tests.bucket.test_archive import DAY, QUICK, START, key_of, offload, problems
+from tests.cluster import Cluster, event, wait_until
 from tests.s3 import S3
 from tests.serving.reading import save
 
@@ -53,3 +54,25 @@ async def test_only_unnamed_raw_records_expire_and_unreadable_ones_go_by_their_u
     assert await expired(now, retention_ms=60 * DAY) == set()  # The floor of a log that began again.
     assert await expired(now - 4999) == await expired(now) == {"stray.parquet", "stray.index"}
     assert await expired(now + 2 * DAY_MINUTES) == {"stray.parquet", "stray.index", *undated}
+
+
+def test_records_expire_in_the_bucket_that_a_cluster_has_moved_from_but_not_by_a_copy(start_cluster, s3: S3, tmp_path):
+    cluster = start_cluster(*QUICK, "--archive", s3.url)
+    save(cluster, [event(f"e{days}", time=START - days * DAY, ip="203.0.113.9") for days in (0, 30)])
+    files = sorted(offload(cluster), key=lambda file: file["from"])
+    older, newer = ({key_of(file).removesuffix("parquet") + end for end in ("parquet", "index")} for file in files)
+    cluster.stop()
+    shutil.copytree(cluster.dir, tmp_path / "copy")
+    with Cluster(tmp_path / "copy", *QUICK, "--archive", f"{s3.url}3", "--moved-from", s3.url) as copy:
+        wait_until(lambda: not any(file in files for file in offload(copy)), "the copy to have its own objects")
+        assert copy.cli("cluster", "set", "--retention", "2d", "--yes").returncode == 0
+        wait_until(lambda: not any(key.endswith("parquet") for key in s3.sizes("history3")), "its own objects to go")
+        assert "a copy of the cluster that owns" in problems(copy) and older | newer <= s3.sizes().keys()
+
+    cluster.start("--archive", f"{s3.url}2", "--moved-from", s3.url)
+    wait_until(lambda: not any(file in files for file in offload(cluster)), "the move")
+    assert cluster.cli("cluster", "set", "--retention", "20d", "--yes").returncode == 0
+    wait_until(lambda: not older & s3.sizes().keys(), "the older ones to go")
+    assert newer <= s3.sizes().keys()
+    assert cluster.cli("cluster", "set", "--retention", "2d", "--yes").returncode == 0
+    wait_until(lambda: not newer & s3.sizes().keys(), "the last objects to go")

@@ -17,7 +17,7 @@ from kestrel.cli.progress import Progress
 from kestrel.client import AsyncClient
 from kestrel.errors import Invalid
 from kestrel.limits import KIB, MIB
-from kestrel.storage.bucket import bucket_url
+from kestrel.storage.bucket import bucket_url, check_client
 from kestrel.timeline.files import FileRef
 from kestrel.times import parse_duration
 
@@ -34,7 +34,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def destination_of(args: argparse.Namespace) -> Destination:
     if args.folder.startswith("s3:/"):
-        return InBucket(bucket_url(args.folder), _timeout_s(args))
+        check_client(url := bucket_url(args.folder))
+        return InBucket(url, _timeout_s(args))
     if scheme := re.match(r"([A-Za-z][A-Za-z0-9+.-]+):/", args.folder):
         raise Invalid(f"a backup is kept in a local folder or at s3://, and {scheme[1]}:// is not supported")
     if not args.folder:

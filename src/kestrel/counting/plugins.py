@@ -23,7 +23,7 @@ def import_plugins() -> list[str]:
     for module in modules + os.environ.get("KESTREL_PLUGINS", "").replace(",", " ").split():
         try:
             importlib.import_module(module)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             log.exception("plugin %s failed to load", module)
             failures.append(f"plugin {module} failed to load: {error!r}")
     return failures

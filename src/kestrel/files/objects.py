@@ -48,7 +48,7 @@ SCRUB_REST_ROUNDS = 6
 UPLOADS_AT_ONCE = 8
 _BATCH_FILES = 256
 _BATCH_BYTES = 4096 * MIB
-_DELETES_IN_ROUND = 1000
+DELETES_IN_ROUND = 1000
 
 
 class Led(Protocol):
@@ -82,6 +82,13 @@ def _objects_among(files: Iterable[FileRef]) -> dict[str, tuple[int, int]]:
 
 def _in_bucket(files: Iterable[FileRef]) -> list[FileRef]:
     return [file for file in files if file.bucket]
+
+
+async def repeat(partition: Led, duty: str, work: Callable[[], Awaitable[None]]) -> None:
+    while True:
+        with partition.trouble.attempt(duty):
+            await work()
+        await asyncio.sleep(ROUND_S)
 
 
 class Objects:
@@ -122,16 +129,20 @@ class Objects:
         """Whether each of the last signings found another's signature. One may be the last leader's."""
 
     async def run(self) -> None:
+        duties = {
+            "claiming the bucket's objects": self._ownership.review,
+            "uploading to the bucket": self._upload_waiting,
+            "copying from an earlier --archive": self._copy_earlier,
+            "keeping an earlier --archive from deleting": self._sign_earlier,
+            "checking the bucket's versions": self._check_versions,
+            "deleting from the bucket": self._delete_dropped,
+            "checking the bucket": self._watch,
+            "reading the bucket's changed objects": self._read_changed,
+            "looking for objects that the log doesn't name": self._find_strays,
+        }
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._repeat("claiming the bucket's objects", self._ownership.review))
-            tasks.create_task(self._repeat("uploading to the bucket", self._upload_waiting))
-            tasks.create_task(self._repeat("copying from an earlier --archive", self._copy_earlier))
-            tasks.create_task(self._repeat("keeping an earlier --archive from deleting", self._sign_earlier))
-            tasks.create_task(self._repeat("checking the bucket's versions", self._check_versions))
-            tasks.create_task(self._repeat("deleting from the bucket", self._delete_dropped))
-            tasks.create_task(self._repeat("checking the bucket", self._watch))
-            tasks.create_task(self._repeat("reading the bucket's changed objects", self._read_changed))
-            tasks.create_task(self._repeat("looking for objects that the log doesn't name", self._find_strays))
+            for duty, work in duties.items():
+                tasks.create_task(repeat(self._partition, duty, work))
             tasks.create_task(self._scrub())
             while True:
                 await self._survey()
@@ -163,12 +174,6 @@ class Objects:
         """A whole read of the object found it gone or damaged."""
         self._damaged.add(name)
         self.lost.add(name)
-
-    async def _repeat(self, duty: str, work: Callable[[], Awaitable[None]]) -> None:
-        while True:
-            with self._partition.trouble.attempt(duty):
-                await work()
-            await asyncio.sleep(ROUND_S)
 
     async def _held(self) -> list[FileRef]:
         return list(chain.from_iterable(await summaries(self._partition.timeline.table, _in_bucket)))
@@ -283,7 +288,7 @@ class Objects:
 
     async def _delete_dropped(self) -> None:
         """It counts confirmed rounds rather than seconds, so neither a pause nor a wrong clock shortens the wait."""
-        strays = self._strays.expired(self._partition.timeline)[:_DELETES_IN_ROUND]
+        strays = self._strays.expired(self._partition.timeline)[:DELETES_IN_ROUND]
         if not (self.url and (self._partition.timeline.unheld or self.offload.objects or strays)):
             return
         await self._partition.confirm()
@@ -301,7 +306,7 @@ class Objects:
         if not ((self._partition.timeline.unheld or strays) and self._ownership.owned):
             return
         dropped = offloading.deletable(
-            self._partition.timeline, self.lost | self.unread.keys(), _DELETES_IN_ROUND, self._borrowed
+            self._partition.timeline, self.lost | self.unread.keys(), DELETES_IN_ROUND, self._borrowed
         )
         self._rounds = {name: self._rounds.get(name, 0) + 1 for name in (*(ref.name for ref in dropped), *strays)}
         if due := [ref for ref in dropped if self._rounds[ref.name] > GRACE_ROUNDS]:

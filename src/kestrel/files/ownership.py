@@ -99,7 +99,8 @@ class Ownership:
             self.is_refused = True
             raise Unavailable(
                 f"this seems to be a copy of the cluster that owns {self._url}, so it deletes nothing there; give it "
-                f"another --archive. If it was only moved, and no original is left, delete the object {where}"
+                "an --archive of its own, without --moved-from. If it was only moved, and no original is left, "
+                f"delete the object {where}"
             )
 
     async def _require_original(self, where: str) -> None:

@@ -18,6 +18,7 @@ from xxhash import xxh3_128
 from kestrel.errors import Conflict, Damaged, Invalid, NotFound, Unavailable
 from kestrel.limits import MIB
 from kestrel.python import Threads
+from kestrel.storage.bucket_variables import CHECKED, ENDPOINTS, check_variables
 from kestrel.timeline.files import FileRef
 
 if TYPE_CHECKING:
@@ -83,6 +84,20 @@ def bucket_url(text: str) -> str:
     return text.removesuffix("/")
 
 
+def check_client(url: str) -> None:
+    """Raises `Invalid` unless the environment gives a client for the bucket. It sends no request."""
+    from obstore.exceptions import BaseError
+
+    check_variables(os.environ)
+    try:
+        _client(url)
+    except BucketTrouble as error:
+        raise Invalid(str(error)) from error
+    except (BaseError, ValueError) as error:
+        suspects = ", ".join(sorted(name for name in os.environ if name.startswith("AWS_") and name not in CHECKED))
+        raise Invalid(f"the S3 client refuses one of the variables {suspects}: {_brief(str(error))}") from error
+
+
 @cache
 def _threads() -> Threads:
     """The library's coroutines finish on threads that outlive the interpreter, and can abort a process as it exits."""
@@ -91,7 +106,7 @@ def _threads() -> Threads:
 
 @cache
 def _start_runtime() -> None:
-    """If the library can't start its threads it panics, and stays broken. That ends the process, so look first."""
+    """If the library can't start its threads it panics, and stays broken. So look first."""
     os.environ.setdefault("TOKIO_WORKER_THREADS", "2")
     from obstore.store import MemoryStore
 
@@ -111,9 +126,9 @@ def _client(url: str) -> S3Store:
     from obstore.store import S3Store
 
     name, _, prefix = url.removeprefix("s3://").partition("/")
-    endpoint = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL", "")
+    endpoint = next(filter(None, map(os.environ.get, ENDPOINTS)), "")
     options: ClientConfig = {
-        "allow_http": endpoint.startswith("http://"),
+        "allow_http": endpoint.lower().startswith("http://"),
         "read_timeout": timedelta(seconds=SILENCE_S),
         "timeout": timedelta(seconds=REQUEST_S),
     }
@@ -290,6 +305,15 @@ class Bucket:
                 raise Damaged(f"{self.url}/{name} is shorter than it should be") from error
             TRAFFIC.failures += 1
             raise BucketTrouble(f"the bucket {self.url} failed: {_brief(str(error))}") from error
+        except BaseException as error:
+            # A panic is no `Exception`, so it would end the node. Its class can't be imported.
+            if type(error).__name__ != "PanicException":
+                raise
+            TRAFFIC.failures += 1
+            raise BucketTrouble(
+                f"the client of {self.url} can't make a request ({_brief(str(error))}); "
+                "check the AWS_* variables, and the files that they name"
+            ) from None
         finally:
             TRAFFIC.changed()
 
