@@ -38,7 +38,7 @@ class Rig:
             network = Network(name, "secret", self._resolve)
             node = SimpleNamespace(name=name, network=network, partitions={}, wal=SimpleNamespace(full=False))
             node.wal.free_bytes = 1 << 40
-            node.config = SimpleNamespace(dir=self.folder / name, archive="")
+            node.config = SimpleNamespace(dir=self.folder / name, archive="", moved_from="")
             node.view = node.control = node.pacer = self
             node.leaders = SimpleNamespace(call=lambda partition, *call, network=network: network.call("a", *call))
             node.files = Files(node)

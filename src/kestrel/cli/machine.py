@@ -28,12 +28,13 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
-from kestrel import resources
+from kestrel import levels, resources
 from kestrel.cli import disasters, launching, node
 from kestrel.cluster import identity
 from kestrel.cluster.config import Role, TlsFiles
 from kestrel.errors import Invalid
 from kestrel.node.supervisor import PORTS_FOR_EACH_NODE, Child, Supervisor, node_command
+from kestrel.storage.bucket import check_client
 from kestrel.storage.lock import locked
 
 _STOP_S = 15.0
@@ -70,6 +71,7 @@ class Machine(Struct, forbid_unknown_fields=True, kw_only=True):
     expected_nodes: int | None = None
     gone_after: str | None = None
     archive: str | None = None
+    moved_from: Annotated[str | None, levels.NEW] = None
     log_level: str | None = None
     plaintext: bool = False
     tls: TlsFiles | None = None
@@ -96,6 +98,8 @@ def run(args: argparse.Namespace) -> int:
     node.add_arguments(parser)
     configs = [node.configure(parser.parse_args(arguments)) for arguments in nodes]
     first, folder = configs[0], base / machine.dir
+    if first.archive:
+        check_client(first.archive)
     if stranded := sorted(_node_folders(folder) - {config.dir.name for config in configs}):
         raise Invalid(
             f"{folder} holds the data of {', '.join(stranded)}, which this machine's `name` and `nodes` would not "
@@ -175,12 +179,13 @@ def node_arguments(machine: Machine, base: Path) -> list[list[str]]:
                 "expected_nodes",
                 "gone_after",
                 "archive",
+                "moved_from",
                 "log_level",
             )
         },
         **msgspec.structs.asdict(machine.counting),
     }
-    shared |= {key: None for key in ("zone", "advertise", "archive") if shared[key] == ""}
+    shared |= {key: None for key in ("zone", "advertise", "archive", "moved_from") if shared[key] == ""}
     if machine.tls:
         shared |= {f"tls_{key}": base / path for key, path in msgspec.structs.asdict(machine.tls).items()}
     nodes = []

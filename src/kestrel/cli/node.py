@@ -22,7 +22,7 @@ import threading
 import time
 from pathlib import Path
 
-from kestrel.cli import launching
+from kestrel.cli import archives, launching
 from kestrel.cluster.config import NodeConfig, Role, TlsFiles, etcd_location
 from kestrel.cluster.secret_files import read_secrets
 from kestrel.errors import Invalid
@@ -31,7 +31,6 @@ from kestrel.logs import start_logging
 from kestrel.net.certificates import is_for_another_host
 from kestrel.node.supervisor import LIFELINE
 from kestrel.settings import Settings
-from kestrel.storage.bucket import bucket_url
 from kestrel.storage.lock import locked
 from kestrel.times import parse_duration, parse_time
 
@@ -61,7 +60,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--plaintext", action="store_true", help="listen beyond loopback without TLS, on a network that you trust")
     add("--expected-nodes", type=int, default=0, metavar="N", help="a new cluster waits for this many nodes")
     add("--gone-after", default="1m", metavar="TIME", help="replace a node that is silent for this long (default 1m)")
-    add("--archive", metavar="s3://BUCKET/PREFIX", help="keep old records there; AWS_* variables give the keys")
+    archives.add_arguments(parser)
     add("--trusted-time", metavar="TIME", help="a moment known to have come, as --trust-clocks passes it on")
     add("--up-dir", type=Path, metavar="DIR", help="the cluster's folder, as `kestrel up` passes it on")
     add("--log-level", default="info", choices=["debug", "info", "warning", "error"])
@@ -74,6 +73,7 @@ def configure(args: argparse.Namespace) -> NodeConfig:
     advertise = host_of(args.advertise or (socket.gethostname() if host in EVERYWHERE else host), "--advertise")
     if advertise in EVERYWHERE:
         raise Invalid(f"--advertise must be a name or address at which others reach this node, not {args.advertise}")
+    archive, moved_from = archives.given(args)
     return NodeConfig(
         name=args.name,
         dir=args.dir.absolute(),
@@ -93,7 +93,8 @@ def configure(args: argparse.Namespace) -> NodeConfig:
         namespace=args.namespace,
         expected_nodes=args.expected_nodes,
         gone_after_ms=parse_duration(args.gone_after, "--gone-after"),
-        archive=bucket_url(args.archive) if args.archive else "",
+        archive=archive,
+        moved_from=moved_from,
         up_dir=args.up_dir,
         trusted_ms=parse_time(args.trusted_time, "--trusted-time") if args.trusted_time else 0,
         pacing=os.environ.get("KESTREL_PACING", "adaptive"),

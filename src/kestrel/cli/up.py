@@ -17,12 +17,13 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 from secrets import token_hex
+from typing import Annotated
 
 import msgspec
 from msgspec import Struct
 
 from kestrel import levels
-from kestrel.cli import admin_token, disasters, launching
+from kestrel.cli import admin_token, archives, disasters, launching
 from kestrel.cluster import changes, identity, recovery, restore
 from kestrel.cluster.config import etcd_location, open_meta
 from kestrel.cluster.secret_files import read_secrets
@@ -36,7 +37,7 @@ from kestrel.meta.store import MetaStore
 from kestrel.net.tls import trusting
 from kestrel.node.supervisor import PORTS_FOR_EACH_NODE, Child, Supervisor, node_command, say
 from kestrel.settings import Settings
-from kestrel.storage.bucket import bucket_url
+from kestrel.storage.bucket import check_client
 from kestrel.storage.lock import locked
 from kestrel.times import parse_duration
 
@@ -57,6 +58,7 @@ class Setup(Struct, frozen=True):
     etcd: str
     namespace: str
     archive: str = ""
+    moved_from: Annotated[str, levels.NEW] = ""
 
 
 class _Gateway(Struct, frozen=True):
@@ -100,7 +102,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--nodes", type=int, metavar="N", help="at least 3 (default: 3, or as many as before)")
     add("--port", type=int, default=_DEFAULT_PORT, help="node i serves HTTP on PORT + 10 i (default %(default)s)")
     add("--etcd", metavar="URL,URL,URL", help="keep the metadata in etcd, under /kestrel-RANDOM/, not in SQLite")
-    add("--archive", metavar="s3://BUCKET/PREFIX", help="keep old records there; AWS_* variables give the keys")
+    archives.add_arguments(parser)
     add("--no-restart", action="store_true", help="leave nodes that die dead")
     add("--gone-after", default="1m", metavar="TIME", help="replace a node that is silent for this long (default 1m)")
     add("--zones", type=int, default=0, metavar="N", help="deal the nodes out to this many zones")
@@ -119,6 +121,8 @@ def run(args: argparse.Namespace) -> int:
         listing = folder / "cluster.json"
         listing.unlink(missing_ok=True)
         setup = _setup(folder, args)
+        if setup.archive:
+            check_client(setup.archive)
         ports = [args.port + PORTS_FOR_EACH_NODE * index for index in range(setup.nodes)]
         for port in ports:
             launching.require_free(HOST, port)
@@ -153,11 +157,11 @@ def run(args: argparse.Namespace) -> int:
 def _setup(folder: Path, args: argparse.Namespace) -> Setup:
     path = folder / "setup"
     etcd = etcd_location(args.etcd) if args.etcd is not None else ""
-    archive = bucket_url(args.archive) if args.archive is not None else ""
+    buckets = archives.given(args)
     if args.nodes is not None and args.nodes < COPIES:
         raise Invalid(f"--nodes must be at least {COPIES}, because every event is kept on {COPIES}")
     if not path.exists():
-        return Setup(args.nodes or COPIES, etcd, f"kestrel-{token_hex(4)}", archive)
+        return Setup(args.nodes or COPIES, etcd, f"kestrel-{token_hex(4)}", *buckets)
     before = codec.decode(path.read_bytes(), Setup, str(path))
     if etcd and not before.etcd:
         raise Conflict(f"the cluster in {folder} was created without --etcd, and its metadata can't move")
@@ -166,7 +170,8 @@ def _setup(folder: Path, args: argparse.Namespace) -> Setup:
             f"the cluster in {folder} has {before.nodes} nodes, not {args.nodes}. To shrink it, run "
             f"`kestrel cluster drain` and `kestrel cluster remove` on {', '.join(needed)}, then delete their folders"
         )
-    return Setup(args.nodes or before.nodes, etcd or before.etcd, before.namespace, archive or before.archive)
+    buckets = buckets if args.archive else (before.archive, before.moved_from)
+    return Setup(args.nodes or before.nodes, etcd or before.etcd, before.namespace, *buckets)
 
 
 def _occupied(folder: Path, start: int, end: int) -> list[str]:
@@ -245,6 +250,7 @@ def _child(folder: Path, setup: Setup, index: int, port: int, args: argparse.Nam
         ),
         *(("--zone", f"z{index % args.zones}") if args.zones > 0 else ()),
         *(("--archive", setup.archive) if setup.archive else ()),
+        *(("--moved-from", setup.moved_from) if setup.moved_from else ()),
         *("--expected-nodes", setup.nodes, "--gone-after", args.gone_after, "--up-dir", folder),
         *(f"--tls-{file}={path}" for file in _TLS_FILES if (path := getattr(args, f"tls_{file}"))),
         *disasters.node_flags(args),

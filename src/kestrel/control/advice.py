@@ -112,7 +112,11 @@ def about_quorum(quorum: Quorum) -> Problem:
 def about_bucket(offloads: Sequence[Offload]) -> Iterator[Problem]:
     if elsewhere := sum(each.elsewhere for each in offloads):
         what = f"{elsewhere:,} objects have yet to be copied from an earlier --archive"
-        yield Problem("warning", "bucket", what, "Keep the earlier one, and this cluster running, until this ends.")
+        action = (
+            "Keep the earlier one, and this cluster running, until this ends. "
+            "Unless this cluster is a copy, give it --moved-from, so that records expire in the earlier one too."
+        )
+        yield Problem("warning", "bucket", what, action)
     if kept := [each.versions_kept_days for each in offloads if each.versions_kept_days is not None]:
         severity: Severity = "warning" if max(kept) >= versions.OVERDUE_DAYS else "notice"
         yield Problem(severity, "bucket", versions.WHAT, versions.CURE)

@@ -19,6 +19,7 @@ from kestrel.counting.columns import Columns
 from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.figures import Tally, tallies_of
 from kestrel.counting.lists import without_lists
+from kestrel.counting.opening import open_plugins
 from kestrel.counting.rules import Definition
 from kestrel.counting.schedule import epoch_ranges, piece_ranges
 from kestrel.counting.spaces import COUNT_NAMES as COUNT_NAMES
@@ -39,15 +40,16 @@ _FEW_EPOCHS = 32
 """Looking at so many is quicker than finding those that govern a batch."""
 
 
-def check(epoch: Epoch) -> None:
+def check(epoch: Epoch, wait: bool = True) -> None:
     """Raises `Invalid`, naming the cause, unless this process can count under the epoch. It reads no stored list.
 
-    Raises `Unavailable` if a shortage leaves that unknown.
+    Raises `Unavailable` if a shortage leaves that unknown, or if it may not `wait` for a plugin to open.
     """
     for _, piece in epoch.pieces():
         try:
+            open_plugins(piece, wait)
             definition_of(replace(piece, lists={}))
-        except Invalid:
+        except (Invalid, Unavailable):
             raise
         except Exception as error:
             if is_shortage(error):
@@ -60,7 +62,7 @@ def check(epoch: Epoch) -> None:
 
 def supports(epoch: Epoch) -> bool:
     try:
-        check(epoch)
+        check(epoch, wait=False)
     except Invalid:
         return False
     return True

@@ -11,6 +11,7 @@ from kestrel.counting.as_logged import AsLogged
 from kestrel.counting.epoch import BUILT_IN, LISTS, NEWEST, Epoch
 from kestrel.counting.guarded import Guarded, built_in_of
 from kestrel.counting.lists import rules_of
+from kestrel.counting.opening import HOOKS, Hook
 from kestrel.counting.plugins import Registry
 from kestrel.counting.rules import Definition
 
@@ -24,13 +25,14 @@ _recent: deque[Definition] = deque(maxlen=2)
 """A worker's next job will probably need these."""
 
 
-def version(number: int) -> Callable[[type[Definition]], type[Definition]]:
-    """Register a subclass of `Definition`, for epochs that name `number`."""
+def version(number: int, open: Hook | None = None) -> Callable[[type[Definition]], type[Definition]]:
+    """Register a subclass of `Definition`, for epochs that name `number`. Each process calls `open()` first."""
     if number in BUILT_IN:
         raise ValueError(f"versions {BUILT_IN[0]} to {BUILT_IN[-1]} are kept for Kestrel's own; choose another number")
 
     def register(definition: type[Definition]) -> type[Definition]:
         _VERSIONS.add(number, definition)
+        HOOKS[Epoch(0, definition=number).plugin] = open
         return definition
 
     return register

@@ -80,7 +80,7 @@ async def _draft(node: Host, edited: Edited, earlier: list[Order]) -> Order:
     edit = order.edit
     past = map(edit.apply, await _rules_to_edit(new, earlier, history)) if edit else ()
     for epoch in [order.epoch, *await asyncio.to_thread(_other_code, order.epoch, past)]:
-        if epoch.rules.custom:
+        if epoch.rules.custom or epoch.plugin:
             # Live events would wait for it in the lane that screens them.
             await node.workers.run("lists", check_epoch, epoch)
         await asyncio.to_thread(check, epoch)

@@ -21,6 +21,7 @@ from kestrel.files import placement
 from kestrel.files.assessment import Wanted, assess
 from kestrel.files.catalog import Catalog, Holder, Names
 from kestrel.files.drafts import is_draft, staged_blocks
+from kestrel.files.former import expire_former
 from kestrel.files.garbage import Verdicts
 from kestrel.files.holdings import Assigned
 from kestrel.files.host import Host
@@ -134,6 +135,9 @@ class FileReplicator:
             tasks.create_task(_repeat(self._look_around))
             tasks.create_task(_repeat(self._review))
             tasks.create_task(self.objects.run())
+            if moved_from := self._node.config.moved_from:
+                url, partition = f"{moved_from}/{self._node.view.cluster.id}", self._partition
+                tasks.create_task(expire_former(partition, url, Ownership(partition, self._node.network, url)))
             while True:
                 for name, holder in list(self._catalog.holders.items()):
                     if name not in self._calling and holder.due <= time.monotonic():

@@ -29,8 +29,9 @@ def expired_until(timeline: Timeline, ordered_ms: int = 0) -> int:
 class Strays:
     """It lasts while this node leads the partition."""
 
-    def __init__(self, bucket: Bucket, partition: int) -> None:
-        self._bucket, self._folder = bucket, str(partition)
+    def __init__(self, bucket: Bucket, partition: int, with_dropped: bool = False) -> None:
+        """`with_dropped` is for a former bucket, where nothing else deletes the objects that the log drops."""
+        self._bucket, self._folder, self._with_dropped = bucket, str(partition), with_dropped
         self._ends: dict[str, int] = {}
         """By name, a minute before which all its records lie."""
         self._listed_at: int | None = None
@@ -40,7 +41,7 @@ class Strays:
         if self._listed_at is not None and floor < self._listed_at + LIST_EVERY_MINUTES:
             return
         listed = await self._bucket.listing(self._folder)
-        names = [name for name in listed.keys() - timeline.files.keys() if name not in timeline.unheld]
+        names = (listed.keys() - timeline.files.keys()).difference(() if self._with_dropped else timeline.unheld)
         ends = {}
         for name in names:
             if name.endswith(".parquet"):

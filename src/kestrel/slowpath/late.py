@@ -18,10 +18,12 @@ from kestrel.archive.scan import Selection, in_turn
 from kestrel.archive.series import Integers, Series, distinct, sort_order
 from kestrel.archive.tally import caps_clicks, count_batches, prime_parts
 from kestrel.counting.definition import Counter
-from kestrel.counting.epoch import Schedule
+from kestrel.counting.epoch import IDENTITY, Schedule
+from kestrel.counting.guarded import CAP
 from kestrel.counting.identities import keys_under, own_ranges
 from kestrel.counting.text import Mask
 from kestrel.settings import END_OF_TIME, Settings
+from kestrel.slowpath.blame import blaming, under_cap
 from kestrel.storage.ranges import Remote, prefetch
 from kestrel.storage.store import FileStore, Source
 from kestrel.timeline.files import FileRef
@@ -61,22 +63,29 @@ class LateRecords:
     def counts(self, schedule: Schedule) -> Series:
         """What they add to the exact counts. Ask for this before `marks` and `amended`."""
         counter, counted = Counter(), ~self._duplicate_under(schedule)
-        clicks = (counted & self._click).nonzero()[0]
+        late = self._records.columns()
+        clicks = under_cap(late, counted & self._click, schedule).nonzero()[0]
         if len(clicks) and caps_clicks(schedule):
             minutes = Minutes.of(self._own.minute.take(clicks))
             earlier = Selection(minutes, advertisers=self._named(clicks), only_clicks=True)
             files, verdicts = list(self._files.values()), None
             parts = earlier.parts(self._store, files)
-            if is_unjudged(parts, schedule):
-                verdicts = find_duplicates(self._store, self._settings, files, earlier, schedule)
-            prime_parts(counter, earlier, parts, schedule, verdicts)
-        return count_batches(counter, [(self._records.columns(), counted)], schedule)[0]
+            with blaming(late, clicks, CAP, self._margin):
+                if is_unjudged(parts, schedule):
+                    verdicts = find_duplicates(self._store, self._settings, files, earlier, schedule)
+                prime_parts(counter, earlier, parts, schedule, verdicts)
+        with blaming(late, clicks, "", self._margin):
+            return count_batches(counter, [(late, counted)], schedule)[0]
 
     def _duplicate_under(self, schedule: Schedule) -> Mask:
         """The indexes know only ids, so for an identity of its own the advertisers' nearby records are all read."""
         duplicate, minute, salt = self.duplicate.copy(), self._own.minute, self._settings.salt
         for start, end, identity in own_ranges(schedule, int(minute[0]), int(minute[-1]) + 1):
-            if len(some := np.arange(*minute.searchsorted((start, end)))):
+            some = np.arange(*minute.searchsorted((start, end)))
+            self._marked[some] = True
+            if not len(some := some[~identity.exempts(self._own.position[some])]):
+                continue
+            with blaming(self._records.columns(), some, IDENTITY, self._margin):
                 nearby = Selection(Minutes.of(minute[some]).widen(self._margin), advertisers=self._named(some))
                 keys = keys_under(identity, self._step.columns(), salt, nearby.minutes.contains(self._step.minute))
                 step = Sightings(keys, self._step.minute, self._step.position)
@@ -85,9 +94,7 @@ class LateRecords:
                 everyone = Sightings.join(
                     [step, *(sieve.sift(Sightings.of(each, salt, identity)) for each in readings)]
                 )
-                judged = some[~identity.exempts(self._own.position[some])]
-                duplicate[judged] = everyone.duplicates(self._settings).take(self.rows[judged])
-                self._marked[some] = True
+                duplicate[some] = everyone.duplicates(self._settings).take(self.rows[some])
         return duplicate
 
     def marks(self, through: int) -> Series:

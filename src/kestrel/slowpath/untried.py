@@ -5,13 +5,14 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from kestrel import limits
+from kestrel import levels, limits
 from kestrel.archive.scan import END_OF_LOG, Selection
 from kestrel.counting.epoch import IDENTITY, Exemption, Schedule
-from kestrel.counting.guarded import DefinitionFailed
+from kestrel.counting.guarded import CAP, DefinitionFailed
 from kestrel.counting.schedule import epoch_ranges
 from kestrel.partition.partition import Partition
 from kestrel.settings import END_OF_TIME, Settings
+from kestrel.slowpath.blame import LateRecordsFailed
 from kestrel.slowpath.replay import screen_batches
 from kestrel.slowpath.tail import select_tail
 from kestrel.storage.store import FileStore
@@ -56,18 +57,26 @@ def append_unserved(partition: Partition, record: Record) -> None:
 
 
 def at_fault(timeline: Timeline, error: DefinitionFailed) -> Found:
-    """The batch's records, under each epoch that calls the code on them, but none that an exact count includes."""
+    """The batch's records, under each epoch that calls the code on them. No exact count changes by that."""
     reach = timeline.settings.dedup_minutes if error.rule.endswith(IDENTITY) else 0
+    plugin = error.rule.removesuffix(IDENTITY).removesuffix(CAP)
+    if error.rule.endswith(CAP) and timeline.level < levels.NEWEST:
+        return []
     found: Found = []
     for position, minute, advertiser in error.records:
-        if position <= timeline.archived and minute - reach < timeline.exact_until:
-            continue
-        for low, high, epoch in epoch_ranges(timeline.schedule, minute - reach, minute + 1 + reach):
-            if any(piece.plugin == error.rule.removesuffix(IDENTITY) for _, piece in epoch.pieces()):
-                found.append((epoch.number, Exemption(error.rule, position, position, low, high, advertiser)))
+        own = Exemption(error.rule, position, position, minute - reach, minute + 1 + reach, advertiser)
+        is_counted = position <= timeline.archived and not isinstance(error, LateRecordsFailed)
+        if is_counted and own.start < timeline.exact_until:
+            # Exact minutes depend on this record. So an identity is suspended in the other minutes that would read it.
+            own = Exemption(error.rule, 0, END_OF_LOG, timeline.exact_until, own.end)
+        for low, high, epoch in epoch_ranges(timeline.schedule, own.start, own.end) if own.start < own.end else ():
+            if any(piece.plugin == plugin for _, piece in epoch.pieces()):
+                found.append((epoch.number, own.during(low, high)))
+    found = [*dict.fromkeys(found)]
     numbers = sorted({number for number, _ in found})
     if len(found) + sum(len(timeline.exempt.get(number, ())) for number in numbers) <= limits.RULE_EXEMPTIONS:
         return found
     unarchived = Exemption(error.rule, timeline.archived + 1, END_OF_LOG, 0, END_OF_TIME)
     inexact = replace(unarchived, first=0, start=timeline.exact_until)
-    return [(number, each) for number in numbers for each in (unarchived, inexact)]
+    deferred = [each for each in found if each[1].last <= timeline.archived and each[1].start < timeline.exact_until]
+    return deferred + [(number, each) for number in numbers for each in (unarchived, inexact)]
