@@ -49,9 +49,16 @@ class User:
         events = [draw(self.random, self.random.choice(minutes)) for _ in range(100)]
         events = [each | {"time": min(each["time"], int(time.time() * 1000))} for each in events]
         headers = {"Content-Type": "application/x-ndjson"}
-        outcome = self.cluster.post("/v1/events", as_lines(events), node=node, headers=headers).json()
-        assert outcome["saved"] + len(outcome["pending"]) == len(events), outcome
-        self.log += events
+
+        def send_the_rest() -> bool:
+            outcome = self.cluster.post("/v1/events", as_lines(events), node=node, headers=headers).json()
+            assert not outcome["rejected"]
+            again = {*outcome["refused"], *outcome["unconfirmed"]}
+            self.log += [each for at, each in enumerate(events) if at not in again]
+            events[:] = [events[at] for at in sorted(again)]
+            return not events
+
+        wait_until(send_the_rest, "the events to be taken")
 
     def order(self, **body: object) -> int:
         reply = self.cluster.post("/v1/epochs", body)
@@ -74,12 +81,14 @@ class User:
         assert agrees("total")
 
 
-@pytest.fixture(scope="module")
-def user(start_shared_cluster: Callable[..., Cluster]) -> Iterator[User]:
+@pytest.fixture(scope="module", params=["plain", "spread"])
+def user(request: pytest.FixtureRequest, start_shared_cluster: Callable[..., Cluster]) -> Iterator[User]:
     """Its history had no sums or views, until a replay gave them to all but its first two minutes."""
     user = User(start_shared_cluster("--partitions", "1", "--lateness", "1s", "--ahead", "1s"))
     assert user.cluster.send([event("early", type="conversion")]).status == 422
     assert "video_view" in user.run("cluster", "set", "--add-type", "conversion", "--add-type", "video_view")
+    if request.param == "spread":
+        user.run("cluster", "spread", "a", "--over", "3")
     for node in range(3):
         user.send([*range(user.start, user.start + 6), user.now], node)
     user.check()
