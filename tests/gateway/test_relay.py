@@ -223,3 +223,19 @@ def test_handshakes_of_clients_that_have_left_hold_up_no_later_one(pair, monkeyp
     pair.web.do(partial(come_and_go, hello.read()))
     assert pair.connect().call("GET", "/open").body == b"hello"
     assert len(set(greeted)) < 300
+
+
+def test_a_handshake_that_has_been_answered_ends_at_once_while_new_ones_wait(pair):
+    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
+    tls = pair.trust.wrap_bio(down, up, server_hostname="127.0.0.1")
+    with socket.create_connection(("127.0.0.1", pair.web.port), 30) as client:
+        while True:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                tls.do_handshake()
+                break
+            for byte in up.read():
+                client.sendall(bytes([byte]))
+            down.write(client.recv(1 << 16))
+        pair.web.do(lambda: setattr(pair.node.server._handshakes, "_rest_until", time.monotonic() + 600))
+        client.sendall(up.read())
+        eventually(lambda: pair.holds() == (1, 0, 0))

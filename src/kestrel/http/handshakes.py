@@ -18,11 +18,13 @@ from kestrel import limits
 from kestrel.http.arrivals import Arrival, Line
 from kestrel.http.sockets import address_of, has_hung_up, waited_s
 from kestrel.http.tls import Session, prepare
-from kestrel.overload import REFUSE_AFTER_S, TARGET_S
+from kestrel.overload import TARGET_S
 
 SHARE, SHARE_IN_OVERLOAD = 1 / 2, 1 / 10
 """Of the time that passes. So a node that must also wait for a core makes fewer handshakes."""
 _SLICE_S = TARGET_S / 2
+_LONGEST_REST_S = 0.5
+"""After one slice. A slice that would need more held a pause of the process."""
 _LONGEST_WAIT_S = 10.0
 """For a handshake to begin. Most clients have left by then, and their descriptors are needed."""
 _READ_BYTES = 16 * limits.KIB
@@ -34,80 +36,96 @@ Adopt = Callable[[socket.socket, bytes, Session], None]
 @dataclass(slots=True, eq=False)
 class _Handshake:
     client: socket.socket
-    session: Session
     deadline: float
+    session: Session | None = None
     unsent: bytes = b""
+    is_answered: bool = False
+    """The dear part is done, and its client may already be waiting for a request's answer."""
     is_complete: bool = False
 
 
 class Handshakes:
-    """Those that have begun go first, then light addresses, and then the newest, who are least likely to give up."""
+    """Light addresses go first, and then the newest, who are least likely to give up.
+
+    One that has been answered is finished at once. That time counts against the share too.
+    """
 
     def __init__(self, context: ssl.SSLContext, adopt: Adopt, is_overloaded: Callable[[], bool]) -> None:
         prepare(context)
         self._context, self._adopt, self._is_overloaded = context, adopt, is_overloaded
-        self._line = Line()
-        self._begun: set[_Handshake] = set()
-        self._ready: deque[_Handshake] = deque()
+        self._all: set[_Handshake] = set()
+        self._new, self._answered = Line(), deque[_Handshake]()
+        """Those that may have input."""
         self._timer: asyncio.Handle | None = None
         self._rest_until = 0.0
 
     def __len__(self) -> int:
-        return len(self._line) + len(self._begun)
+        return len(self._all)
 
     def add(self, client: socket.socket) -> None:
-        now = time.monotonic()
-        self._line.add(Arrival(now - waited_s(client), partial(self._begin, client), address_of(client)), now)
-        self._plan()
+        self._all.add(handshake := _Handshake(client, time.monotonic() + limits.SLOW_REQUEST_S))
+        self._enqueue(handshake)
 
     def drop_overdue(self, now: float) -> None:
-        while arrival := self._line.pop_older(now - _LONGEST_WAIT_S):
+        while arrival := self._new.pop_older(now - _LONGEST_WAIT_S):
             arrival.take(True)
-        for handshake in [each for each in self._begun if each.deadline < now]:
+        for handshake in [each for each in self._all if each.deadline < now]:
             self._drop(handshake)
 
     def close(self) -> None:
         if self._timer is not None:
             self._timer.cancel()
-        while arrival := self._line.pop_newest():
-            arrival.take(True)
-        for handshake in list(self._begun):
+        for handshake in list(self._all):
             self._drop(handshake)
 
+    def _enqueue(self, handshake: _Handshake) -> None:
+        if handshake.is_answered:
+            self._answered.append(handshake)
+        else:
+            client, now = handshake.client, time.monotonic()
+            self._new.add(Arrival(now - waited_s(client), partial(self._take, handshake), address_of(client)), now)
+        if self._timer is None or handshake.is_answered:
+            self._plan()
+
     def _plan(self) -> None:
-        if self._timer is None and (self._ready or self._line):
-            self._timer = asyncio.get_running_loop().call_later(self._rest_until - time.monotonic(), self._serve)
+        if self._timer is not None:
+            self._timer.cancel()
+        wait_s = 0.0 if self._answered else self._rest_until - time.monotonic()
+        self._timer = asyncio.get_running_loop().call_later(wait_s, self._serve)
 
     def _serve(self) -> None:
-        began, line = time.monotonic(), self._line
-        while (now := time.monotonic()) < began + _SLICE_S and (self._ready or line):
-            if self._ready:
-                self._advance(self._ready.popleft())
-            elif arrival := line.pop_newest():
+        began, self._timer = time.monotonic(), None
+        has_rested = not self._answered or began >= self._rest_until
+        while (now := time.monotonic()) < began + _SLICE_S:
+            if self._answered:
+                self._take(self._answered.popleft(), False)
+            elif has_rested and (arrival := self._new.pop_newest()):
                 arrival.take(False)
-        self._rest_until = began + (now - began) / (SHARE_IN_OVERLOAD if self._is_overloaded() else SHARE)
-        self._rest_until = min(self._rest_until, now + REFUSE_AFTER_S)  # A longer slice was a pause of the process.
-        self._timer = None
-        self._plan()
+            else:
+                break
+        owed_s = min((now - began) / (SHARE_IN_OVERLOAD if self._is_overloaded() else SHARE), _LONGEST_REST_S)
+        self._rest_until = max(self._rest_until, began) + owed_s
+        if self._answered or self._new:
+            self._plan()
 
-    def _begin(self, client: socket.socket, refusing: bool) -> None:
-        if refusing or has_hung_up(client):
-            client.close()
+    def _take(self, handshake: _Handshake, refusing: bool) -> None:
+        if handshake not in self._all:
             return
-        handshake = _Handshake(client, Session(self._context, client), time.monotonic() + limits.SLOW_REQUEST_S)
-        self._begun.add(handshake)
-        self._advance(handshake)
+        if refusing or (not handshake.is_answered and has_hung_up(handshake.client)):
+            self._drop(handshake)
+        else:
+            self._advance(handshake)
 
     def _advance(self, handshake: _Handshake) -> None:
-        if handshake not in self._begun:
-            return
-        client, session, loop = handshake.client, handshake.session, asyncio.get_running_loop()
+        client, loop = handshake.client, asyncio.get_running_loop()
+        session = handshake.session = handshake.session or Session(self._context, client)
         try:
             with contextlib.suppress(BlockingIOError):
                 if not handshake.unsent:
                     if not (received := client.recv(_READ_BYTES, socket.MSG_DONTWAIT)):
                         raise ConnectionResetError
                     handshake.unsent, handshake.is_complete = session.shake_hands(received)
+                    handshake.is_answered |= bool(handshake.unsent)
                 sent = client.send(handshake.unsent, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
                 handshake.unsent = handshake.unsent[sent:]
             if handshake.unsent or not handshake.is_complete:
@@ -117,18 +135,18 @@ class Handshakes:
         except OSError:
             self._drop(handshake)
             return
-        self._begun.remove(handshake)
+        self._all.remove(handshake)
         self._adopt(client, first, session)
 
     def _wake(self, handshake: _Handshake) -> None:
         _unwatch(handshake.client)
-        self._ready.append(handshake)
-        self._plan()
+        self._enqueue(handshake)
 
     def _drop(self, handshake: _Handshake) -> None:
-        self._begun.remove(handshake)
+        self._all.remove(handshake)
         _unwatch(handshake.client)
-        handshake.session.end()
+        if handshake.session is not None:
+            handshake.session.end()
         handshake.client.close()
 
 
