@@ -20,6 +20,7 @@ from kestrel.times import format_minute, parse_minute
 from tests.cluster import Cluster, event, wait_until
 from tests.measures.model import Event, Json, Model, as_lines, counts_of, decimal, draw
 
+FLAGS = "--partitions", "1", "--lateness", "1s", "--ahead", "1s"
 SUMS, VIEWS = {"impression": "price", "conversion": "revenue"}, {"geo": ("country", "device")}
 RATES = {"cpc": "0.4", "prices": {"conversion": {"each": "5", "of_sum": "0.1"}, "impression": {"of_sum": "0.001"}}}
 
@@ -84,7 +85,7 @@ class User:
 @pytest.fixture(scope="module", params=["plain", "spread"])
 def user(request: pytest.FixtureRequest, start_shared_cluster: Callable[..., Cluster]) -> Iterator[User]:
     """Its history had no sums or views, until a replay gave them to all but its first two minutes."""
-    user = User(start_shared_cluster("--partitions", "1", "--lateness", "1s", "--ahead", "1s"))
+    user = User(start_shared_cluster(*FLAGS))
     assert user.cluster.send([event("early", type="conversion")]).status == 422
     assert "video_view" in user.run("cluster", "set", "--add-type", "conversion", "--add-type", "video_view")
     if request.param == "spread":
@@ -187,6 +188,16 @@ def test_an_invoice_bills_sums_once_their_missing_values_are_accepted(user: User
     )
     with pytest.raises(Conflict, match="no value: 1 from"):
         adjustments()
+
+
+def test_a_restored_cluster_has_it_all_and_takes_added_types_at_once(user: User, start_cluster, tmp_path: Path) -> None:
+    user.run("backup", backup := str(tmp_path / "backup"))
+    restored = User(start_cluster(*FLAGS))
+    restored.start, restored.log, restored.epoch_of = user.start, [*user.log], user.epoch_of
+    with restored.client:
+        restored.run("restore", backup, "--keep-tokens")
+        restored.send([user.start + 3], node=2)
+        restored.check("geo", user.start + 2)
 
 
 def test_new_rules_keep_each_minutes_sums_and_views_also_through_a_takeover_and_an_undo(user: User) -> None:

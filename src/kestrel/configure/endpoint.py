@@ -90,7 +90,9 @@ async def _post(node: Host, request: Request) -> Response:
         request.require_version((await _read(node))[1], "the settings")
         raise Conflict("the settings were changed meanwhile; look at them, and try again")
     try:
-        outcome = replace(outcome, unreached=await types.tell_gateways(node, added) if order.add_types else [])
+        outcome = replace(
+            outcome, unreached=await types.tell_gateways(node.view, node.network, added) if order.add_types else []
+        )
         floors = await node.leaders.each(partial(AwaitChange, change=change), int, 2 * WAIT_S)
     except Unavailable as error:
         raise Unavailable(f"the change stands, and each partition takes it up as soon as it can: {error}") from error

@@ -10,8 +10,12 @@ from msgspec.structs import replace
 from kestrel.billing.advertisers import with_live_counts
 from kestrel.billing.unbilled import Search, find_unbilled
 from kestrel.cluster import changes
+from kestrel.cluster.leaders import Leaders
+from kestrel.cluster.view import ClusterView
+from kestrel.configure.types import tell_gateways
 from kestrel.configure.wire import Loss
 from kestrel.errors import Unavailable
+from kestrel.net.rpc import Network
 from kestrel.partition.partition import Partition
 from kestrel.serving import source
 from kestrel.serving.files import read_files, with_new_snapshots
@@ -66,10 +70,22 @@ async def follow_settings(node: Host, partition: Partition) -> bool:
             ordered = replace(ordered, floor=max(ordered.floor, (timeline.time - ordered.retention_ms) // MINUTE_MS))
         return await partition.propose(Configure(ordered, lowers_floor=True))
     if logged and logged.follows(ordered):
-        stored, revision = await changes.read(node.view)
-        if logged.follows(stored):
-            await changes.write(node.view, logged, revision)
+        await _store_if_newer(node.view, logged)
     return False
+
+
+async def _store_if_newer(view: ClusterView, logged: Change) -> None:
+    stored, revision = await changes.read(view)
+    if logged.follows(stored):
+        await changes.write(view, logged, revision)
+
+
+async def restore_types(view: ClusterView, network: Network, leaders: Leaders) -> None:
+    """For the end of a restore. Senders are waiting, and would give up the events whose type a gateway rejects."""
+    logged = [each.change for each in await leaders.each(AskStanding, InForce) if each.change]
+    if (newest := max(logged, key=lambda change: change.number, default=None)) and newest.types:
+        await _store_if_newer(view, newest)
+        await tell_gateways(view, network, newest.types)
 
 
 async def _standing(node: Host, request: AskStanding) -> InForce:

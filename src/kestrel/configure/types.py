@@ -11,11 +11,13 @@ from kestrel import levels
 from kestrel.cluster import changes
 from kestrel.cluster.config import Role
 from kestrel.cluster.records import MEMBERS, Member
+from kestrel.cluster.view import ClusterView
 from kestrel.counting.types import BUILT_IN_TYPES, MOST_ADDED_TYPES, TYPE_BYTES, TYPE_NAME
 from kestrel.errors import Invalid, Unavailable
 from kestrel.http.api import Access
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.meta import codec
+from kestrel.net.rpc import Network
 from kestrel.serving.host import Host
 from kestrel.topics import topic
 
@@ -57,15 +59,15 @@ def with_added(known: Sequence[str], names: Sequence[str], level: int) -> tuple[
     return added
 
 
-async def tell_gateways(node: Host, types: tuple[str, ...]) -> list[str]:
+async def tell_gateways(view: ClusterView, network: Network, types: tuple[str, ...]) -> list[str]:
     """Returns those that have not confirmed it. A stopped one reads the types when it starts."""
 
     async def confirms(name: str) -> bool:
         with contextlib.suppress(Unavailable):
-            return await node.network.call(name, AwaitTypes(types), bool, WAIT_S)
+            return await network.call(name, AwaitTypes(types), bool, WAIT_S)
         return False
 
-    members = [codec.decode(item.value, Member, item.key) for item in await node.view.meta.list(MEMBERS)]
+    members = [codec.decode(item.value, Member, item.key) for item in await view.meta.list(MEMBERS)]
     names = sorted(member.name for member in members if Role.GATEWAY in member.roles)
     return [name for name, heard in zip(names, await asyncio.gather(*map(confirms, names)), strict=True) if not heard]
 
