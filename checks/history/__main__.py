@@ -25,6 +25,7 @@ from .parts import BUCKET_FAULTS, PART_FAULTS
 from .record import Record
 from .run import Plan, run, say
 from .senders import REQUESTS_PER_S
+from .spreading import Spreading
 from .strains import STRAINS, Strains
 from .upgrade import Upgrade
 from .verdict import check, report
@@ -58,6 +59,7 @@ def _arguments() -> argparse.Namespace:
     add("--etcd", action="store_true", help="start and fail a real etcd")
     add("--bucket", action="store_true", help="start and fail a bucket, and two spare history nodes")
     add("--tls", action="store_true", help="give the nodes certificates, for clients and peers")
+    add("--spread", action="store_true", help="spread every partition, and change its number of logs during faults")
     add("--port", type=int, default=14000, help=f"the first of {PORTS} (default 14000)")
     add("--keep", action="store_true", help="keep the cluster's folder, also if the run passes")
     add("--python", default=sys.executable, help="an interpreter that has the Kestrel to be checked")
@@ -91,6 +93,8 @@ def _arguments() -> argparse.Namespace:
         parser.error(f"{', '.join(added)}: `kestrel up --recover-metadata` would not know the added nodes")
     if (options.bucket or options.tls) and set(options.faults) & set(disasters):
         parser.error("--bucket and --tls can't be mixed with disasters")
+    if options.spread and (options.upgrade_from or options.url):
+        parser.error("--spread can't be mixed with --upgrade-from or --url")
     if options.requests < 1:
         parser.error("--requests must be at least 1")
     if options.url and not os.environ.get("KESTREL_TOKEN"):
@@ -116,7 +120,7 @@ async def _record(options: argparse.Namespace, folder: Path) -> Record:
         if options.tls:
             await cluster.secure()
         upgrade = partial(Upgrade, python=options.python, finishing=options.finishing)
-        faults = upgrade if options.upgrade_from else Strains
+        faults = upgrade if options.upgrade_from else Spreading if options.spread else Strains
         record = await run(cluster.urls, cluster.token, plan, lambda *it: faults(cluster, options.faults, *it).run())
         ended = [node for node in cluster.nodes + cluster.spares if not node.running]
         record.troubles += [("recovery", f"{node.name} ended by itself") for node in ended]
