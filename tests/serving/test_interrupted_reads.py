@@ -41,6 +41,9 @@ class Leader:
     async def confirm(self) -> None:
         pass
 
+    async def archive_stripes(self, _: int) -> None:
+        pass
+
     def age_ms(self) -> int:
         return 0
 
@@ -74,7 +77,7 @@ def read_counts(leader: Any) -> bytes:
 
 def read_log(leader: Any) -> bytes:
     request = rawlog.ReadPage(0, "a1", START - HISTORY, START + 60, through=leader.timeline.archived)
-    return asyncio.run(rawlog._read_page(leader, request)).lines
+    return asyncio.run(rawlog.read_page(leader, request)).lines
 
 
 @pytest.fixture

@@ -127,7 +127,7 @@ class Claimant:
         except Conflict as error:
             raise Conflict(
                 f"{source.name} can't be taken as the source {name!r}: {error}. A source may only grow, or have "
-                "rejected rows mended. Import other events as another --source"
+                "rejected rows mended. Use another --source only for events that this one will never hold"
             ) from None
 
     async def _spool_all(
