@@ -54,3 +54,12 @@ async def test_a_light_address_passes_a_flood_and_those_who_left_cost_no_handsha
     with crowd(monkeypatch, begun.append, sources, True, leaves=lambda number: number % 2) as handshakes:
         await served(handshakes)
     assert begun[0] == "127.0.0.2" and len(begun) == 101
+
+
+async def test_clients_that_have_proved_patient_get_every_other_turn(monkeypatch):
+    begun, sources = [], [f"127.0.0.{number}" for number in range(1, 11)]
+    ages_s = iter([100, 90, 80, *(0.4 * number for number in range(7, 0, -1))])
+    monkeypatch.setattr("kestrel.http.handshakes.waited_s", lambda _: next(ages_s))
+    with crowd(monkeypatch, begun.append, sources, False) as handshakes:
+        await served(handshakes)
+    assert [int(each.rpartition(".")[2]) for each in begun[:6]] == [10, 1, 9, 2, 8, 3]

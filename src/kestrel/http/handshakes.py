@@ -25,8 +25,8 @@ SHARE, SHARE_IN_OVERLOAD = 1 / 2, 1 / 10
 _SLICE_S = TARGET_S / 2
 _LONGEST_REST_S = 0.5
 """After one slice. A slice that would need more held a pause of the process."""
-_LONGEST_WAIT_S = 10.0
-"""For a handshake to begin. Most clients have left by then, and their descriptors are needed."""
+_PATIENT_S = 4.0
+"""Those that are still there after this long get every other turn, so that a stream of newcomers can't starve them."""
 _READ_BYTES = 16 * limits.KIB
 
 Adopt = Callable[[socket.socket, bytes, Session], None]
@@ -57,7 +57,7 @@ class Handshakes:
         self._new, self._answered = Line(), deque[_Handshake]()
         """Those that may have input."""
         self._timer: asyncio.Handle | None = None
-        self._rest_until = 0.0
+        self._rest_until, self._is_oldests_turn = 0.0, False
 
     def __len__(self) -> int:
         return len(self._all)
@@ -67,8 +67,6 @@ class Handshakes:
         self._enqueue(handshake)
 
     def drop_overdue(self, now: float) -> None:
-        while arrival := self._new.pop_older(now - _LONGEST_WAIT_S):
-            arrival.take(True)
         for handshake in [each for each in self._all if each.deadline < now]:
             self._drop(handshake)
 
@@ -99,7 +97,7 @@ class Handshakes:
         while (now := time.monotonic()) < began + _SLICE_S:
             if self._answered:
                 self._take(self._answered.popleft(), False)
-            elif has_rested and (arrival := self._new.pop_newest()):
+            elif has_rested and (arrival := self._next_new(now)):
                 arrival.take(False)
             else:
                 break
@@ -108,12 +106,17 @@ class Handshakes:
         if self._answered or self._new:
             self._plan()
 
+    def _next_new(self, now: float) -> Arrival | None:
+        oldest = self._new.pop_older(now - _PATIENT_S) if self._is_oldests_turn else None
+        return oldest or self._new.pop_newest()
+
     def _take(self, handshake: _Handshake, refusing: bool) -> None:
         if handshake not in self._all:
             return
         if refusing or (not handshake.is_answered and has_hung_up(handshake.client)):
             self._drop(handshake)
         else:
+            self._is_oldests_turn ^= not handshake.is_answered
             self._advance(handshake)
 
     def _advance(self, handshake: _Handshake) -> None:
