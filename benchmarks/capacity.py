@@ -49,6 +49,7 @@ def add_cluster_flags(parser: argparse.ArgumentParser) -> None:
     add("--tls", action="store_true", help="for clients and peers")
     add("--checkout", type=Path, help="a built checkout, whose .venv runs the nodes (default: this interpreter)")
     add("--cores", type=int, default=3, help="that the nodes share (default: %(default)s)")
+    add("--apart", action="store_true", help="deal those cores out to the nodes, as on separate machines")
     add("--port", type=int, default=10100)
 
 
@@ -66,8 +67,8 @@ def three_nodes(args: argparse.Namespace, lateness: str = "10s") -> Iterator[Nod
         shared = [f"--secret-file={folder}/secret", f"--sqlite={folder}/meta", "--expected-nodes=3"]
         shared += [f"--lateness={lateness}", "--ahead=5s", *(tls.certify_loopback(folder) if args.tls else ())]
         log, nodes = cleanup.enter_context((folder / "log").open("w")), Nodes([], Tokens(secret).mint(Kind.ADMIN), [])
-        os.sched_setaffinity(0, cores[: args.cores])
         for number, port in enumerate(range(args.port, args.port + 30, 10)):
+            os.sched_setaffinity(0, cores[number : args.cores : 3] if args.apart else cores[: args.cores])
             own = f"--name=n{number}", f"--machine=n{number}", f"--dir={folder}/n{number}", f"--port={port}"
             node = subprocess.Popen([python, "-m", "kestrel", "node", *own, *shared], stderr=log, process_group=0)
             cleanup.callback(_end, node)
