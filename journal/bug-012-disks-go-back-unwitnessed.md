@@ -1,6 +1,7 @@
 # Disks that all went back to a time when etcd was down looked sound
 
-**Status:** fixed if the folders were put back file by file, or if a gateway that acknowledged the lost events survives, or its disk does.
+**Status:** fixed if the folders were put back file by file, or if a gateway that acknowledged the lost events survives, or its disk does,
+or if the machines have not restarted ([a second crash](second-crash.md)). The rest is a stated limit.
 
 **Found by** a model that tested the log, from a caveat in `docs/guarantees.md`. With etcd down, all three folders were copied,
 100 more events were saved, and the copies were put back. Those events vanished with no alarm.
@@ -41,11 +42,11 @@ An incarnation is up to 9 bytes longer.
 
 `tests/node/test_copied_folders.py` and `tests/log/test_takeover_rule.py` have the copies. `tests/node/test_gateway_as_witness.py` has
 both orders, a gateway that restarts, and no alarm after a plain power cut; it now puts folders back as a snapshot would.
-`tests/known_bugs/test_012_disks_go_back_unwitnessed.py` has snapshots without a survivor, and is expected to fail.
+`tests/simulator/test_second_crash.py` has disks that go back on machines that stay up.
 
 ## Given up
 
-Snapshots of whole disks remain, as does a put-back that leaves `identity` in place, and no fix is possible for snapshots. Take two histories. In one, the power
+Snapshots of whole disks remain, if the machines restart too. The argument first overlooked a machine that stays up, whose memory is a witness. With a restart it holds. Take two histories. In one, the power
 fails at the moment of the snapshot. In the other, more events are saved, and every disk then goes back. With etcd down throughout and
 no gateway surviving, both leave the same blocks on those disks. The first must end by itself, so the second does too. Only another
 survivor could tell them apart. Leaders could also report to nodes that are neither replicas nor gateways, or to the bucket; that

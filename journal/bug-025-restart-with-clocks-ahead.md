@@ -1,6 +1,6 @@
 # A restart with all clocks hours ahead made future minutes exact
 
-**Status:** fixed where etcd or any partition's senders have the right time. No fix is possible where no clock has.
+**Status:** fixed where etcd or any partition's senders have the right time. No fix is possible where no clock has, so that is a stated limit.
 
 **Found by** a model that tested ageing clusters, from a caveat in `docs/guarantees.md`. All nodes restarted three hours ahead. After
 10 s log time followed, and those hours became exact zeros for good.
@@ -26,6 +26,7 @@ One event of the present outweighs both, so neither keeps a live event from bein
 | Other evidence, weighed on paper | Why it is not used |
 |---|---|
 | The kernel's boot id, with the offset between its two clocks | It would catch a restart of processes during a jump, though not a reboot. It would also stop every cluster whose clocks were set right while its nodes were stopped. |
+| The kernel's flag that its clock is synchronised | A wrong time server sets it too, and many right clocks lack it. |
 | Waiting for a sender to confirm the time | An idle partition would never close its windows after downtime. |
 
 With rebooted machines, no sender, and either SQLite or an etcd that shares the wrong clocks, both cases leave
@@ -36,7 +37,6 @@ No rule can then wait in one, and go on by itself in the other.
 
 `tests/simulator/test_clocks.py` has live events against wrong clocks, and three kinds of backlog after real downtime.
 `tests/log/test_logtime.py` has the ways out, and `tests/node/test_other_clocks.py` the two witnesses on real nodes.
-`tests/known_bugs/test_025_restart_with_clocks_ahead.py` has no witness, and is expected to fail.
 
 ## Cost
 

@@ -19,12 +19,12 @@ Reading a checkpoint or backup of an earlier format marks the minutes of every a
 for it. It also marks given-up minutes that lie in a span of amendments. Only a backfill made those, and it took such minutes only
 if they had lost their counts.
 
-**Open for minutes that expired before the upgrade.**
+Minutes that expired before the upgrade get no mark. That is a stated limit.
 
 ## Test
 
 `tests/timeline/test_old_losses.py`. In a cluster of 0.3.0 that gave up an archive with its block, the minute was marked after the
-upgrade. With the archive alone, it was not. `tests/known_bugs/test_248_old_loss_without_a_trace.py` shows what is left.
+upgrade. With the archive alone, it was not.
 
 ## Options and wrong guesses
 

@@ -16,17 +16,25 @@ incarnations in a route, with the places that they begin with.
 
 ## Fix
 
-**Open.** It was found too late to try a fix. Left to try, for the second case: to keep those places. The guarantees had claimed
-too much, and are corrected.
+There were three holes, and each has its own fix.
 
-## Test
+- **A rebuilt route keeps the places.** It names each run with `recovered` at its end, so no replica answers to it, and copies are still told.
+  A folder that proves a clean stop of that run may be a copy, or else every move to a new etcd would need `trust-disks`.
+- **The place follows `log/synced`, not `identity`.** `rsync` replaces the files that differ and leaves the others, and `identity` never differs. The file
+  `place` records both times of birth once, so a folder keeps the place that 0.4.0 gave it, also when `identity` is rewritten.
+- **The machine remembers how far its log had come** ([a second crash](second-crash.md)). That exposes any older disk, however it was put back.
 
-`tests/known_bugs/test_349_copies_put_back_in_place.py`, expected to fail.
+## Tests
 
-## Options and wrong guesses
+`tests/storage/test_places.py`, `tests/log/test_takeover_rule.py`, `tests/node/test_copied_folders.py` and `tests/node/test_second_crash.py`.
 
-None yet.
+## What no program can tell
+
+Files that are overwritten in place, as by `cp -a`, on machines that then restart, are a snapshot in all but their times of change. A recursive `chown`
+after a power cut leaves the same. So this is part of [bug 12's limit](bug-012-disks-go-back-unwitnessed.md).
+
+A symbolic link can't be overwritten, so its birth would expose `cp -a` too. That was not built: it rests on how one tool treats links, and `rsync --inplace` would still pass.
 
 ## Cost
 
-None.
+Copies of a crashed or running cluster that are started with `--recover-metadata` now need `trust-disks`, even if they lack nothing.
