@@ -153,7 +153,7 @@ def _find(
         if len(indexes):
             reading = kept.pop(part) if part in kept else nearby.open(part)
             rows[part] = reading.numbers(indexes - start)
-            sightings.append(Sightings.of(reading.take(indexes - start), settings.salt, identity))
+            sightings.append(Sightings.of(reading.take(indexes - start), settings.comparing_salt, identity))
     if not rows:
         return {}
     everyone = Sightings.join(sightings)
