@@ -32,7 +32,7 @@ def test_copies_from_an_outage_of_etcd_wait(start_cluster, tmp_path, originals_r
         for _ in range(2):
             cluster.restart(0, 1, 2)
             assert "trust-disks 0" in advice(cluster, "its folders are copies")
-            cluster.kill(0, 1, 2)
+            cluster.cut_power(0, 1, 2)
         if originals_return:
             exchange(cluster, tmp_path / "originals", tmp_path / "given up")
         cluster.restart(0, 1, 2)

@@ -121,7 +121,7 @@ def test_killing_nodes_under_load_loses_no_saved_event(start_cluster, victims):
         for _ in range(2):
             load.wait_for_more()
             nodes = [cluster.leader(0)] if victims == "the leader" else [0, 1, 2]
-            cluster.kill(*nodes)
+            cluster.cut_power(*nodes)
             if victims == "the leader":
                 load.wait_for_more()
             cluster.restart(*nodes)

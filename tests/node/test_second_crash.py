@@ -1,7 +1,11 @@
 """One machine is down, and then the others crash, go back to old copies, or lose their power."""
 
 import shutil
+from argparse import Namespace
+from types import SimpleNamespace
 
+from kestrel.cli import cluster as command
+from kestrel.errors import Conflict, NotFound
 from tests.cluster import Etcd, event, wait_until
 from tests.node.test_gateway_as_witness import copy_disks
 from tests.node.test_lost_disks import advice, read, save
@@ -45,3 +49,20 @@ def test_old_copies_that_were_written_over_the_folders_are_exposed(start_cluster
             shutil.copytree(tmp_path / "old" / str(node), cluster.node_dir(node), dirs_exist_ok=True)
         cluster.restart(0, 1, 2)
         assert "trust-disks 0" in advice(cluster, "the disks are outdated")
+
+
+def test_all_goes_on_past_logs_that_have_ended_or_recovered_meanwhile(monkeypatch):
+    logs = {number: SimpleNamespace(state="unavailable", leader=None) for number in range(3)}
+
+    def call(method, path):
+        number = int(path.split("/")[3])
+        if number == 0:
+            del logs[0]
+            raise NotFound("there is no partition 0")
+        logs[number].leader = "n0"
+        if number == 1:
+            raise Conflict("partition 1 is not waiting for a replica")
+
+    monkeypatch.setattr(command, "_status", lambda client: SimpleNamespace(logs=lambda: logs))
+    command._trust_disks(SimpleNamespace(call=call), Namespace(all=True, partitions=[], accept_loss=True, timeout="1s"))
+    assert logs[2].leader

@@ -197,7 +197,7 @@ def test_a_leaders_harmed_disk_is_repaired_from_its_peers(begin, tmp_path, harm)
 
 def test_torn_writes_on_all_three_disks_lose_nothing(begin):
     cluster, traffic = begin()
-    cluster.kill(0, 1, 2)
+    cluster.cut_power(0, 1, 2)
     for node, tear in enumerate([bytes(4096), random.Random(1).randbytes(700), b"KWAL\x01"]):
         with log_files(cluster, node)[-1].open("ab") as file:
             file.write(tear)
