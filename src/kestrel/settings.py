@@ -13,6 +13,14 @@ END_OF_TIME = 2**31 - 1
 """A minute later than any event's."""
 
 
+class LaterSalt(Struct, frozen=True, forbid_unknown_fields=True):
+    """The salt that a history without one got when its log reached level 5. Its indexes stay unsalted."""
+
+    salt: bytes
+    since: int
+    """The first minute that folds judge by it."""
+
+
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     partitions: int = 6
     lateness_ms: int = 10 * MINUTE_MS
@@ -23,11 +31,17 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     """Once a new lateness has changed their length: (first minute, first generation, minutes in each), in order."""
     id_salt: bytes | UnsetType = UNSET
     """Only a timeline's settings have it: it stays with that timeline's indexes and runs, also in a restore."""
+    later_salt: Annotated[LaterSalt | UnsetType, levels.NEW] = UNSET
 
     @property
     def salt(self) -> bytes:
-        """For `id_keys`. It is empty if the timeline was begun before release 0.4.0."""
+        """For the keys of indexes. It is empty if the timeline was begun before release 0.4.0."""
         return self.id_salt or b""
+
+    @property
+    def comparing_salt(self) -> bytes:
+        """For keys that are only compared with each other. A fold's keys come from `Keying`."""
+        return self.later_salt.salt if self.later_salt else self.salt
 
     @property
     def dedup_minutes(self) -> int:

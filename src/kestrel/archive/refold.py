@@ -9,10 +9,10 @@ from kestrel.archive.repeats import find_duplicates
 from kestrel.archive.runs import load_counts, open_run
 from kestrel.archive.scan import END_OF_LOG, Part, Selection
 from kestrel.archive.tally import Verdicts, caps_clicks, count_parts, prime_parts
-from kestrel.counting.definition import id_keys
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import INHERITED
+from kestrel.counting.salting import Keying
 from kestrel.counting.shares import Share, share_indexes
 from kestrel.settings import END_OF_TIME
 from kestrel.storage.store import FileStore
@@ -177,9 +177,10 @@ def _remember(
     for selection, parts, generation, expected in readings:
         fold.ids.expect(expected)
         for reading in filter(len, map(selection.open, takewhile(lambda _: is_wanted(), parts))):
-            keys, minute = id_keys(events := reading.events(), fold.settings.salt), events.minute
+            keying = Keying((events := reading.events()).minute, fold.ids.settings)
+            keys, minute = keying.keys(events), keying.minute
             if only:
-                kept = share_indexes(events.text("id"), only[1]) == only[0]
+                kept = share_indexes(events.text("id"), only[1])[keying.rows] == only[0]
                 keys, minute = keys[kept], minute[kept]
             for start in range(0, len(keys), SLICE_ROWS):
                 some = slice(start, start + SLICE_ROWS)

@@ -205,7 +205,12 @@ def _trust_disks(client: Client, args: argparse.Namespace) -> None:
         if not args.partitions:
             raise Conflict("no partition is unavailable, so there is no need to risk any events")
     for partition in args.partitions:
-        client.call("POST", f"/v1/partitions/{partition}/trust-disks")
+        try:
+            client.call("POST", f"/v1/partitions/{partition}/trust-disks")
+        except (Conflict, NotFound):
+            # With --all, this log has recovered since it was listed, or is a stripe that an earlier order has ended.
+            if not args.all:
+                raise
 
     def obstacle() -> str:
         status = _status(client)

@@ -86,11 +86,16 @@ def keys_of(columns: Columns, ids: Text, salt: bytes) -> Keys:
     if types := columns.types:
         keys += hash_keys(types.text) * types.is_added[:, None]
     if salt:
-        shift, factors = hash_keys(advertiser), np.frombuffer(salt, "<u8")
-        for word, factor in zip(shift.T, factors, strict=True):
-            word *= factor
-        keys += shift
+        keys += shifts(advertiser, salt)
     return keys
+
+
+def shifts(advertiser: Text, salt: bytes) -> Keys:
+    """What the salt adds to each record's key."""
+    shift = hash_keys(advertiser)
+    for word, factor in zip(shift.T, np.frombuffer(salt, "<u8"), strict=True):
+        word *= factor
+    return shift
 
 
 class Counter:

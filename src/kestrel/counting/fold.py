@@ -4,9 +4,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from kestrel.counting.columns import Columns
-from kestrel.counting.definition import DUPLICATE, ECHOES_LATE, LATE, Counter, id_keys
+from kestrel.counting.definition import DUPLICATE, ECHOES_LATE, LATE, Counter
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.ids import Ids, Lookup
+from kestrel.counting.salting import Keying
 from kestrel.counting.text import Keys
 from kestrel.settings import Settings
 
@@ -32,7 +33,8 @@ class Fold:
 
     def look_up(self, columns: Columns, closed_until: int) -> Lookup:
         """The part of `add` that may need the disk, for a caller that must not wait for it."""
-        return self.ids.look_up(id_keys(columns, self.ids.settings.salt), columns.minute, closed_until)
+        keying = Keying(columns.minute, self.ids.settings)
+        return self.ids.look_up(keying.keys(columns), keying.minute, closed_until)
 
     def add(
         self, columns: Columns, closed_until: int, schedule: Schedule, lookup: Lookup | None = None
@@ -49,10 +51,11 @@ class Fold:
         be forgotten by now, so it can be a duplicate without having that flag. Raises `DamagedRun`.
         """
         self._close(closed_until)
-        return self._flags(lookup or self.look_up(columns, closed_until), columns.minute, closed_until, columns.span)
+        keying, lookup = Keying(columns.minute, self.ids.settings), lookup or self.look_up(columns, closed_until)
+        return keying.verdicts(self._flags(lookup, keying.minute, closed_until, columns.span))
 
     def judge_keys(self, keys: Keys, minute: NDArray[np.int64], closed_until: int) -> NDArray[np.uint8]:
-        """`judge`, given the `id_keys`. Only the copies of each key have to be in log order."""
+        """`judge`, for the keys of a `Keying`. Only the copies of each key have to be in log order."""
         self._close(closed_until)
         span = int(minute.min()), int(minute.max()) + 1
         return self._flags(self.ids.look_up(keys, minute, closed_until), minute, closed_until, span)

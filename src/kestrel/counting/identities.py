@@ -96,6 +96,7 @@ class OwnIds:
 
     def __init__(self, settings: Settings, schedule: Schedule, start: int) -> None:
         self._settings = settings
+        self.salt = settings.comparing_salt
         self.tables = [
             (low, high, identity, Ids(settings))
             for first, until, epoch in epoch_ranges(schedule, start, END_OF_TIME)
@@ -117,7 +118,7 @@ class OwnIds:
                 continue
             ids.forget(self._settings.dedup_start(max(low, closed_until)))
             first, end = self._settings.dedup_reach(since, high)
-            keys = keys_under(identity, columns, self._settings.salt, (minute >= first) & (minute < end))
+            keys = keys_under(identity, columns, self.salt, (minute >= first) & (minute < end))
             own = ids.flags(keys, minute, late)
             own[late] = own[late] & DUPLICATE | LATE
             judged = (minute >= low) & (minute < high)

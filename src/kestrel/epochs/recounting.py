@@ -99,7 +99,7 @@ async def _remember(node: Host, timeline: Timeline, own_ids: OwnIds, end: int, a
         first, last = timeline.settings.dedup_reach(low, high)
         for minute in range(first, min(end, last)):
             if files := timeline.foldable(minute, minute + 1):
-                job = files, identity, timeline.settings.salt, minute, archived
+                job = files, identity, own_ids.salt, minute, archived
                 keys = await node.workers.run("recount", archived_keys, *job)
                 for some in np.split(keys, range(SLICE_KEYS, len(keys), SLICE_KEYS)):
                     ids.restore(some, np.full(len(some), minute), None)

@@ -341,7 +341,7 @@ class State:
         if not (entries[0].events and fold.ids.runs):
             return None
         if prepared is None or prepared.positions != _positions(entries) or not fold.ids.is_current(prepared.lookup):
-            columns = _columns(entries)
+            columns, fold.ids.settings = _columns(entries), self.timeline.settings
             lookup = fold.look_up(columns, self.timeline.closed_at(entries[0]))
             prepared = _Prepared(_positions(entries), columns, lookup)
         self._prepared = prepared

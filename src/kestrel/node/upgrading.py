@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import secrets
 from typing import TYPE_CHECKING
 
 from kestrel import levels
@@ -29,4 +30,7 @@ async def shut_out_previous_release(node: Node) -> None:
 
 async def log_level(node: Node, partition: Partition) -> bool:
     """A leader's duty."""
-    return partition.timeline.level < node.view.level and await partition.propose(Level(node.view.level))
+    if partition.timeline.level >= node.view.level:
+        return False
+    salt = b"" if partition.timeline.settings.comparing_salt else secrets.token_bytes(16)
+    return await partition.propose(Level(node.view.level, salt))

@@ -17,7 +17,7 @@ from kestrel.archive.repeats import Sieve, Sightings, find_duplicates, is_unjudg
 from kestrel.archive.scan import Selection, in_turn
 from kestrel.archive.series import Integers, Series, distinct, sort_order
 from kestrel.archive.tally import caps_clicks, count_batches, prime_parts
-from kestrel.counting.definition import Counter
+from kestrel.counting.definition import Counter, shifts
 from kestrel.counting.epoch import IDENTITY, Schedule
 from kestrel.counting.guarded import CAP
 from kestrel.counting.identities import keys_under, own_ranges
@@ -44,7 +44,10 @@ class LateRecords:
         self._store, self._settings, self._margin = store, settings, settings.dedup_minutes
         rows = late.nonzero()[0]
         self.rows: Integers = rows.take(sort_order(records.minute.take(rows)))
-        step = Sightings(records.keys, records.minute, records.position)
+        keys, self._index_keys = records.keys, records.keys.take(self.rows, axis=0)
+        if settings.later_salt:
+            keys = keys + shifts(records.columns().text("advertiser"), settings.later_salt.salt)
+        step = Sightings(keys, records.minute, records.position)
         self._own = step.take(self.rows)
         self._step, self._records = records, records.take(self.rows)
         self._click, (self._advertisers, self._advertiser) = self._records.click, self._records.advertisers
@@ -79,7 +82,7 @@ class LateRecords:
 
     def _duplicate_under(self, schedule: Schedule) -> Mask:
         """The indexes know only ids, so for an identity of its own the advertisers' nearby records are all read."""
-        duplicate, minute, salt = self.duplicate.copy(), self._own.minute, self._settings.salt
+        duplicate, minute, salt = self.duplicate.copy(), self._own.minute, self._settings.comparing_salt
         for start, end, identity in own_ranges(schedule, int(minute[0]), int(minute[-1]) + 1):
             some = np.arange(*minute.searchsorted((start, end)))
             self._marked[some] = True
@@ -145,7 +148,7 @@ class LateRecords:
             for path in indexes
             if isinstance(path, Remote)
             for _, each, some in self._candidates(path)
-            for extent in index.probed_ranges(path, each, self._own.keys.take(some, axis=0))
+            for extent in index.probed_ranges(path, each, self._index_keys.take(some, axis=0))
         )
         hits = [(archive, *hit) for archive, path in zip(archives, indexes, strict=True) for hit in self._probe(path)]
         paths = self._store.sources([hit[0] for hit in hits])
@@ -153,13 +156,13 @@ class LateRecords:
         for part, (*_, some) in zip(parts, hits, strict=True):
             minutes = Minutes.of(self._own.minute.take(some)).widen(self._margin)
             reading = Selection(minutes, advertisers=self._named(some)).open(part)
-            yield self._sieve.sift(Sightings.of(reading, self._settings.salt))
+            yield self._sieve.sift(Sightings.of(reading, self._settings.comparing_salt))
 
     def _probe(self, path: Source) -> Iterator[tuple[int, Group, Integers]]:
         """The row groups of one archive that may hold twins, each with the late records whose twins those may be."""
         with FrameReader(path) as file:
             for number, each, some in self._candidates(path):
-                if (hit := index.probe(file, each, self._own.keys.take(some, axis=0))).any():
+                if (hit := index.probe(file, each, self._index_keys.take(some, axis=0))).any():
                     yield number, each.group, some[hit]
 
     def _candidates(self, path: Source) -> Iterator[tuple[int, index.Filter, Integers]]:

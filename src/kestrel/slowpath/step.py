@@ -28,6 +28,7 @@ from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
 from kestrel.counting.identities import own_ranges
 from kestrel.counting.ids import DamagedRun
+from kestrel.counting.salting import Keying
 from kestrel.counting.schedule import epoch_ranges
 from kestrel.counting.shares import Share
 from kestrel.counting.text import Mask
@@ -406,14 +407,16 @@ def _placed(step: Step) -> Iterator[tuple[int, Entry]]:
 
 def _fold(step: Step, fold: Fold, records: Records, rows: slice) -> NDArray[np.uint8]:
     """`Fold.add`, with the ids in the order of the fold's tables and filters, which spares each a miss of the cache."""
-    keys, minute = records.keys[rows], records.minute[rows]
+    keying, columns = Keying(records.minute[rows], step.settings), records.columns(rows)
+    keys, minute = keying.keys(columns, records.keys[rows]), keying.minute
     order, flags = (
         sort_order((keys[:, 1] >> np.uint64(64 - _ORDERED_BITS)).view(np.int64)),
         np.empty(len(keys), np.uint8),
     )
     flags[order] = fold.judge_keys(keys.take(order, axis=0), minute.take(order), step.closed_until)
+    flags = keying.verdicts(flags)
     if step.lineage.share is None:
-        fold.counter.add(records.columns(rows), step.schedule, np.logical_not(flags))
+        fold.counter.add(columns, step.schedule, np.logical_not(flags))
     return flags
 
 

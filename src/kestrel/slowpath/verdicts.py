@@ -78,7 +78,7 @@ class History:
         return np.concatenate(found)
 
     def _repeated(self, selection: Selection, identity: Identity) -> Integers:
-        margin, salt = self.settings.dedup_minutes, self.settings.salt
+        margin, salt = self.settings.dedup_minutes, self.settings.comparing_salt
         pieces = [
             Sightings(keys_under(identity, some, salt), some.minute, some.position())
             for some in select_tail(self.tail, replace(selection, minutes=selection.minutes.widen(margin)))

@@ -29,6 +29,8 @@ class Level(_Record, frozen=True):
     """The upgrade is finished. The entries after this one may use all that the level offers."""
 
     level: int
+    salt: bytes = b""
+    """For the ids of a history that has none."""
 
 
 class Cutover(_Record, frozen=True):

@@ -45,7 +45,7 @@ def restore(timeline: Prefix, record: records.Restore) -> bool:
         end_stripes(backup)
         recount_all(backup)
     backup.spread.runs, backup.spread.serials = [], max(backup.spread.serials, timeline.spread.serials)
-    raise_level(backup, records.Level(timeline.level))
+    raise_level(backup, records.Level(timeline.level, timeline.settings.comparing_salt))
     for name in timeline.__struct_fields__:
         setattr(timeline, name, getattr(backup, name))
     return True

@@ -1,7 +1,10 @@
 """The position at which a log reaches a new level."""
 
+from msgspec.structs import replace
+
 from kestrel import levels
 from kestrel.errors import Damaged
+from kestrel.settings import LaterSalt
 from kestrel.timeline import records
 from kestrel.timeline.prefix import Prefix
 
@@ -12,4 +15,9 @@ def raise_level(timeline: Prefix, record: records.Level) -> bool:
     if record.level <= timeline.level:
         return False
     timeline.level, timeline.upgraded = record.level, timeline.time
+    settings = timeline.settings
+    if record.salt and not settings.comparing_salt:
+        # No record that has been logged so far lies within the dedup window of this minute.
+        since = settings.first_unreached(timeline.time) + settings.dedup_minutes
+        timeline.settings = replace(settings, later_salt=LaterSalt(record.salt, since))
     return True
