@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 KESTREL = [sys.executable, "-m", "kestrel"]
+FLAGS = ["--partitions", "1", "--start-at", "now"]
 
 
 def change(text: str) -> tuple[float, str]:
@@ -25,7 +26,7 @@ def main() -> int:
     parser.add_argument("--over", type=change, action="append", default=[], metavar="LOGS[@SECOND]")
     options, flags = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as folder:
-        with subprocess.Popen([*KESTREL, "bench", "--dir", folder, "--partitions", "1", *flags]) as bench:
+        with subprocess.Popen([*KESTREL, "bench", "--dir", folder, *FLAGS, *flags]) as bench:
             while bench.poll() is None and not Path(folder, "cluster.json").exists():
                 time.sleep(0.1)
             began = time.monotonic()

@@ -313,13 +313,15 @@ def test_a_stripe_that_has_lost_records_is_replaced_and_its_receipts_say_so():
         await scene.send("a", "b")
         await asyncio.sleep(0.5)
         log = scene.timeline.spread.stripes[0].number
-        old = images_of(world, log)
+        old, sound_cursor = images_of(world, log), scene.timeline.position
         async with scene.leader.partitions[scene.number].stepping:
             await scene.send("c", "d", "e")
             (chunk,) = scene.sender._route([scene.event("late", world.start_ms - 120_000)])
             late = await scene.sender._submit(replace(chunk, partition=log))
             assert list(late.outcomes) == [Outcome.PENDING] and (await scene.window())[2] == 5
+            cursor = scene.reader.cursors["acme"]
             await scene.trust_disks(log, old)
+        assert scene.timeline.has_lost(cursor) and not scene.timeline.has_lost(sound_cursor)
         assert scene.timeline.spread.stripes[0].number != log and (await scene.window())[2] == 2
         with pytest.raises(Conflict, match="lost"):
             await call(world, "client", scene.leader.name, Archived(log, late.position), 2)

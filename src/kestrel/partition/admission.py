@@ -13,7 +13,8 @@ from kestrel.partition.submit import MOVED, Outcome, Part, Result
 from kestrel.settings import MINUTE_MS, Settings
 from kestrel.timeline.absences import HELD_ENTRIES, UNREAD_OBJECTS, Absence
 
-UNGATHERED_BYTES = 256 * limits.MIB
+UNGATHERED_BYTES = 128 * limits.MIB
+"""About 3 s of a busy stripe: enough for a takeover. Beyond it, saving more would only make answers staler."""
 _BUCKET = "bucket: too many late events are waiting for the history that it holds"
 
 

@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from kestrel.archive import packing
 from kestrel.cluster import layouts
-from kestrel.counting.definition import Counter
 from kestrel.errors import Unavailable
 from kestrel.partition.partition import Partition
 from kestrel.slowpath.lost_files import fold_without
@@ -87,28 +86,18 @@ class Gatherer:
             raise Unavailable(failure.cause)
         reports = _up_to_first_suspension(reports)
         is_complete, pending = all(each.is_complete for each in reports), [each.pending for each in reports]
+        adding_from = self._node.now().monotonic
         record = Gathered(
             basis,
             tuple(each.stretch for each in reports),
             began if is_complete else 0,
-            await self._add_up([each.counts for each in reports if each.counts]),
-            None if None in pending else await self._add_up([*filter(None, pending)]),
+            packing.add_up(each.counts for each in reports),
+            None if None in pending else packing.add_up(filter(None, pending)),
         )
+        self._busy_s = self._node.now().monotonic - adding_from
         if switching != self._rounds.switching:
             return False
         return await partition.propose(record, 1 + sum(each.events for each in record.stretches)) and is_complete
-
-    async def _add_up(self, exports: list[bytes]) -> bytes:
-        """The leader does this once, so that the log and the other replicas get each row only once."""
-        if len(exports) < 2:
-            return b"".join(exports)
-        total = Counter()
-        for each in exports:
-            began = self._node.now().monotonic
-            packing.load(each, total)
-            self._busy_s += self._node.now().monotonic - began
-            await asyncio.sleep(0)
-        return packing.export(total)
 
     def _request(self, index: int) -> AskStretch:
         timeline, loss = self._partition.timeline, self._partition.replica.route.loss

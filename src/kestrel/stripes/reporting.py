@@ -25,9 +25,10 @@ from kestrel.timeline.records import Adopted, Released
 from kestrel.timeline.stripes import Stretch
 
 DUTY = "reporting to its partition"
-STRETCH_BYTES = 16 * MIB
+STRETCH_BYTES = 64 * MIB
+"""A stretch is counted without a break. On a busy loop every break takes a whole turn, and rounds would fall behind."""
 BATCH_BYTES = MIB
-"""The loop counts this much at a time."""
+"""This much fits a core's cache."""
 
 
 class Reporter:

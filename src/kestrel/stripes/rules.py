@@ -82,7 +82,7 @@ class Rules:
         exempt = await self._try_custom_rules(batches, events)
         while True:
             try:
-                return await self._count(batches, events, exempt)
+                return self._count(batches, events, exempt)
             except DefinitionFailed as error:
                 found = [(number, each) for number, each in at_fault(self._timeline, error) if each.first >= UNPLACED]
                 if not (more := [each for each in _shifted(found, -UNPLACED) if each not in exempt]):
@@ -124,24 +124,22 @@ class Rules:
         findings = await self._node.workers.run("rules", run_job, job)
         return self._screen.decide(timeline, parts, findings, now().monotonic)[0]
 
-    async def _count(self, batches: Sequence[Batch], events: Sequence[Columns], exempt: Exemptions) -> Counts:
+    def _count(self, batches: Sequence[Batch], events: Sequence[Columns], exempt: Exemptions) -> Counts:
         placed = [(number, each) for number, each in _shifted(exempt, UNPLACED) if not each.raised]
 
         def exempting(epoch: Epoch) -> Epoch:
             own = [each for number, each in placed if number == epoch.number]
             return replace(epoch, exempt=(*epoch.exempt, *own)) if own else epoch
 
-        async def under(schedule: Schedule) -> bytes:
+        def under(schedule: Schedule) -> bytes:
             counter, schedule = Counter(), [(first, exempting(epoch)) for first, epoch in schedule]
-            for index, (batch, columns) in enumerate(zip(batches, events, strict=True)):
-                if index:
-                    await asyncio.sleep(0)
+            for batch, columns in zip(batches, events, strict=True):
                 counter.add(columns, schedule, batch.counted)
             return packing.export(counter)
 
         pending = self._pending_if_ready()
-        current = await under(between(self._timeline.schedule, self._timeline.closed_until))
-        return Counts(current, await under([(0, pending)]) if pending else None, exempt)
+        current = under(between(self._timeline.schedule, self._timeline.closed_until))
+        return Counts(current, under([(0, pending)]) if pending else None, exempt)
 
 
 def _decoded(batches: Sequence[Batch]) -> Iterator[Columns]:

@@ -16,7 +16,9 @@ def gather(timeline: Prefix, record: records.Gathered) -> bool:
         return False
     events = sum(each.events for each in stretches)
     position = timeline.position - events
-    for stripe, stretch in zip(spread.stripes, stretches, strict=True):
+    for index, (stripe, stretch) in enumerate(zip(spread.stripes, stretches, strict=True)):
+        if stretch.lost:
+            _give_up_cursors(timeline, index, stretch.lost[0][0])
         exempt_from(timeline, position, stretch.exempt)
         position += stretch.events
         if stretch.broken and (stretch.events or not stripe.broken):
@@ -31,6 +33,15 @@ def gather(timeline: Prefix, record: records.Gathered) -> bool:
             recount_pending(timeline)
     spread.as_of = max(spread.as_of, record.as_of)
     return True
+
+
+def _give_up_cursors(timeline: Prefix, index: int, end: int) -> None:
+    """That stripe's log was cut at `end`. Readers who were shown a later event of it must begin again."""
+    for each in timeline.spread.rounds:
+        through, events = each.stretches[index]
+        if events and through > end:
+            timeline.lost.append((each.position - each.events - 1, timeline.position))
+            return
 
 
 def announce(timeline: Prefix, record: records.Announced) -> bool:
