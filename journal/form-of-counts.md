@@ -71,6 +71,8 @@ rows, but steps would have to read blocks. So the reader decides (`archive/overf
 - **An overflowed view went on growing** in the tallies of its types, while its answers were right. A test of memory found it.
 - **After a restore, gateways rejected added types** until a duty had copied the settings from the log, which is just when
   senders empty their queues. I found it by trying a restore. The restore now does that before it opens the cluster.
+- **Verification called right invoices wrong** where a summed minute had only invalid events: one side said "all missing",
+  and the other "no sum". Three seeds of the model test passed, and at least 7 of the next 60 failed. Lines now compare by value.
 - **A fifth field in `Tally`** broke the code that listed its fields, and **an empty backfill** failed on its last key.
 - **A new last field of an array-like struct is not harmless,** although 0.4.0 skips it. Of two versions of an uninvoiced
   day the greater bytes stand, so after a rollback the longer, older one would have won. `archive/trimmed.py` leaves unused

@@ -71,7 +71,7 @@ def test_a_run_names_the_advertiser_that_is_refused_and_bills_the_rest(capsys) -
                 raise Invalid("too large")
             return {"id": advertiser, "currency": "USD", "total": "1.00"}
 
-    args = argparse.Namespace(month="2026-12", dry_run=False, concurrency=1, json=True)
+    args = argparse.Namespace(month="2026-12", accept_missing=False, dry_run=False, concurrency=1, json=True)
     assert asyncio.run(command._issue_all(Cluster(), args)) == 1
     run = json.loads(capsys.readouterr().out)
     assert (run["failed"], run["totals"]) == ([{"advertiser": "a", "reason": "too large"}], {"USD": "2.00"})

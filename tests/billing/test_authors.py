@@ -27,7 +27,13 @@ def test_only_admins_see_who_set_rates_and_issued_an_invoice(shared_cluster):
 
 def test_each_change_of_settings_names_its_token(shared_cluster):
     cluster, admins = shared_cluster, [issue(shared_cluster, "admin", name) for name in ("day", "night")]
-    assert ok(cluster.get("/v1/settings")) == {"lateness": "10m", "retention": "100d", "version": 0, "changes": []}
+    assert ok(cluster.get("/v1/settings")) == {
+        "lateness": "10m",
+        "retention": "100d",
+        "version": 0,
+        "changes": [],
+        "types": ["impression", "click"],
+    }
     for admin, retention in zip(admins, ("110d", "120d"), strict=True):
         assert (
             ok(cluster.post("/v1/settings", {"retention": retention}, token=admin["token"]))["by"]["id"] == admin["id"]

@@ -12,6 +12,7 @@ from kestrel.billing import ledger, money
 from kestrel.billing.books import Count, Invoice, final_counts_in, invoices_in
 from kestrel.billing.stored import UNDATED
 from kestrel.billing.tariff import tariff_in
+from kestrel.billing.usage import Usage
 from kestrel.times import format_minute
 from tests.backup.story import HOUR
 from tests.cluster import Cluster, event, wait_until
@@ -95,7 +96,9 @@ def test_invoices_that_were_filed_cause_no_adjustment(books):
 
 def test_an_old_final_count_is_one_part():
     value = UNDATED + msgspec.msgpack.encode((10, 20, [(10, 20, 1)], {"c1": (5, 2)}))
-    assert final_counts_in({"final-10": value}) == {(10, 20): Count(10, 20, ((10, 20, 1),), {10: {"c1": (5, 2)}}, None)}
+    assert final_counts_in({"final-10": value}) == {
+        (10, 20): Count(10, 20, ((10, 20, 1),), {10: {"c1": Usage(5, 2)}}, None)
+    }
 
 
 @pytest.mark.parametrize(("amount", "installed"), [("10", 2), ("10.25", 0)])
@@ -105,5 +108,5 @@ def test_an_old_invoice_keeps_the_minor_unit_of_its_total(monkeypatch, amount, i
     stored = {"rates": rates, "inv-0-0": (1, 10, 20, None, 0, "HUF", amount, 7, rates, charge, [])}
     entries = {key: UNDATED + msgspec.msgpack.encode(value) for key, value in stored.items()}
     (invoice,), tariff = invoices_in(entries, Invoice).values(), tariff_in(entries, entries.__getitem__)
-    assert ledger.differences(invoice, invoice.charge, tariff, [invoice], {10: {"c1": (0, 1)}}) == []
+    assert ledger.differences(invoice, invoice.charge, tariff, [invoice], {10: {"c1": Usage(0, 1)}}) == []
     assert tariff.at(30).digits == 2 - installed

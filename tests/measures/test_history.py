@@ -301,7 +301,7 @@ def billable(*tallies: Json) -> dict[tuple[str, str], Fraction]:
     return {figure: value for figure, value in total.items() if value}
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", [0, 1, 2, 15])
 def test_every_reader_agrees_with_the_model(seed: int, tmp_path: Path, monkeypatch, request) -> None:
     most_keys = [4, 9, 10_000][seed % 3]
     for module in tallies, overflow, reference:

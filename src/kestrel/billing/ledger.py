@@ -232,8 +232,13 @@ def differences(
     return [
         Difference(charge.period, billed.get(key, Line(key[0], 0, 0, "0")), due.get(key, Line(key[0], 0, 0, "0")))
         for key in sorted(due.keys() | billed.keys())
-        if due.get(key) != billed.get(key)
+        if key not in due or key not in billed or not _agree(due[key], billed[key])
     ]
+
+
+def _agree(one: Line, other: Line) -> bool:
+    """A sum that all its events are missing from says the same as no sum."""
+    return replace(one, types=None) == replace(other, types=None) and not one.usage - other.usage
 
 
 def add_to(total: Parts, parts: Mapping[int, Billable]) -> None:
