@@ -10,12 +10,12 @@ import time
 from collections import OrderedDict
 from collections.abc import Callable
 from secrets import token_hex
+from typing import TYPE_CHECKING
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from kestrel import levels
-from kestrel.cluster.checked_store import CheckedStore
 from kestrel.cluster.config import NodeConfig
 from kestrel.cluster.directory import Directory
 from kestrel.cluster.identity import read_cluster
@@ -28,6 +28,9 @@ from kestrel.net.admission import Origin
 from kestrel.net.connection import Counters, Dialled, Identity
 from kestrel.net.dial import dial, is_listening
 from kestrel.topics import topic
+
+if TYPE_CHECKING:
+    from kestrel.cluster.checked_store import CheckedStore
 
 _COORDINATOR_WAIT_S = 0.3
 _STORE_WAIT_S = 0.5
@@ -104,7 +107,7 @@ class _Claim(Struct, frozen=True):
 
 class Membership:
     def __init__(
-        self, cluster: Callable[[], Cluster], me: Member, former_run: str, directory: Directory, meta: CheckedStore
+        self, cluster: Callable[[], Cluster], me: Member, former_run: str, directory: Directory, meta: "CheckedStore"
     ) -> None:
         self.origin = _origin_of(cluster().id, me)
         self._cluster, self._me, self._former_run = cluster, me, former_run
