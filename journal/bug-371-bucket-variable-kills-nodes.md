@@ -20,11 +20,12 @@ server, found more panics: a line end in the session token or region, and quotes
 Nodes and commands check the variables when they start, and name the wrong one (`storage/bucket_variables.py`). `up`, `machine`,
 `backup` and `restore` also build the client, which finds what the library itself refuses. A panic that still happens counts as an outage
 of the bucket. A module in `KESTREL_PLUGINS` that calls `sys.exit` on import could end a running node in the same way, and now only
-counts as not installed.
+counts as not installed. A pass over the node's other settings found two more: a negative `--expected-nodes` ended the coordinator, and an
+etcd address with an impossible port was waited for without end.
 
 ## Test
 
-`tests/bucket/test_variables.py`.
+`tests/bucket/test_variables.py` and `tests/node/test_wrong_settings.py`.
 
 ## Options and wrong guesses
 

@@ -26,8 +26,24 @@ The plugin says which it is. It loads in an `open` hook, and every call on real 
 A plugin that loads on first need, for over 0.25 s, must get a hook before the upgrade. Otherwise its events are exempted, and their
 invoices held. A hook that starts threads runs again in each new child, which is twice for each event at fault.
 
-Live events still wait once while the leader's trial opens a new plugin, and once after a takeover. Opening it ahead of need in a second
-worker would remove that wait. That was not built.
+The source did not shrink. `sandbox.py` lost 51 lines, and the hook added more than that.
+
+## How long live events wait
+
+A rule that loads for 4 s was ordered on three nodes with three partitions, while one client kept sending to all. Each row has three
+runs on a busy machine, and the first two rows were run in turn. No run exempted an event.
+
+| Version | Requests that waited over 1 s | New terms |
+|---|---|---|
+| 0.4.0, loading at the first call | One, of 12.5 to 12.7 s | 1 to 3 |
+| The hook, in a thread on nodes | Two, of 4.1 to 4.4 s | 3 to 6 |
+| And a node that is opening doesn't count as ailing | Two or more, of 4.1 s | None |
+| And a leader's trial worker opens it at the same time | One, of 4.1 s | None |
+
+The second row was a surprise. Leaders that had not opened the plugin yet handed over to the node that took the order, which had.
+
+The wait that is left is probably on that node: it has the plugin open already, so its events go to the trial at once. They also wait
+once after a takeover. Opening a plugin ahead of need in a second worker would remove both. That was not built.
 
 ## Tests
 

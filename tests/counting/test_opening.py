@@ -5,6 +5,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -129,7 +130,7 @@ def test_a_hook_that_fails_later_lets_no_event_pass(screen, tmp_path):
     assert screen(rules, users("bot")) == []
 
 
-def test_a_nodes_loop_never_waits_for_a_hook_and_tries_a_failed_one_again(tmp_path):
+def test_a_nodes_loop_never_waits_for_a_hook_and_tries_a_failed_one_again(tmp_path, monkeypatch):
     rules = ruled(needs=str(data := tmp_path / "data"))
 
     def answer():
@@ -145,6 +146,9 @@ def test_a_nodes_loop_never_waits_for_a_hook_and_tries_a_failed_one_again(tmp_pa
     os.mkfifo(pipe := tmp_path / "pipe")
     rules = ruled(needs=str(pipe))
     assert "still running the open hook" in answer()
+    with monkeypatch.context() as patch:
+        patch.setattr(opening, "time", SimpleNamespace(monotonic=lambda: time.monotonic() + limits.RULE_OPEN_S))
+        assert "takes too long" in answer()
     pipe.write_bytes(b"")
     wait_until(lambda: answer() == "True")
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import time
 from collections.abc import Callable
 from functools import cache
 from typing import Any
@@ -21,10 +22,14 @@ HOOKS: dict[str, Hook | None] = {}
 """By the name of a custom rule, or by a definition's `Epoch.plugin`."""
 
 
+class StillOpening(Unavailable):
+    """The hook is within its time, so nothing is wrong with this node."""
+
+
 class _Opening:
     def __init__(self, name: str, hook: Callable[[], object]) -> None:
         self._name, self._hook, self._running = name, hook, threading.Lock()
-        self._is_done, self._failure = False, ""
+        self._is_done, self._failure, self._due = False, "", time.monotonic() + limits.RULE_OPEN_S
 
     def run(self) -> None:
         with self._running:
@@ -46,8 +51,9 @@ class _Opening:
             return
         if not self._running.locked():
             threading.Thread(target=self._run_quietly, name="open", daemon=True).start()
-        patience = f"which may take {limits.RULE_OPEN_S:g} s"
-        raise Unavailable(self._failure or f"this node is still running the open hook of {self._name!r}, {patience}")
+        if self._failure or time.monotonic() > self._due:
+            raise Unavailable(self._failure or f"the open hook of {self._name!r} takes too long on this node")
+        raise StillOpening(f"this node is still running the open hook of {self._name!r}")
 
     def _run_quietly(self) -> None:
         with contextlib.suppress(Exception):  # The next `require` reports it, and tries again.
