@@ -1,10 +1,12 @@
 """What one node is told when it starts."""
 
+import contextlib
 import re
 import ssl
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
+from urllib.parse import urlsplit
 
 from msgspec import Struct
 
@@ -105,6 +107,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
         for what, name in ("node", self.name), ("machine", self.machine), ("namespace", self.namespace):
             if not _NAME.fullmatch(name):
                 raise Invalid(f"the {what} name {name!r} must be 1 to 100 letters, digits, dots, dashes or underscores")
+        if self.expected_nodes < 0:
+            raise Invalid(f"--expected-nodes must be 0 or more, not {self.expected_nodes}")
         if not self.roles:
             raise Invalid(f"a node needs at least one role: {', '.join(Role)}")
 
@@ -141,9 +145,15 @@ def open_meta(location: str, namespace: str, tls: Tls | None = None) -> MetaStor
     return SqliteStore(Path(location))
 
 
+def _is_etcd_url(url: str) -> bool:
+    with contextlib.suppress(ValueError):  # For a port out of range, or brackets around anything but an address.
+        return bool(_ETCD_URL.fullmatch(url)) and urlsplit("//" + re.split("://|@", url)[-1]).port != 0
+    return False
+
+
 def etcd_location(text: str) -> str:
     """Checks what a user gave as etcd's addresses."""
-    if not all(_ETCD_URL.fullmatch(url.strip()) for url in text.split(",")):
+    if not all(_is_etcd_url(url.strip()) for url in text.split(",")):
         shown = re.sub(r"(?s)^(\w+://)?.*@", r"\1***@", text)
         raise Invalid(
             f"etcd's addresses {shown!r} must be URLs with commas between them, like http://10.0.0.1:2379; "

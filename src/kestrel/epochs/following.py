@@ -23,6 +23,7 @@ from kestrel.epochs.restating import compare_totals, restate_with_later
 from kestrel.errors import Conflict
 from kestrel.files.slices import in_slices
 from kestrel.partition.partition import RECOUNTING, Partition
+from kestrel.partition.screen import check_epoch
 from kestrel.settings import END_OF_TIME
 from kestrel.slowpath.replay import screen_range
 from kestrel.stripes.resizing import make_room_for
@@ -50,6 +51,10 @@ async def follow_rules(node: Host, partition: Partition) -> bool:
     if pending is None:
         return False
     number = pending.epoch.number
+    if not state.able_to_recount and state.is_opening:
+        # The trial's worker opens the plugin meanwhile, before any event has to wait for that.
+        await node.workers.run("rules", check_epoch, pending.epoch)
+        return False
     if not state.able_to_recount:
         raise staging.lacking(node, pending.epoch)
     await _hold_lists(node, partition, pending.epoch)

@@ -20,6 +20,7 @@ from kestrel.counting.fold import ECHOES_LATE, LATE, Fold
 from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.identities import OwnIds, own_ranges
 from kestrel.counting.ids import Lookup
+from kestrel.counting.opening import StillOpening
 from kestrel.counting.schedule import between
 from kestrel.errors import Unavailable
 from kestrel.fastpath.feed import ChangeFeed
@@ -145,6 +146,8 @@ class State:
         """The same for the pending epoch."""
         self.shortage = ""
         """What kept the last review from finding that out, if anything did."""
+        self.is_opening = False
+        """That was only a plugin which is loading its data, as it does on every replica."""
         self.dropped_lists: list[str] = []
         self._review_epochs()
         self._marks = [Mark(self.timeline.archived, self.timeline.archived_time, 0, 0)]
@@ -490,11 +493,11 @@ class State:
         try:
             return supports_all(epochs)
         except Unavailable as error:
-            self.shortage = str(error)
+            self.shortage, self.is_opening = str(error), isinstance(error, StillOpening)
             return False
 
     def _review_epochs(self) -> None:
-        timeline, self.shortage = self.timeline, ""
+        timeline, self.shortage, self.is_opening = self.timeline, "", False
         self.dropped_lists = list(timeline.dropped_lists())
         self.able = self._supports(epoch for _, epoch in timeline.schedule)
         self.able_to_recount = timeline.pending is None or self._supports([timeline.pending.epoch])

@@ -451,7 +451,7 @@ class Partition:
         elif now.monotonic - self._stepped > STUCK_S:
             self._shunned_until = now.monotonic + SHUNNED_S
         shunned = now.monotonic < max(self._shunned_until, self._defect[1])
-        ailing = shunned or not (self.state.able_to_replay and self.state.able_to_recount)
+        ailing = shunned or not ((self.state.able_to_replay and self.state.able_to_recount) or self.state.is_opening)
         return max(self.node.fitness, Fitness.AILING if ailing else Fitness.FIT)
 
     def _restart_from_snapshot(self) -> None:
