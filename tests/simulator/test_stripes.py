@@ -6,13 +6,14 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from kestrel.counting.epoch import Epoch, Rules
+from kestrel.counting.epoch import Epoch, Exemption, Rules
 from kestrel.epochs.orders import Order
 from kestrel.errors import Conflict
 from kestrel.fastpath.striped_counts import StripedCounts
 from kestrel.partition.partition import Partition
 from kestrel.partition.submit import Archived, Outcome, Part, Submit
-from kestrel.stripes import gathering, reporting
+from kestrel.slowpath.untried import exempt
+from kestrel.stripes import gathering, recounting, reporting
 from kestrel.timeline import records
 from kestrel.timeline.timeline import EFFECTS, Timeline
 from tests.simulator import run, stripes
@@ -304,6 +305,30 @@ def test_a_silent_stripe_stops_as_of_and_closings_and_nothing_is_lost():
         assert (await scene.window())[1] == "close"
 
     simulate(SEED, story)
+
+
+def test_no_poll_or_stream_shows_open_windows_while_the_stripes_are_counted_again():
+    async def story(world):
+        scene, count = SpreadScene(world), recounting.count_striped
+
+        async def slowly(*job):
+            await asyncio.sleep(5)
+            return await count(*job)
+
+        for home in range(world.settings.partitions):
+            stripes.wish(world, home, 2)
+        await scene.settle()
+        await scene.until(scene.closes_at)
+        sending = asyncio.create_task(scene.sender.run(world.loop.time() + 25))
+        await asyncio.sleep(10)
+        with patch.object(recounting, "count_striped", slowly):
+            for home in range(world.settings.partitions):  # This record makes all folds outdated.
+                partition = world.processes[world.routes[home].leader].partitions[home]
+                exempt(partition, [(1, Exemption("any", 0, 0, 0, 0))])
+            await sending
+        assert world.oracle.seen["Recounted"]
+
+    simulate(SEED, story, serving=True)
 
 
 def test_a_stripe_that_has_lost_records_is_replaced_and_its_receipts_say_so():

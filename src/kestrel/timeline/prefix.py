@@ -314,7 +314,7 @@ class Prefix(Struct):
         return joined([*hidden, (max(self.spread.current.owed_from, self.exact_until), END_OF_TIME)])
 
     def check_counted(self, start: int, end: int) -> None:
-        if max(start, self.spread.current.owed_from, self.exact_until) < end:
+        if self.spread.current.owed_from < end and max(start, self.exact_until) < end:
             raise Unavailable("the open windows of this advertiser are being counted again; try again shortly")
         for each in self.absent.values():
             if each.hides(start, end):
