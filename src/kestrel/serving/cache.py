@@ -287,7 +287,7 @@ class Cache:
     def _relabel(self, before: Timeline, since: int, effects: Effects) -> None:
         """A closed window's counts are also its first exact ones, so a cutover drops nothing."""
         now = self.outline
-        if before.absent.keys() != now.absent.keys() or before.lost != now.lost:
+        if before.absent.keys() != now.absent.keys() or before.lost != now.lost or before.spread != now.spread:
             self._drop(range(END_OF_TIME))
         elif before.switched != now.switched:
             self._drop(range(now.exact_until))

@@ -81,9 +81,8 @@ class Poll(Struct, eq=False):
         try:
             if self.after is not None and (self.after > mark.position or mark.lost):
                 source.check_cursor(question.channel.partition, self.after, mark)
-            if minutes.start < mark.floor or cache.outline.absent:
-                check_kept(mark.floor, minutes.start)
-                cache.outline.check_counted(minutes.start, minutes.stop)
+            check_kept(mark.floor, minutes.start)
+            cache.outline.check_counted(minutes.start, minutes.stop)
             windows = cache.answer(view := cache.view(question.subject), minutes)
         except KestrelError as error:
             self.fail(error)
