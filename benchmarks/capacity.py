@@ -23,7 +23,10 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from benchmarks.senders import Account, Sender
 from kestrel.bench import tls
+from kestrel.bench.plan import Access
+from kestrel.bench.processes import run_loop
 from kestrel.http.tokens import Kind, Tokens
 
 SHAPES = {
@@ -80,9 +83,18 @@ def three_nodes(args: argparse.Namespace, lateness: str = "10s") -> Iterator[Nod
             if time.monotonic() > deadline:
                 sys.exit(f"the nodes did not start:\n{(folder / 'log').read_text()[-3000:]}")
             time.sleep(0.1)
+        run_loop(_start_workers(Access(tuple(nodes.urls), nodes.token)))
         yield nodes
         if "Traceback" in (text := (folder / "log").read_text()):
             print(text[text.index("Traceback") :][:3000], file=sys.stderr)
+
+
+async def _start_workers(access: Access) -> None:
+    """Late events need a step. Its workers would otherwise start with the load, and take the cores for seconds."""
+    account = Account(access, advertisers=60, age_s=3600)
+    with Sender(account.gateways[0]) as sender:
+        await sender.deliver(account.batch(60))
+    await account.check()
 
 
 def _end(node: subprocess.Popen) -> None:
