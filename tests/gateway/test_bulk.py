@@ -60,6 +60,15 @@ def test_a_refused_body_is_skipped_and_its_connection_goes_on(stage, monkeypatch
     assert stage.written[2] == ["small0", *(f"saved{number}" for number in range(events))]
 
 
+@pytest.mark.parametrize("is_first", [False, True])
+def test_under_tls_a_huge_refused_body_is_not_decrypted(stage, is_first):
+    client, has_tls = stage.connect(), stage.server.relay is not None
+    assert is_first or client.send(post("first", 1)).read().status == 200
+    with shut_window():
+        answer = client.send(post("refused", 8000)).read()
+    assert (answer.status, answer.headers["connection"]) == (429, "close" if has_tls else "keep-alive")
+
+
 def test_a_request_inside_a_refused_body_is_not_carried_out(stage):
     """The client has joined the batch, whose pass takes any read that is exactly one request."""
     client, inner = stage.connect(), post("inner", 1)

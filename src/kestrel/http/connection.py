@@ -44,6 +44,8 @@ _FRAMING_ALLOWANCE = limits.HEADER_BYTES
 READS_BEFORE_MOVING = 8
 """After a sender's request. A move costs the node more than several polls do, and would put events behind readers."""
 _MOVE_AGAIN_S = 0.02
+_DECRYPTED_IN_VAIN_BYTES = 4 * limits.MIB
+"""To skip more of a refused body costs several handshakes, so its connection is closed instead."""
 _HEAD_END = b"\r\n\r\n"
 _numbers = itertools.count()
 
@@ -283,7 +285,13 @@ class Connection(Input):
             return
         self._drop_body()
         self.unwanted_bytes, self.waiting, self.used = rest, False, True
-        self.write(self._server.wire.refusal(refusal, keep_alive=True))
+        if self._is_too_dear_to_skip(rest):
+            self.out.refuse(refusal, keep_alive=False, head_only=False)
+        else:
+            self.write(self._server.wire.refusal(refusal, keep_alive=True))
+
+    def _is_too_dear_to_skip(self, rest: int) -> bool:
+        return self.tls is not None and rest > _DECRYPTED_IN_VAIN_BYTES
 
     def _take_arrival(self, data: bytes, refusing: bool) -> None:
         if not self.closed:
@@ -500,8 +508,9 @@ class Connection(Input):
     def _skip_body(self, error: KestrelError) -> None:
         """The rest of a refused body is dropped unparsed, if its length is known. A new parser begins behind it."""
         head = cast(Head, self._head)
+        self._welcome &= not self._is_too_dear_to_skip(rest := head.length - self._received_bytes)
         self._refuse(error, head.request.method == "HEAD")
-        if not self.is_relayed and not self._unread and (rest := head.length - self._received_bytes) > 0:
+        if not self.is_relayed and not self._unread and rest > 0:
             self.unwanted_bytes, self._parser = rest, httptools.HttpRequestParser(self)
             self.on_message_complete()
 

@@ -11,6 +11,7 @@ from kestrel import limits
 
 _RECORD_BYTES = 16 * limits.KIB
 """The most that a record holds. OpenSSL is given no more at once, since a session's buffers never shrink."""
+_SEALED_BYTES = _RECORD_BYTES + 256
 
 
 def prepare(context: ssl.SSLContext) -> None:
@@ -38,23 +39,24 @@ class Session:
 
     def decrypt(self, received: bytes) -> bytes:
         """The content of the records that are now whole, which may be none. Raises `OSError` for a bad one."""
-        if len(received) > _RECORD_BYTES:
-            starts = range(0, len(received), _RECORD_BYTES)
-            return b"".join([self.decrypt(received[start : start + _RECORD_BYTES]) for start in starts])
-        if self._is_over:
-            return b""
-        incoming, content = self._incoming, b""
-        incoming.write(received)
-        try:
-            while incoming.pending:
-                if not (record := self._tls.read(_RECORD_BYTES)):
-                    self._is_over = True
-                    self._raw.shutdown(socket.SHUT_RD)  # The client's closing alert now reads as the socket's end.
-                    break
-                content += record
-        except ssl.SSLWantReadError:
-            pass
-        return content
+        incoming, records = self._incoming, list[bytes]()
+        rest = memoryview(received)
+        while not self._is_over:
+            incoming.write(rest[:_RECORD_BYTES])
+            rest = rest[_RECORD_BYTES:]
+            # Reading part of a record raises, which is dear. So only the last piece is read to its end.
+            left = _SEALED_BYTES if rest else 0
+            try:
+                while incoming.pending > left and not self._is_over:
+                    records.append(record := self._tls.read(_RECORD_BYTES))
+                    if not record:
+                        self._is_over = True
+                        self._raw.shutdown(socket.SHUT_RD)  # The client's closing alert now reads as the socket's end.
+            except ssl.SSLWantReadError:
+                pass
+            if not rest:
+                break
+        return b"".join(records)
 
     def encrypt(self, content: bytes | memoryview) -> bytes:
         if len(content) > _RECORD_BYTES:
