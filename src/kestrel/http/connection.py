@@ -46,6 +46,8 @@ READS_BEFORE_MOVING = 8
 _MOVE_AGAIN_S = 0.02
 _DECRYPTED_IN_VAIN_BYTES = 4 * limits.MIB
 """To skip more of a refused body costs several handshakes, so its connection is closed instead."""
+_UNREAD_AFTER_REFUSAL_S = 0.7
+"""Under TLS, so that a sender which ignores `Retry-After` can't have its bodies decrypted as often as it likes."""
 _HEAD_END = b"\r\n\r\n"
 _numbers = itertools.count()
 
@@ -289,6 +291,12 @@ class Connection(Input):
             self.out.refuse(refusal, keep_alive=False, head_only=False)
         else:
             self.write(self._server.wire.refusal(refusal, keep_alive=True))
+            if self.tls is not None:
+                self.waiting = True
+                asyncio.get_running_loop().call_later(_UNREAD_AFTER_REFUSAL_S, self._try, self._read_again)
+
+    def _read_again(self) -> None:
+        self.waiting = False
 
     def _is_too_dear_to_skip(self, rest: int) -> bool:
         return self.tls is not None and rest > _DECRYPTED_IN_VAIN_BYTES
