@@ -26,7 +26,7 @@ class Merger:
         """For each stripe: how far it has been gathered, and by which position of its home."""
         self._places = defaultdict(dict)
         """For each stripe: by an event's position there, its position at home."""
-        self._released = Counter()
+        self._released, self._archived = Counter(), Counter()
         self._acknowledged = defaultdict(list)
         """For each home: the true time, the stripe and its position."""
 
@@ -43,6 +43,10 @@ class Merger:
                 self._closed_until[log] = record.barrier.closed_until
             case records.Released():
                 self._released[log] = record.through
+                dropped = [place for position, place in self._places[log].items() if position <= record.through]
+                require(max(dropped, default=0) <= self._archived[home_of(log)], "P1: unarchived events were dropped")
+            case records.Cutover():
+                self._archived[log] = record.through
             case records.Gathered():
                 self._gather(log, entry, record)
             case records.Announced():

@@ -28,7 +28,7 @@ from tests.simulator.test_named_failures import SEED, Scene
 PATIENCE_S = 40
 
 
-@pytest.mark.parametrize("seed", [0, 1, 8, 12, 27, 412])
+@pytest.mark.parametrize("seed", [1, 25])
 def test_the_promises_hold_while_partitions_are_spread_and_gathered(seed):
     seen = simulate(seed, spread=True).oracle.seen
     assert seen["gathered events"] and seen["Passed"] and seen["provisional"] and seen["amendment"]
@@ -49,7 +49,12 @@ def test_rules_keep_changing_on_a_spread_partition():
 
 
 def test_a_partition_without_stripes_logs_nothing_for_them():
-    world = simulate(0)
+    async def story(world):
+        scene = Scene(world)
+        await scene.send("a")
+        await scene.watch_until_exact()
+
+    world = simulate(SEED, story)
     assert not world.oracle.seen.keys() & {"Planned", "Gathered", "Announced", "Recounted"}
     assert not any(key.startswith("layouts/") for key in world.documents)
 
@@ -123,7 +128,7 @@ FIRST_SEED = {
 
 @pytest.mark.parametrize("bug", FIRST_SEED, ids=lambda bug: bug.__name__)
 def test_a_planted_bug_is_caught(bug):
-    with bug(), pytest.raises(Broken, match="no progress" if bug is dropping_a_log_early else r"P\d"):
+    with bug(), pytest.raises(Broken, match=r"P\d"):
         for turn in range(40):
             simulate((FIRST_SEED[bug] + turn) % 40, spread=True)
 

@@ -9,6 +9,7 @@ from kestrel.cluster.layouts import Layout
 from kestrel.counting.epoch import Epoch
 from kestrel.counting.identities import own_ranges
 from kestrel.errors import Conflict, Unavailable
+from kestrel.fastpath.runs import fetch_runs
 from kestrel.partition.partition import Partition
 from kestrel.stripes.host import Host
 from kestrel.timeline.records import Drained, Opened, Planned, Unplanned
@@ -49,7 +50,10 @@ async def resize(node: Host, partition: Partition) -> bool:
     if not plan.draining:
         if not partition.rounds.warm.issuperset(plan.stripes):
             return False
-        await partition.archive_all_written()  # So that little is left for the pause.
+        # These two leave little for the pause.
+        if not plan.stripes:
+            await fetch_runs(node.files.fetch, node.files.store, spread.runs, partition.replica.route.nodes)
+        await partition.archive_all_written()
         return await partition.propose(Drained(plan.position))
     await partition.until(lambda: not (spread.stripes and spread.barrier.accepting))
     await partition.archive_all_written()
