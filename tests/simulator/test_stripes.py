@@ -16,7 +16,7 @@ from kestrel.slowpath.untried import exempt
 from kestrel.stripes import gathering, recounting, reporting
 from kestrel.timeline import records
 from kestrel.timeline.timeline import EFFECTS, Timeline
-from tests.simulator import run, stripes
+from tests.simulator import custom_rule, run, stripes
 from tests.simulator.analyst import BY_PUBLISHER, Analyst
 from tests.simulator.checking import Broken, require
 from tests.simulator.clients import Reader
@@ -204,6 +204,25 @@ def test_an_epoch_with_its_own_identity_brings_the_partition_back_to_one_log():
         with patch.object(world.oracle, "answered"):  # It knows events only by their ids.
             assert (await scene.window())[2] == 3
             await scene.end_with(3)
+
+    simulate(SEED, story)
+
+
+def test_new_custom_rules_wait_for_a_stripe_that_lacks_them_and_its_counts_do_not():
+    async def story(world):
+        scene, rules = SpreadScene(world), Rules(custom={custom_rule.NAME: {}})
+        await scene.spread(2)
+        with patch("kestrel.stripes.rules.supports_all", lambda epochs: all(each.number == 1 for each in epochs)):
+            await scene.send("first")
+            Analyst(world).create(rules=rules)
+            for count in range(2, 60):
+                await scene.sender.send([scene.event(str(count), world.start_ms) | {"user_agent": "human"}])
+                async with asyncio.timeout(0.5):
+                    assert (await scene.window())[2] == count
+            assert not scene.timeline.pending.screened
+        async with asyncio.timeout(PATIENCE_S):
+            while scene.timeline.in_force.number < 2:
+                await asyncio.sleep(0.05)
 
     simulate(SEED, story)
 

@@ -20,7 +20,7 @@ from kestrel.epochs.holding import hold
 from kestrel.epochs.host import Host
 from kestrel.epochs.orders import Order
 from kestrel.epochs.restating import compare_totals, restate_with_later
-from kestrel.errors import Conflict
+from kestrel.errors import Conflict, Unavailable
 from kestrel.files.slices import in_slices
 from kestrel.partition.partition import RECOUNTING, Partition
 from kestrel.partition.screen import check_epoch
@@ -89,12 +89,15 @@ async def _hold_lists(node: Host, partition: Partition, epoch: Epoch) -> None:
 
 async def _screen(node: Host, partition: Partition, epoch: Epoch) -> bool:
     """The leader tries a pending epoch's custom rules on all that it writes. This tries them on what came before."""
-    timeline = partition.timeline
+    timeline, since = partition.timeline, partition.timeline.spread.pending.since
     await partition.archive_all_written()
+    if since != timeline.spread.pending.since:
+        raise Unavailable(f"the leader of a stripe can't yet try the custom rules of epoch {epoch.number}")
     start, epoch = timeline.closed_until, timeline.with_exemptions(epoch)
     files = timeline.foldable(timeline.settings.dedup_start(start))
     job = timeline.settings, files, epoch, 0, timeline.archived, start, END_OF_TIME
-    return await partition.propose(Screened(epoch.number, await node.workers.run("recount", screen_range, *job)))
+    exempt = await node.workers.run("recount", screen_range, *job)
+    return await partition.propose(Screened(epoch.number, exempt, since))
 
 
 def _changed(old: pa.Table, own: pa.Table, striped: pa.Table) -> tuple[str, ...]:

@@ -37,5 +37,5 @@ class Report(Struct, frozen=True):
     has_released: bool = False
     counts: bytes = b""
     pending: bytes | None = b""
-    """The counts under the pending epoch. None if the stripe can't count under it yet."""
+    """The counts under the pending epoch. None if the stripe can't screen or count under it yet."""
     failure: Failure | None = None

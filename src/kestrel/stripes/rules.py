@@ -18,7 +18,7 @@ from kestrel.counting.epoch import Epoch, Schedule
 from kestrel.counting.guarded import DefinitionFailed
 from kestrel.counting.schedule import between
 from kestrel.counting.text import Mask
-from kestrel.errors import Invalid, KestrelError
+from kestrel.errors import Invalid, KestrelError, Unavailable
 from kestrel.partition.screen import Exemptions, Screen, run_job
 from kestrel.partition.submit import Part
 from kestrel.slowpath.untried import at_fault
@@ -73,21 +73,32 @@ class Rules:
         """Raises `Invalid` if this node lacks code that the events must pass."""
         timeline, pending = self._timeline, self._timeline.pending
         epochs = [epoch for _, epoch in timeline.schedule]
-        if not supports_all([*epochs, *([pending.epoch] if pending and pending.epoch.needs_screening() else [])]):
+        if pending and pending.screened and pending.epoch.needs_screening():
+            epochs.append(pending.epoch)
+        if not supports_all(epochs):
             raise Invalid(f"{self._node.name} lacks a custom rule or a definition that this partition counts under")
         self._compiled = await self._compile(timeline.schedule)
 
     async def count(self, batches: Sequence[Batch]) -> Counts:
         events = list(_decoded(batches))
-        exempt = await self._try_custom_rules(batches, events)
+        has_code = self._has_pending_code()
+        exempt = await self._try_custom_rules(batches, events, has_code)
         while True:
             try:
-                return self._count(batches, events, exempt)
+                counts = self._count(batches, events, exempt)
+                return counts if has_code else counts._replace(pending=None)
             except DefinitionFailed as error:
                 found = [(number, each) for number, each in at_fault(self._timeline, error) if each.first >= UNPLACED]
                 if not (more := [each for each in _shifted(found, -UNPLACED) if each not in exempt]):
                     raise
                 exempt += more
+
+    def _has_pending_code(self) -> bool:
+        """A plugin may be missing here, or still loading its data. Then its epoch waits, and the counts don't."""
+        try:
+            return self._timeline.pending is None or supports_all([self._timeline.pending.epoch])
+        except Unavailable:
+            return False
 
     async def _compile(self, schedule: Schedule) -> Counter:
         counter, start = Counter(), self._timeline.closed_until
@@ -113,11 +124,13 @@ class Rules:
         self._compiling = pending.epoch.number, self._node.spawn(self._compile_pending(pending.epoch))
         return None
 
-    async def _try_custom_rules(self, batches: Sequence[Batch], events: Sequence[Columns]) -> Exemptions:
+    async def _try_custom_rules(
+        self, batches: Sequence[Batch], events: Sequence[Columns], pending_too: bool
+    ) -> Exemptions:
         timeline, now = self._timeline, self._node.now
         times = min(int(each.time.min()) for each in events), max(int(each.time.max()) for each in events)
         parts = [Part(0, b"", sum(map(len, events)), *times, 0)]
-        if not (scopes := self._screen.scopes(timeline, parts)):
+        if not (scopes := self._screen.scopes(timeline, parts, pending_too)):
             return []
         parts[0].rows = b"".join(batch.rows for batch in batches)
         job = self._screen.job(timeline, scopes, parts, now().monotonic)
@@ -139,6 +152,8 @@ class Rules:
 
         pending = self._pending_if_ready()
         current = under(between(self._timeline.schedule, self._timeline.closed_until))
+        if not (self._timeline.pending and self._timeline.pending.screened):
+            return Counts(current, b"", exempt)
         return Counts(current, under([(0, pending)]) if pending else None, exempt)
 
 

@@ -137,6 +137,8 @@ class Screened(_Record, frozen=True):
 
     epoch: int
     exempt: tuple[Exemption, ...] = ()
+    since: Annotated[int, levels.NEW] = 0
+    """`Spread.pending.since` when the trial began. That moves if a stripe reports events that it could not try."""
 
 
 class Enforce(_Record, frozen=True):
@@ -371,7 +373,7 @@ class Gathered(_Record, frozen=True):
     counts: bytes
     """What the events add to the open windows."""
     pending: bytes | None
-    """The same under the pending epoch, if all stripes could count under it."""
+    """The same under the pending epoch, if all stripes could screen and count under it."""
 
 
 @levels.new

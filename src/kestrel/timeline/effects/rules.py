@@ -29,7 +29,7 @@ def prepare(timeline: Prefix, record: records.Prepare) -> bool:
 
 def screen(timeline: Prefix, record: records.Screened) -> bool:
     pending = timeline.pending
-    if pending is None or pending.epoch.number != record.epoch:
+    if pending is None or pending.epoch.number != record.epoch or record.since != timeline.spread.pending.since:
         return False
     exempt = record.exempt if pending.screened else note_raised(timeline, record.epoch, record.exempt)
     if not pending.screened:

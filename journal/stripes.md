@@ -1,0 +1,111 @@
+# Spreading a partition over stripes
+
+`docs/stripes.md` describes the protocol. This page says why it is so, what was measured, and what is left to do.
+
+## The problem
+
+A cluster's partitions are fixed when it is created, and one core leads each. On 24 machines, release 0.4.0 saved 6 million events/s without skew, but only
+1.1 million with half of the events in one advertiser. The limit is the hottest partition's loop and its step.
+
+## The choice
+
+An advertiser keeps its partition, the *home*. Impressions go by id to further logs, and the home gives every event one of its own positions.
+So all that reads a timeline (serving, invoices, the feed, replays, backups) needed almost no change.
+
+| Rejected | Why |
+|---|---|
+| Split partitions by range | One advertiser would have several timelines, so no integer cursor and no single switch. |
+| Choose the log by the event's minute | A resend with another time would reach another log, and count twice. |
+| Stripes that judge events only after the home has ordered them | It needs no barriers. But an acknowledgement would wait for two commits, and the home's replicas could not apply a round without the stripes. |
+| Stripes that close windows by their own clocks | It needs no `Announced`. But the fastest clock would stall its stripe's rounds until the slowest caught up, every minute. |
+
+These were reasoned, not built.
+
+## Where the first design was simplified
+
+The first design made a barrier of every record that changes a verdict, and had stripes count as a partition does. Four changes removed most of that.
+
+1. **A stripe counts a stretch when it is gathered, not when it is saved.** Without clicks there is no cap, so a count depends only on the event, its
+   verdict and the rules. The home sends the rules with its question, and `Gathered` is void if they have changed. So epochs, suspensions and lists need no
+   barrier, a stripe's log has only two kinds of record, and its standby counts nothing. Custom rules are tried at the same moment.
+   The price is that a stripe's leader decodes each entry twice.
+2. **Every replica of the home keeps the sum of the stripes' counts, and checkpoints it.** The design kept that sum in a file, which could be lost. Now a home
+   builds its fold alone, so nothing can deadlock between a home and a stripe that both lack one. The home's own fold counts only files without a `share`,
+   also after the stripes have ended.
+3. **Exact counts of stripes come from their Parquet files** (`count_striped`). The same job serves closings, new rules, restores and losses. A stripe's
+   slow path keeps only ids, so a resize hands over no counts. The price is a later closing: 2.3 s at 1.6 million events/s.
+4. **An `identity` plugin gathers the partition,** where the design refused the order with 409. That check could have raced with a resize.
+
+Two more were not in the design. A stripe's log begins at the home's position of `Planned`, so receipts keep their format and still can't be confused after a
+restore. And a stripe's log time is its home's (see below).
+
+Lost files need no barrier either. A stripe that hears of one late admits events that the next step holds, as a partition's own log already may.
+
+## What went wrong
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A stripe took events between writing its copy of the draining barrier and applying it. They were acknowledged, and then deleted with the log. | 1 seed of about 220 | A barrier binds once it is written. |
+| Stripes that opened just after a closing fell due began with the window closed, and the home had not closed it. | 2 seeds of 214 | They begin with the home's closed windows. |
+| The home deferred late clicks while a stripe's amendment carried the window's `through` past them. | 11 of 32 seeds that defer | A spread partition doesn't defer. |
+| A stripe that was created while most clocks were a year ahead kept that log time. | 7 seeds of 128 | `HomeClock`. It also replaced two special cases in admission. |
+| One lost reply stopped all rounds for 5 s. | 1 seed of 12 | The home asks again after 1 s, and the stripe shares one answer. |
+| After a restore, a poll showed an open window as empty for 0.8 s. The cache asked whether counts were known only if a file was absent. | An old cluster test, run with `tests/spread.py` | It always asks. |
+| After `trust-disks` on a stripe, an old cursor got lower counts and no error. | A script on a real cluster | The home gives up the positions that showed the lost events. |
+| On saturated loops, gathering fell behind saving. Counting yielded after each megabyte, and each yield cost a whole turn. | The run at 2.8 million below; the cause is inferred | It no longer yields. |
+
+The first guess for the hash was one word of the id's existing 128-bit hash. Within one advertiser that would confine a word of every key to a part of its range,
+and the tables and filters index by those words. The two words are mixed instead.
+
+## Measurements
+
+`benchmarks/stripes.py`, on one quiet machine with 32 cores: 9 nodes, one partition, 2,000 advertisers, half of the events in one, and 500 events in a request.
+
+```sh
+python benchmarks/stripes.py --over 8 --rate 1600000 --nodes 9 --senders 900 --batch 500 --streams 200 --queries 5 \
+  --whale 0.5 --advertisers 2000 --no-replay --history 0 --give-up 10s --duration 40s
+```
+
+| Logs | Offered a second | Saved | Freshness, median and p99 | Closed to exact | Nodes' loops |
+|---|---|---|---|---|---|
+| 1 | 1.6 million | 0.62 million | 25 s, 58 s | 19 s | 5.6 cores |
+| 8 | 1.6 million | All | 0.34 s, 0.92 s | 2.3 s | 6.7 cores |
+| 8 | 2.8 million | 1.71 million | 16 s, over 100 s | 9 s | 8.3 of 9 cores |
+
+These are single runs, and every count was right in each. In the overloaded rows, freshness includes resends. Each node is also a gateway and holds about three replicas,
+so the last row's limit is the nine loops. It is not the home.
+
+Adding up one round of 16 stripes took the home 4 ms with 100 campaigns, and 29 ms with 5,500 rows from each stripe (on a busy machine). So rounds are spaced to keep that under a quarter of the loop.
+
+## What exists
+
+| Where | What |
+|---|---|
+| `timeline/stripes.py`, `effects/stripes.py`, `effects/following.py` | All state and all decisions. Pure. |
+| `fastpath/stripe.py`, `striped_counts.py` | A stripe's fold; the home's sums |
+| `stripes/` | Rounds (`gathering`, `reporting`, `rules`), `resizing`, `warming`, `recounting`, `compacting` |
+| `slowpath/parts.py` | A step's parts and their join |
+| `archive/refold.py` | Inheriting ids from earlier logs' runs and archives |
+| `partition/receipts.py`, `rounds.py`, `home_clock.py` | Receipts, readers' waits, a stripe's time |
+| `counting/shares.py`, `ingest/spreading.py`, `cluster/layouts.py` | Routing |
+| `python -m tests.simulator --spread` | Random resizes under all faults. `merging.py` is the oracle's part. |
+| `tests/simulator/test_stripes.py` | Ten planted bugs, a failure at each move of a resize, and accepted losses |
+| `python -m pytest -p tests.spread FILES` | Any cluster test, with every partition on two logs |
+
+## What is left
+
+In order of importance.
+
+1. **Many machines.** Nothing above was measured on more than one, or with default windows. Expect these limits, in this order:
+   - A new stripe copies *all* runs of the log before it, to its leader and its standby: 13 bytes for each id of the last 17 minutes. Cutting runs by share would divide that by the number of stripes.
+   - A read waits for a round that begins after it, so for up to two rounds. Rounds don't overlap.
+   - A step waits for its slowest part. Then the closing's count, the home's part and the commit follow in turn, while the stripes' workers are idle.
+   - The home's leader alone plans replays, uploads to the bucket, and tries new custom rules on the open windows. A replay task reads all shares of its minutes.
+2. **The catalog.** Shares are never merged, and every file is in the home's checkpoint. Ten times the standard load for 100 days would be about 940,000 files. Merge old archives to a larger size, and
+   move closed days' lists into files.
+3. **The pause of a resize shows as refusals.** The gateway could hold those events and divide them again.
+4. **Returning to one log rebuilds the home's fold,** and reads wait for that. The home could inherit ids beforehand, as a planned stripe does.
+5. **`trust-disks` is needed for each log.** If it takes a home back to before a resize, the newer stripes are deleted with their unarchived events, although their disks are sound.
+6. **A spread partition can't defer late events,** so a slow bucket delays its closings by up to 20 s. `Timeline.deferred` would have to become a list, with all parts deferring together.
+7. Small ones. A stripe's new leader compiles long lists before its first answer. A read that waits for a stripe says that the *partition* has no leader. `kestrel cluster set` can return a moment before the stripes have a
+   longer retention. Serving processes never forget the routes of ended stripes.
