@@ -20,7 +20,7 @@ from kestrel.slowpath import duties as leading
 from kestrel.slowpath.compaction import Job
 from kestrel.storage import copies
 from kestrel.storage.store import DamagedFile, FileStore, MissingFiles
-from kestrel.timeline.files import FileRef
+from kestrel.timeline.files import RUN_SUFFIX, FileRef
 from kestrel.timeline.records import Rewrite
 from kestrel.timeline.timeline import Timeline
 from tests.storage.rig import TODAY, Rig
@@ -509,3 +509,14 @@ async def test_a_copy_comes_from_the_nearest_region(rig):
     rig.trips_s = {"a": 0.07, "c": 0.03}
     await rig.nodes["d"].files.fetch(refs)
     assert {node for node, _ in rig.nodes["d"].network._links} == {"b"}
+
+
+async def test_a_stripes_run_of_ids_is_kept_until_the_timeline_drops_it(rig):
+    ref = rig.write(RUN_SUFFIX[1:])
+    rig.timeline.spread.runs = [SimpleNamespace(file=ref)]
+    await until(lambda: 0 in rig.nodes["a"].files.replicators)
+    await rounds(rig, "a", garbage.READER_ROUNDS)
+    assert rig.copies(ref) == "a"
+    rig.timeline.spread.runs = []
+    await rounds(rig, "a", garbage.READER_ROUNDS)
+    assert rig.copies(ref) == ""

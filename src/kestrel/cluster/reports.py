@@ -122,3 +122,5 @@ class NodeReport(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False
     release: Annotated[str, levels.NEW] = levels.RELEASES[levels.PREVIOUS]
     level: Annotated[int, levels.NEW] = levels.PREVIOUS
     """The level that it has reached, with all the partitions that it leads."""
+    nearest_zone_ms: Annotated[int, levels.NEW] = 0
+    """Its usual round trip to the nearest other zone. 0 if it knows none."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import secrets
 import shutil
@@ -256,6 +257,7 @@ class Control:
             disk_free_bytes=self._usage.disk_free_bytes,
             disk_total_bytes=self._usage.disk_total_bytes,
             tzdata=tzdata.IANA_VERSION,
+            nearest_zone_ms=math.ceil(1000 * self._view.distances.nearest_s),
         )
         view = self._view
         return CheckIn(self._name, self._run, report, self._leaving, view.me.address, view.revocations, self._untold)

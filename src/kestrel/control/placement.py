@@ -52,6 +52,8 @@ class Host(NamedTuple):
     """How many times as long work takes on its machine as on most. Requests wait for leaders, so it weighs on those."""
     full: bool = False
     """Its disk takes no events, so its replicas move if a fit node can take them."""
+    remote: bool = False
+    """Its zone is far from the others. Requests wait for their slowest partition, so it leads only if it must."""
 
 
 class Standing(NamedTuple):
@@ -131,9 +133,9 @@ class Layout:
         """For a new stripe. `leaders` are those of the group's others."""
         trios = self._trios[group]
 
-        def cost(host: Host) -> tuple[int, Condition, float]:
+        def cost(host: Host) -> tuple[bool, int, Condition, float]:
             toll = 0.0 if trios.uses(host.machine) else NEW_TRIO_TOLL * load
-            return leaders[host.name], host.condition, self._busyness(host) + toll
+            return host.remote, leaders[host.name], host.condition, self._busyness(host) + toll
 
         return min(self._takers, key=cost).name
 
@@ -319,14 +321,15 @@ def _ranked(layout: Layout, nodes: Nodes, route: Route) -> Nodes:
 
 def _best_move(layout: Layout, movable: Sequence[Standing]) -> tuple[Standing, Nodes] | None:
     takers = layout.idlest()
-    best, best_score = None, (0, 0.0)
+    best, best_score = None, (0, 0, 0.0)
     for standing in movable:
         nodes = standing.plan.nodes
         for option in _options(layout, nodes, takers):
             # A new order costs next to nothing, while a new replica copies data.
             weight = 1.0 if set(option) == set(nodes) else 0.5
             gain = weight * layout.gain(nodes, option, standing.load, standing.group)
-            score = layout.zones(option) - layout.zones(nodes), gain
+            nearer = layout.host(nodes[0]).remote - layout.host(option[0]).remote
+            score = layout.zones(option) - layout.zones(nodes), nearer, gain
             if score > best_score and layout.apart(option):
                 best, best_score = (standing, option), score
     return best

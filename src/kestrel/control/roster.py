@@ -5,6 +5,7 @@ from enum import Enum
 
 from kestrel import limits
 from kestrel.cluster.config import Role
+from kestrel.cluster.distances import remote_zones
 from kestrel.cluster.records import Member
 from kestrel.cluster.reports import NodeReport, PartitionReport
 from kestrel.control.messages import CheckIn, Health
@@ -135,6 +136,8 @@ class Roster:
         return next((report for report in reports if report.partition == partition), None)
 
     def hosts(self, now: float) -> list[Host]:
+        stores = (record for record in self.records.values() if Role.STORE in record.member.roles)
+        remote = remote_zones((record.member.zone, record.report.nearest_zone_ms) for record in stores)
         return [
             Host(
                 record.member.name,
@@ -143,6 +146,7 @@ class Roster:
                 _condition(record, now),
                 record.member.draining or record.liveness == Liveness.GONE or Role.STORE not in record.member.roles,
                 full=record.has_less_disk_than(limits.FREE_DISK_BYTES),
+                remote=record.member.zone in remote,
             )
             for _, record in sorted(self.records.items())
         ]

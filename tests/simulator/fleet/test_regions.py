@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from kestrel.cluster.distances import LONGEST_TRIP_S, MEMORY_MINUTES, Distances
+from kestrel.cluster.distances import LONGEST_TRIP_S, MEMORY_MINUTES, Distances, remote_zones
+from kestrel.control.coordinator import REST_S
 from kestrel.control.slowness import HOLD_S
 from tests.simulator.fleet import etcd
 from tests.simulator.fleet.faults import LAYOUTS
@@ -16,11 +17,11 @@ def slow_nodes(world):
     return {name for name, process in world.running().items() if process.node.pulse.slow}
 
 
-def test_a_far_region_is_not_slow_until_its_link_gets_slower_than_it_was():
+def test_a_far_region_leads_nothing_but_is_slow_only_if_its_link_gets_slower_than_it_was():
     async def story(world):
         await world.create(3, trips_s=LAYOUTS["one far region"])
-        await asyncio.sleep(10)
-        assert not slow_nodes(world) and {route.leader for route in world.routes.values()} == world.hosts.keys()
+        await asyncio.sleep(REST_S + 5)
+        assert not slow_nodes(world) and {route.leader for route in world.routes.values()} == {"m0-0", "m1-0"}
         world.delays_s["m2"] = 0.08
         await asyncio.sleep(2)
         assert slow_nodes(world) == {"m2-0"}
@@ -38,6 +39,12 @@ def test_a_longer_path_becomes_the_usual_one_but_only_within_the_supported_dista
         distances.hear("too far", 0.3, now)
         assert distances.trip_s("near") == (0.01 if now < 60 * MEMORY_MINUTES else 0.07)
     assert distances.trip_s("too far") == LONGEST_TRIP_S
+
+
+def test_a_zone_is_remote_only_while_two_others_can_do_the_leading():
+    assert remote_zones([("a", 10), ("b", 10), ("c", 80), ("c", 0)]) == {"c"}
+    assert not remote_zones([("a", 30), ("b", 30), ("c", 50)])
+    assert not remote_zones([("a", 0), ("b", 10), ("c", 80)])
 
 
 def test_distance_alone_never_holds_background_work_back():

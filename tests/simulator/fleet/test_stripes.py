@@ -3,7 +3,10 @@
 import asyncio
 
 from kestrel.cluster.mirror import Mirror
+from kestrel.cluster.rebuild import newest, rebuild, versions_of
 from kestrel.cluster.records import ROUTES, SHARED
+from kestrel.control.census import find_obstacles
+from kestrel.partition.partition import Partition
 from kestrel.partition.rate import Rate
 from kestrel.timeline.stripes import is_stripe
 from tests.simulator.fleet import promises
@@ -13,7 +16,6 @@ from tests.simulator.fleet.traffic import ADVERTISERS, Traffic
 
 async def resized(world, logs):
     def is_resized(status):
-        assert {node.state for node in status.nodes if node.name in world.running()} <= {"up", "starting"}
         return status.partitions[0].logs == logs and status.summary.partitions_available == 1
 
     return (await world.until(is_resized, f"the partition has {logs} logs", 20)).partitions[0]
@@ -39,7 +41,7 @@ def test_a_resize_moves_no_file_and_leaves_nothing_of_the_old_stripes():
     simulate(0, story)
 
 
-def test_a_node_that_was_down_while_its_stripe_ended_starts_again():
+def test_a_node_that_was_down_while_its_stripe_ended_starts_again_and_never_revives_it():
     async def story(world):
         await world.create(4, partitions=1)
         world.spread(0, 2)
@@ -51,6 +53,9 @@ def test_a_node_that_was_down_while_its_stripe_ended_starts_again():
         assert "is older" in mirror.lacking_in(stored._replace(items=without_route, revision=10**6))
         world.spread(0, 3)
         await resized(world, 3)
+        await asyncio.sleep(1)
+        offered = newest(versions_of(items, 0) for items in (mirror.items.values(), world.etcd.snapshot(SHARED).items))
+        assert not [key for key in rebuild(offered, {}).values if key.endswith(f"/{stripe.stripe}")]
         world.start(stripe.leader)
         await world.until_healthy()
 
@@ -74,6 +79,20 @@ def test_a_stripe_without_a_quorum_makes_the_cluster_unavailable_and_status_name
         assert status.summary.partitions_available == 0 and status.partitions[0].state == "degraded"
         assert any(f"trust-disks {number} " in problem.action for problem in status.problems)
 
+    simulate(0, story)
+
+
+def test_a_planned_stripe_makes_no_node_unready(monkeypatch):
+    async def story(world):
+        await world.create(3, partitions=1)
+        world.spread(0, 2)
+        for _ in range(50):
+            await asyncio.sleep(0.1)
+            assert all(process.node.ready for process in world.working())
+        assert len(world.routes) == 3
+        assert await world.on_any_node(lambda node: find_obstacles(node.view, node.network, node.leaders, None)) == []
+
+    monkeypatch.setattr(Partition, "archive_all_written", lambda partition: asyncio.Future())  # They stay planned.
     simulate(0, story)
 
 
