@@ -93,6 +93,21 @@ Without declarations, decoding, folding and rendering take 5,847 instructions an
 
 The machine's load differed between those runs. The control, with nothing declared, took 118 to 122 ns and then 115 to 134.
 
+`benchmarks/measures.py MODE --duration 60s --no-replay --history 0` offers the standard 400,000 events/s. The machine had a
+load of 30 to 78 on 32 cores, so even the control fell behind in two of its three runs. **These figures are rough, and say
+nothing about freshness.** Every count was right in every run, though the benchmark checks only the four counts.
+
+| Saved events for each CPU-second | 3 nodes, before the changes above | 6 nodes | 6 nodes, with types rendered in C |
+|---|---|---|---|
+| Nothing declared | 122,890 | 107,057 | 59,776 |
+| A sum | | 91,147 | 102,382 |
+| A sum and two views | 44,591 | 61,793 | 43,015 |
+| A view whose keys are nearly unique | | 96,039 | 78,586 |
+
+So a sum seems to cost up to a fifth more. **With two views the cost was about three quarters more, against a target of a
+quarter,** and no such run kept up with the load. The unique view doubled the cluster's memory, from 4.5 to 8.8 GB, at a
+lateness of 10 s. What rendering in C gains by itself was lost in the noise. Repeat all of this on an idle machine.
+
 ## What exists
 
 Types, sums, prices and views work in ingest, import, counts, streams, the feed, spend, previews, audits, breakdowns,
