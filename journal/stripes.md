@@ -52,6 +52,8 @@ Lost files need no barrier either. A stripe that hears of one late admits events
 | One lost reply stopped all rounds for 5 s. | 1 seed of 12 | The home asks again after 1 s, and the stripe shares one answer. |
 | After a restore, a poll showed an open window as empty for 0.8 s. The cache asked whether counts were known only if a file was absent. | An old cluster test, run with `tests/spread.py` | It always asks. |
 | After `trust-disks` on a stripe, an old cursor got lower counts and no error. | A script on a real cluster | The home gives up the positions that showed the lost events. |
+| An archive whose lost index was rebuilt lost its `share`. Its stripe then did not see it, and late resends counted twice. | A review of the code | The copy keeps the share. |
+| A finished part that waited ten minutes for another could be collected as garbage, and then published. | A review of the code | The home protects it until the step ends. |
 | On saturated loops, gathering fell behind saving. Counting yielded after each megabyte, and each yield cost a whole turn. | The run at 2.8 million below; the cause is inferred | It no longer yields. |
 
 The first guess for the hash was one word of the id's existing 128-bit hash. Within one advertiser that would confine a word of every key to a part of its range,
@@ -91,6 +93,15 @@ Adding up one round of 16 stripes took the home 4 ms with 100 campaigns, and 29 
 | `python -m tests.simulator --spread` | Random resizes under all faults. `merging.py` is the oracle's part. |
 | `tests/simulator/test_stripes.py` | Ten planted bugs, a failure at each move of a resize, and accepted losses |
 | `python -m pytest -p tests.spread FILES` | Any cluster test, with every partition on two logs |
+
+Under `tests/spread.py`, these tests fail because they assume one log:
+
+| Test | Its assumption |
+|---|---|
+| `test_a_lost_archive_is_put_back_from_a_backup_and_another_is_given_up` | A step writes one archive. |
+| `test_a_partition_that_went_back_before_a_list_takes_its_rules_again` | One `trust-disks` is enough. |
+| `test_a_table_follows_late_events_replays_and_takeovers_and_is_told_of_a_restore` | Different ids keep the order of their request. |
+| `test_a_spend_cursor_learns_from_a_new_leader_that_a_campaign_has_vanished[True]` | A vanished campaign is absent from a first poll. It is listed with 0.00; the cause was not traced. |
 
 ## What is left
 

@@ -1,4 +1,7 @@
-"""Runs any test of a real cluster with all partitions spread: `python -m pytest -p tests.spread tests/billing`."""
+"""Runs any test of a real cluster with all partitions spread: `python -m pytest -p tests.spread tests/billing`.
+
+A few tests assume one log, such as those that count files or run `trust-disks`. `journal/stripes.md` lists them.
+"""
 
 from itertools import count
 

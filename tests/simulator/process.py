@@ -248,7 +248,7 @@ class Background:
         self.world, self.process = world, process
         self._calls, self._jobs_store = world.disks[process.name].calls, FileStore(world.store_for(process.name))
         self.store = failing_calls.Store(self._jobs_store.root, self._calls)
-        self.helpers = Counter()
+        self.helpers, self.spreading = Counter(), set()
         self._deaths = 0
 
     def die(self):

@@ -16,12 +16,12 @@ from kestrel.slowpath.untried import exempt
 from kestrel.stripes import gathering, recounting, reporting
 from kestrel.timeline import records
 from kestrel.timeline.timeline import EFFECTS, Timeline
-from tests.simulator import custom_rule, run, stripes
+from tests.simulator import custom_rule, lost_files, run, stripes
 from tests.simulator.analyst import BY_PUBLISHER, Analyst
 from tests.simulator.checking import Broken, require
 from tests.simulator.clients import Reader
 from tests.simulator.disasters import images_of, kill_all, restart_on
-from tests.simulator.process import Session, call
+from tests.simulator.process import Background, Session, call
 from tests.simulator.run import simulate
 from tests.simulator.test_named_failures import SEED, Scene
 
@@ -353,6 +353,46 @@ def test_no_poll_or_stream_shows_open_windows_while_the_stripes_are_counted_agai
         assert world.oracle.seen["Recounted"]
 
     simulate(SEED, story, serving=True)
+
+
+def test_a_resend_is_a_duplicate_after_a_stripes_index_was_rebuilt():
+    async def story(world):
+        scene = SpreadScene(world)
+        await scene.spread(2)
+        await scene.send(*"abcdef")
+        await scene.end_with(6)
+        lost_files.lose(world, lost := next(file for file in scene.timeline.select("index") if file.share))
+        async with asyncio.timeout(PATIENCE_S):
+            while lost.name in scene.timeline.files:
+                await asyncio.sleep(0.1)
+        await scene.send(*"abcdef")
+        assert (await scene.window())[2] == 6
+
+    simulate(SEED, story)
+
+
+def test_a_finished_part_is_kept_from_garbage_collection_while_it_waits_for_another():
+    async def story(world):
+        scene, run_step, may_end = SpreadScene(world), Background.run, asyncio.Event()
+
+        async def slow_for_one(workers, lane, function, *arguments):
+            if lane == "step" and arguments[0].partition == scene.timeline.spread.stripes[1].number:
+                await may_end.wait()
+            return await run_step(workers, lane, function, *arguments)
+
+        await scene.spread(2)
+        await scene.send(*"abcdef")
+        await scene.window()
+        with patch.object(Background, "run", slow_for_one):
+            step = scene.leader.spawn(scene.leader.partitions[scene.number].archive_all_written())
+            await asyncio.sleep(3)
+            written = {f"{scene.number}/{path.name}" for path in world.folder.glob(f"files/{scene.number}/*")}
+            assert written and written == scene.leader.files.spreading
+            may_end.set()
+            await step
+        assert written <= scene.timeline.files.keys() and not scene.leader.files.spreading
+
+    simulate(SEED, story)
 
 
 def test_a_stripe_that_has_lost_records_is_replaced_and_its_receipts_say_so():

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from kestrel.archive import index
 from kestrel.archive.frames import FrameWriter
@@ -81,4 +82,5 @@ def reindex(store: FileStore, archive: FileRef, salt: bytes) -> tuple[FileRef, F
             index.write_filter(file, p.group, id_keys(Reading(p).events(), salt), index.RICH_BITS) for p in parts
         ]
         index.finish_index(file, filters)
-    return seal_archive(store, name, [part.group for part in parts], archive.level)
+    new, its_index = seal_archive(store, name, [part.group for part in parts], archive.level)
+    return replace(new, share=archive.share), replace(its_index, share=archive.share)

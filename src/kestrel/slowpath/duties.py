@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable
+from contextlib import AsyncExitStack
 from functools import partial
 
 from msgspec.structs import replace
@@ -36,7 +37,7 @@ COMPACTION_MARGIN_BYTES = 4096 * MIB
 
 async def step(node: Host, partition: Partition, patience: Patience) -> bool:
     """Archive and recount the next stretch of the log, copy the files to the replicas, and only then cut over."""
-    async with partition.stepping:
+    async with partition.stepping, AsyncExitStack() as until_published:
         bounds, timeline = partition.next_step(), partition.timeline
         if bounds is None:
             return False
@@ -54,7 +55,7 @@ async def step(node: Host, partition: Partition, patience: Patience) -> bool:
             entries=partition.log.locate(bounds.after, bounds.through),
         ).with_files(timeline)
         try:
-            parts = await run_parts(node, timeline, job)
+            parts = await run_parts(node, timeline, job, until_published)
             if (closing := range(job.closed_until, job.close_until)) and timeline.has_striped_windows:
                 written = [file for part in parts for file in part.files]
                 counts = await count_striped(node, timeline, job.schedule, closing, job.through, written)

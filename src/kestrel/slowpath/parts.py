@@ -8,6 +8,7 @@ from __future__ import annotations
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Iterable, Sequence
+from contextlib import AsyncExitStack
 from functools import partial
 from typing import TypeVar
 from weakref import WeakKeyDictionary
@@ -125,14 +126,22 @@ async def call_stripe(node: Host, timeline: Timeline, number: int, request: Stru
         call.cancel()
 
 
-async def run_parts(node: Host, timeline: Timeline, step: Step) -> list[Cutover]:
-    """`step` is the home's own part. The files of the results have their copies already."""
+async def run_parts(node: Host, timeline: Timeline, step: Step, until_published: AsyncExitStack) -> list[Cutover]:
+    """`step` is the home's own part. The files of the results have their copies already.
+
+    A part may wait long for the others. Until the stack is closed, the home tells no holder that its files are garbage.
+    """
 
     async def run(request: RunPart) -> Cutover:
         done = await call_stripe(node, timeline, request.step.partition, request, PartDone)
         if done.failure:
             raise done.failure.error()
-        return done.cutover or await run(replace(request, step=request.step.with_files(timeline, done.older_minutes)))
+        if done.cutover is None:
+            return await run(replace(request, step=request.step.with_files(timeline, done.older_minutes)))
+        names = {file.name for file in done.cutover.files}
+        node.files.spreading.update(names)
+        until_published.callback(node.files.spreading.difference_update, names)
+        return done.cutover
 
     return await all_of(map(run, [_part(timeline, step, index) for index, _ in _standing(node, timeline)]))
 
