@@ -109,6 +109,8 @@ async def _adopt(node: Host, request: Adopt) -> bool:
     await partition.confirm()
     if partition.timeline.restored:
         return True
+    # The restore lock makes a partition that was spread in advance return to one log.
+    await partition.until(lambda: not (partition.timeline.spread.stripes or partition.timeline.spread.resize))
     state = await _read_uploaded(node, partition, request.timeline.name)
     try:
         backup = await asyncio.to_thread(Timeline.restore, Snapshot(0, 0, state))
