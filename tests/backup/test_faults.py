@@ -186,12 +186,12 @@ def test_an_epoch_that_only_some_partitions_had_switched_rolls_forward(start_clu
         wait_until(lambda q=query: ok(old.get("/v1/counts", q))["windows"][-1]["epoch"] == 2, "the open windows")
 
     class Straddling(Backup):
-        """Copies partition 0 before the switch, and partition 1 after it."""
+        """Copies partition 1 before the switch, and partition 0, which a backup takes last, after it."""
 
         first_done = asyncio.Event()
 
         async def _copy_partition(self, partition, position):
-            if partition == 1:
+            if partition == 0:
                 await self.first_done.wait()
                 ok(old.post("/v1/epochs/2/resume"))
                 story.reach(old, 2, "active")
