@@ -72,7 +72,8 @@ have been simpler, but eight transfers with four chunks each would queue 96 MiB 
 
 ## Not done
 
-- The standard load on a quiet machine. With 12,000 advertisers the benchmark did not end within 200 s of its load. Its check of the
+- The standard load on a quiet machine. One run of a quarter of it was fresh within 0.34 s, and 1.5 s when a region was lost.
+  With 12,000 advertisers the benchmark did not end within 200 s of its load. Its check of the
   counts pays a round trip for each read, so allow for that.
 - Real nodes with a region gone for longer than `--gone-after`. The simulator covers it.
 - Packet loss, TLS, and a cut of only one of the three links.
