@@ -135,7 +135,6 @@ def test_a_node_is_not_slow_for_being_crowded_by_its_own_workers(childrens_share
     """Each tick takes four times its time, of which the node gets a fifth. Its peers are idle."""
     members, listeners = {name: Member(name, "", "", name, ()) for name in "abc"}, {}
     view = SimpleNamespace(me=members["a"], voting=members.keys, directory=SimpleNamespace(known=members.get))
-    view.trip_s = lambda name: 0.0
 
     def send(peer, ping):
         loop.call_soon(listeners[Pong], peer, Pong(ping.sent, {Resource.PROCESSOR: 0.0}, 0.0, False))

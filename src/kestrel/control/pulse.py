@@ -84,10 +84,11 @@ class Pulse:
             self._tick(Tick(now, max(0.0, now - began - pause_s), computed_s, self._sync_s(), pause_s))
 
     def _hear(self, sender: str, pong: Pong) -> None:
-        view, now = self._view, time.monotonic()
+        view, now, usual_s = self._view, time.monotonic(), 0.0
         if (member := view.directory.known(sender)) and member.zone != view.me.zone:
             view.distances.hear(member.zone, now - pong.sent, now)
-        self._comparison.answered(sender, pong, now, view.trip_s(sender))
+            usual_s = view.distances.trip_s(member.zone)
+        self._comparison.answered(sender, pong, now, usual_s)
         self._clocks.hear(sender, pong.wall_ms, now - pong.sent, uptime())
 
     def _tick(self, tick: Tick) -> None:
