@@ -4,12 +4,15 @@ import contextlib
 import gzip
 import socket
 import ssl
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
 from kestrel import limits
 from kestrel.cluster.config import TlsFiles
 from kestrel.http import connection
+from kestrel.http.api import Sender
 from kestrel.ingest import bulk
 from kestrel.ingest.bulk import Bulk
 from tests.gateway.harness import eventually, request
@@ -121,3 +124,18 @@ def test_only_in_overload_does_work_end_for_a_sender_that_may_have_left(monkeypa
         answer = client.read().json
     assert answer["saved"] == len(stage.written[2]) == 3000 - len(answer["refused"])
     assert (answer["saved"] < 1000) if is_overloaded else answer["saved"] == 3000
+
+
+def test_a_light_senders_long_bodies_pass_a_heavy_ones_which_are_refused_within_a_second():
+    queue, now, served, refused = Bulk(), 0.0, [], {}
+    for number in range(420):
+        upload = SimpleNamespace(is_over=False, is_held=True, waited_s=float, has_left=bool)
+        upload.head = SimpleNamespace(sender=Sender("heavy" if number < 400 else "light", number))
+        upload.proceed = partial(served.append, number)
+        upload.refuse = lambda _, number=number: refused.update({number: now})
+        queue.add(upload, 100_000, now)
+    while queue.has_waiting:
+        queue.admit(0, 1, now := now + 0.01)
+        queue.release(served[-1])
+        queue.refuse_overdue(now)
+    assert set(range(400, 420)) <= set(served) and len(refused) > 350 and max(refused.values()) < 1

@@ -8,7 +8,7 @@ import socket
 import ssl
 import time
 from functools import partial
-from itertools import pairwise
+from itertools import cycle, pairwise
 
 import pytest
 
@@ -239,3 +239,22 @@ def test_a_handshake_that_has_been_answered_ends_at_once_while_new_ones_wait(pai
         pair.web.do(lambda: setattr(pair.node.server._handshakes, "_rest_until", time.monotonic() + 600))
         client.sendall(up.read())
         eventually(lambda: pair.holds() == (1, 0, 0))
+
+
+def test_output_that_finds_the_socket_full_is_encrypted_only_once(pair):
+    client = pair.connect()
+    assert client.call("POST", "/v1/echo", b"1").body == b"1"
+    [served] = pair.node.server.connections
+    raw, is_full = served.raw, cycle([True, False])
+
+    class OftenFull:
+        def __getattr__(self, name):
+            return getattr(raw, name)
+
+        def send(self, *given):
+            if next(is_full):
+                raise BlockingIOError
+            return raw.send(*given)
+
+    served.raw, body = OftenFull(), os.urandom(1 << 20)
+    assert client.call("POST", "/v1/echo", body).body == body

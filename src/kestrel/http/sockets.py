@@ -215,6 +215,7 @@ class Socket(_sockets.Socket):
         records = memoryview(tls.encrypt(content))
         self._unsent[:1] = [records, later] if later else [records]
         self.unsent_bytes += len(records) - len(content)
+        self._is_encrypted = True
 
     def on_input(self, data: bytes | None) -> None:
         """Empty at the end of the input, and None after an error. Nothing more is read while it is `waiting`."""
