@@ -137,3 +137,11 @@ invoices with their verification and evidence, exports, the commands, the client
    unknown types while its view may be outdated would close that.
 7. A preview's list of what each rule catches, and a replay's figures for advertisers, have only impressions and clicks.
    A CSV file of rates has no columns for types. `kestrel export` starts its file anew for each type that it meets late.
+
+## A replay changed sums that nobody had named
+
+A reader of the code found two ways, both of which would have moved bills under `of_sum`.
+
+- `kestrel replay --sum click=cost --from 30d` merged its flag into the set in force, and sent the whole set. Minutes that had summed another field for
+  impressions got today's. Refusing would have left no way to add one sum to such a history, so orders gained `edit_sums` and `edit_views`, which the flags now send.
+- An overtaken replay of whole rules skipped the check of what had been activated since it was drafted. But such an order still inherits sums, so in a cluster that has any it is now checked too.

@@ -172,8 +172,7 @@ def _create(client: Client, args: argparse.Namespace, body: dict[str, Any], remo
     if args.start:
         given["replay_from"] = format_minute(options.minute_of(args.start, "--from"))
     body |= {key: value for key, value in given.items() if value is not None}
-    if args.sum or args.view:
-        body = _measures(client, args) | body
+    body |= _measures(args)
     body["activate"] = args.yes and (args.no_wait or not (args.start or "undo" in body))
     answer = client.call("POST", "/v1/epochs", body, repeatable=False, silence=ORDER_S)
     number: int = answer["epoch"]
@@ -191,20 +190,15 @@ def _create(client: Client, args: argparse.Namespace, body: dict[str, Any], remo
     return number
 
 
-def _measures(client: Client, args: argparse.Namespace) -> dict[str, Any]:
-    """The sums and views in force, as the flags change them. The order is refused if others are in force by then."""
-    in_force = next(epoch for epoch in reversed(_epochs(client)) if epoch["activated"])
-    body: dict[str, Any] = {"based_on": in_force["epoch"]}
+def _measures(args: argparse.Namespace) -> dict[str, Any]:
+    body: dict[str, Any] = {}
     for flag, example in ("sum", "impression=price"), ("view", "geo=country,device"):
         for text in getattr(args, flag):
             name, equals, fields = map(str.strip, text.partition("="))
             if not equals:
                 raise Invalid(f"--{flag} {text!r} should look like --{flag} {example}")
-            declared = body.setdefault(f"{flag}s", dict(in_force.get(f"{flag}s", {})))
-            if fields:
-                declared[name] = fields if flag == "sum" else [*map(str.strip, fields.split(","))]
-            elif not declared.pop(name, None):
-                raise Invalid(f"there is no {flag} {name!r} to end; to add one, write it like --{flag} {example}")
+            value = fields if flag == "sum" else [*map(str.strip, fields.split(","))]
+            body.setdefault(f"edit_{flag}s", {})[name] = value if fields else None
     return body
 
 

@@ -102,9 +102,9 @@ def _other_code(epoch: Epoch, past: Iterable[Epoch]) -> list[Epoch]:
 
 async def _admit(node: Host, new: NewEpoch, earlier: list[Order]) -> list[Beginnings]:
     """Raises unless the order can be taken now. Returns where each partition's epochs began, if it needs that."""
-    if new.sums or new.views:
+    if (named := new.measures.apply(Epoch(0))).has_measures():
         change, _ = await changes.read(node.view)
-        check_measures(new.sums or {}, new.views or {}, all_types(change), node.view.level)
+        check_measures(named.sums, named.views, all_types(change), node.view.level)
     if new.start is not None:
         await _require_in_reach(node, new.start)
     if new.start is not None or new.undo is not None:

@@ -84,9 +84,8 @@ def edit(store: FileStore, body: Any, in_force: Epoch, history: Sequence[Epoch] 
     ]
     for editor in editors:
         epoch = editor.edit_all(versions[editor.rule], checked).put(epoch, editor.rule)
-    changes = Edit(
-        {each.rule: each.replacements for each in editors if each.replacements}, new.definition, new.sums, new.views
-    )
+    replacements = {each.rule: each.replacements for each in editors if each.replacements}
+    changes = replace(new.measures, lists=replacements, definition=new.definition)
     leftovers = islice((leftover for each in editors for leftover in each.leftovers()), REPORTED_VALUES)
     not_removed = NotRemoved(sum(each.count_leftovers() for each in editors), [*leftovers])
     written = [stored for each in editors for stored in each.written.values()]

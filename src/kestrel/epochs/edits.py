@@ -1,6 +1,6 @@
 """What an order changes in each minute's own rules, in the form in which it is stored. Pure."""
 
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 from msgspec import Struct, json
 from msgspec.structs import replace
@@ -8,6 +8,8 @@ from xxhash import xxh3_128_hexdigest
 
 from kestrel import levels
 from kestrel.counting.epoch import Epoch, StoredList, Sums, Views
+
+T = TypeVar("T")
 
 
 class BlockList(Struct, frozen=True, array_like=True):
@@ -41,13 +43,25 @@ class Edit(Struct, frozen=True):
     views: Annotated[Views | None, levels.NEW] = None
     whole: Annotated[Epoch | None, levels.NEW] = None
     """Rules and a definition that replace each minute's. Only its sums and views then stay its own."""
+    edit_sums: Annotated[dict[str, str | None], levels.NEW] = {}
+    edit_views: Annotated[dict[str, tuple[str, ...] | None], levels.NEW] = {}
+    """Each sets one by its name, or ends it with None."""
+
+    def measured(self, epoch: Epoch, kept: Epoch) -> Epoch:
+        """With the sums and the views of `kept`, as this changes them."""
+        epoch = with_measures(epoch, kept, self.sums, self.views)
+        return replace(epoch, sums=_merged(epoch.sums, self.edit_sums), views=_merged(epoch.views, self.edit_views))
 
     def apply(self, epoch: Epoch) -> Epoch:
-        epoch = with_measures(self.whole or epoch, epoch, self.sums, self.views)
+        epoch = self.measured(self.whole or epoch, epoch)
         for rule, replacements in self.lists.items():
             if (new := replacements.get(BlockList.of(epoch, rule).fingerprint)) is not None:
                 epoch = new.put(epoch, rule)
         return epoch if self.definition is None else replace(epoch, definition=self.definition)
+
+
+def _merged(old: dict[str, T], edits: dict[str, T | None]) -> dict[str, T]:
+    return {name: value for name, value in {**old, **edits}.items() if value is not None}
 
 
 def with_measures(epoch: Epoch, kept: Epoch, sums: Sums | None = None, views: Views | None = None) -> Epoch:

@@ -4,8 +4,9 @@ import re
 from collections.abc import Sequence
 
 from kestrel import levels, limits
-from kestrel.counting.epoch import Sums, Views
+from kestrel.counting.epoch import Epoch, Sums, Views
 from kestrel.counting.text import utf8
+from kestrel.epochs.edits import Edit
 from kestrel.errors import Invalid
 
 MOST_VIEWS, VIEW_FIELDS = 8, 3
@@ -28,10 +29,18 @@ def check_measures(sums: Sums, views: Views, types: Sequence[str], level: int) -
         _check_field(field, f"the sum of {name}")
         if field in _NOT_SUMMED:
             raise Invalid(f"the sum of {name} can't be of {field}, which holds no amount; name a field such as price")
-    if len(views) > MOST_VIEWS:
-        raise Invalid(f"an epoch may have {MOST_VIEWS} views, and this one would have {len(views):,}")
     for name, fields in views.items():
         _check_view(name, fields)
+
+
+def check_edits(edit: Edit, epochs: Sequence[Epoch]) -> None:
+    """`epochs` are all those that it applies to."""
+    known = {name for each in epochs for name in each.sums}, {name for each in epochs for name in each.views}
+    for what, edits, names in ("sum", edit.edit_sums, known[0]), ("view", edit.edit_views, known[1]):
+        if unknown := [name for name, value in edits.items() if value is None and name not in names]:
+            raise Invalid(f"there is no {what} {unknown[0][:64]!r} to end")
+    if (most := max(len(edit.measured(each, each).views) for each in epochs)) > MOST_VIEWS:
+        raise Invalid(f"an epoch may have {MOST_VIEWS} views, and this one would have {most:,}")
 
 
 def _check_view(name: str, fields: Sequence[str]) -> None:

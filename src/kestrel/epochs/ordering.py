@@ -12,6 +12,7 @@ from kestrel import limits, times
 from kestrel.counting.epoch import LISTS, Epoch, Rules, Sums, Views, with_digits
 from kestrel.epochs import undo
 from kestrel.epochs.edits import Edit, with_measures
+from kestrel.epochs.measures import check_edits
 from kestrel.epochs.orders import Order, Past, Source, check_parameters, resolve
 from kestrel.epochs.undo import Beginnings
 from kestrel.errors import Conflict, Invalid
@@ -42,6 +43,13 @@ class NewEpoch(Struct, forbid_unknown_fields=True):
     sums: Sums | None = None
     views: Views | None = None
     """By default, new windows keep the sums and the views in force, and replayed minutes their own."""
+    edit_sums: dict[str, str | None] = {}
+    edit_views: dict[str, tuple[str, ...] | None] = {}
+    """Each sets one by its name, or ends it with null. The others stay, also in each replayed minute."""
+
+    @property
+    def measures(self) -> Edit:
+        return Edit(sums=self.sums, views=self.views, edit_sums=self.edit_sums, edit_views=self.edit_views)
 
     @property
     def start(self) -> int | None:
@@ -54,8 +62,8 @@ class NewEpoch(Struct, forbid_unknown_fields=True):
     @property
     def edits(self) -> bool:
         """Whether it names a change to the rules that are there, rather than a whole set."""
-        named = self.definition, self.sums, self.views
-        return self.rules is None and (named != (None, None, None) or bool(self.edited_lists))
+        names_more = self.definition is not None or self.measures != Edit()
+        return self.rules is None and (names_more or bool(self.edited_lists))
 
     def needs_history(self, earlier: Sequence[Order]) -> bool:
         """Whether what it gives to past minutes depends on what they have had."""
@@ -84,7 +92,7 @@ def read_order(body: bytes, document: dict[str, Any]) -> NewEpoch:
         check_parameters(new.rules.custom)
     if new.undo is not None and (new.rules is not None or new.definition is not None):
         raise Invalid("undo brings back the earlier rules and definitions, so it does not go with rules or definition")
-    if new.undo is not None and (new.sums is not None or new.views is not None):
+    if new.undo is not None and new.measures != Edit():
         raise Invalid("undo brings back the earlier sums and views, so it does not go with sums or views")
     if edited := new.edited_lists:
         if unknown := [rule for rule in edited if rule not in LISTS]:
@@ -126,32 +134,32 @@ def draft(
         )
     asked = asked or (in_force if new.rules is None else Epoch(0, new.rules))
     definition = in_force.definition if new.definition is None else new.definition
-    epoch = with_measures(
-        Epoch(number, asked.rules, definition, new.note, lists=asked.lists), in_force, new.sums, new.views
-    )
+    epoch = new.measures.measured(Epoch(number, asked.rules, definition, new.note, lists=asked.lists), in_force)
     order = Order(epoch, new.start, new.activate, notice=new.notice, based_on=in_force.number, format=3)
     order = replace(order, keeps_rules=False)
+    found: dict[Source, Epoch] = {}
     if new.undo is not None:
         order = _undoing(order, new.undo, earlier, history)
     elif new.start is not None and new.needs_history(earlier):
         past = _present(new.start, earlier, history)
+        found = _resolved(past, earlier)
         if edit is None:
-            found = _resolved(past, earlier)
             if new.rules is None:
                 _require_one_rule_set(found, in_force)
             edit = _keeping_measures(epoch, new, found.values())
         order = replace(order, keeps_rules=new.rules is None or edit is not None)
         if edit is not None and any(len(each.sources) > 1 for each in past):
             order = replace(order, edit=edit, past=tuple(each.edited_by(number) for each in past))
+    check_edits(new.measures, [in_force, *found.values()])
     _check_size(order, earlier)
     return order
 
 
 def _keeping_measures(epoch: Epoch, new: NewEpoch, past: Iterable[Epoch]) -> Edit | None:
     """For an order with one set of rules. None if that leaves all its minutes with the same sums and views, too."""
-    if all(with_measures(epoch, each, new.sums, new.views) == epoch for each in past):
+    if all(new.measures.measured(epoch, each) == epoch for each in past):
         return None
-    return Edit(sums=new.sums, views=new.views, whole=Epoch(0, epoch.rules, epoch.definition, lists=epoch.lists))
+    return replace(new.measures, whole=Epoch(0, epoch.rules, epoch.definition, lists=epoch.lists))
 
 
 def in_force_among(everything: Sequence[Order]) -> Order:
@@ -172,7 +180,8 @@ def activate(order: Order, everything: Sequence[Order], history_only: bool) -> O
         )
     # Only a newer epoch keeps its own minutes. Those of an older one that was activated since would be replayed too.
     before = in_force_among(everything[: number - 1]).epoch.number
-    may_be_edit = order.keeps_rules is not False and order.undo is None
+    keeps_measures = any(each.epoch.has_measures() for each in everything[:number])
+    may_be_edit = (order.keeps_rules is not False or keeps_measures) and order.undo is None
     if order.based_on not in (None, before) and (may_be_edit or not newer):
         state = "was activated since" if newer else "is in force now"
         raise Conflict(
