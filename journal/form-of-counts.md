@@ -145,3 +145,9 @@ A reader of the code found two ways, both of which would have moved bills under 
 - `kestrel replay --sum click=cost --from 30d` merged its flag into the set in force, and sent the whole set. Minutes that had summed another field for
   impressions got today's. Refusing would have left no way to add one sum to such a history, so orders gained `edit_sums` and `edit_views`, which the flags now send.
 - An overtaken replay of whole rules skipped the check of what had been activated since it was drafted. But such an order still inherits sums, so in a cluster that has any it is now checked too.
+
+## A paused gateway rejected a new type
+
+`--add-type` only noted a gateway that had not answered. A conversion that waited in that gateway's socket then got 422, which senders drop. A lease would let the gateway
+refuse such events instead. But it would cost each gateway a read of etcd every few seconds, and while etcd is down a misspelt type would be retried for ever. So the command
+fails instead, unless the gateway's machine refuses the connection, which shows that it has stopped. A firewall that rejects connections would pass for that.

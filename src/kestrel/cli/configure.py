@@ -8,7 +8,7 @@ import msgspec
 from kestrel.cli.output import plural, say
 from kestrel.client import Client
 from kestrel.configure.wire import SEARCH_S, Loss, NewSettings, Outcome
-from kestrel.errors import Conflict, Invalid, Outdated
+from kestrel.errors import Conflict, Invalid, Outdated, Unavailable
 from kestrel.times import parse_duration
 
 _NAMED = 20
@@ -49,10 +49,13 @@ def run(client: Client, args: argparse.Namespace) -> None:
         say("No window reopens, so none closes until the new lateness has caught up.")
     if args.add_type:
         say(f"The types of event are {', '.join(outcome.types)}.")
-    if outcome.unreached:
-        say(f"Not reached: {', '.join(outcome.unreached)}. Each takes the new types once it is back in the cluster.")
     if outcome.held_back:
         say(f"Still to expire: partition {', '.join(map(str, outcome.held_back))}. `kestrel status` says what waits.")
+    if outcome.unreached:
+        raise Unavailable(
+            f"{', '.join(outcome.unreached)} did not answer, and may reject events of the new types. "
+            "Bring back, stop or remove those gateways, and repeat this command before you send such events"
+        )
 
 
 def _confirm(preview: Outcome, loss: Loss, args: argparse.Namespace) -> None:

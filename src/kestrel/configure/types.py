@@ -17,6 +17,7 @@ from kestrel.errors import Invalid, Unavailable
 from kestrel.http.api import Access
 from kestrel.http.messages import Request, Response, json_response
 from kestrel.meta import codec
+from kestrel.net.dial import has_stopped
 from kestrel.net.rpc import Network
 from kestrel.serving.host import Host
 from kestrel.topics import topic
@@ -60,16 +61,17 @@ def with_added(known: Sequence[str], names: Sequence[str], level: int) -> tuple[
 
 
 async def tell_gateways(view: ClusterView, network: Network, types: tuple[str, ...]) -> list[str]:
-    """Returns those that have not confirmed it. A stopped one reads the types when it starts."""
+    """Returns those that may still reject them. A stopped one reads the types when it starts."""
 
-    async def confirms(name: str) -> bool:
+    async def takes_them(member: Member) -> bool:
         with contextlib.suppress(Unavailable):
-            return await network.call(name, AwaitTypes(types), bool, WAIT_S)
-        return False
+            return await network.call(member.name, AwaitTypes(types), bool, WAIT_S)
+        return await has_stopped(member.address)
 
     members = [codec.decode(item.value, Member, item.key) for item in await view.meta.list(MEMBERS)]
-    names = sorted(member.name for member in members if Role.GATEWAY in member.roles)
-    return [name for name, heard in zip(names, await asyncio.gather(*map(confirms, names)), strict=True) if not heard]
+    gateways = [member for member in members if Role.GATEWAY in member.roles]
+    answers = await asyncio.gather(*map(takes_them, gateways))
+    return [member.name for member, takes in zip(gateways, answers, strict=True) if not takes]
 
 
 async def _await_types(node: Host, request: AwaitTypes) -> bool:

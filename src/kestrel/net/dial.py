@@ -40,6 +40,15 @@ async def is_listening(address: str) -> bool:
     return True
 
 
+async def has_stopped(address: str) -> bool:
+    """Only if its machine refuses the connection. A silent node may be paused or cut off."""
+    try:
+        (await _connect(*_split(address))).close()
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    return False
+
+
 def _split(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host.strip("[]"), int(port)
