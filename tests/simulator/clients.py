@@ -110,7 +110,7 @@ class Sender:
                 break
             await asyncio.sleep(world.random.uniform(0.2, 2))
             if is_stripe(log) or result.reason == MOVED:
-                self._stripes[number] = (await self._insist(number, AskLayout(number))).stripes
+                self._stripes[number] = (await self._insist(number, AskLayout(number))).destinations
                 return await self.send(events)
         oldest = world.oracle.settings.oldest_ms(number)
         kept = [i for i, event in enumerate(events) if outcomes[i] != Outcome.TOO_OLD or event["time"] >= oldest]

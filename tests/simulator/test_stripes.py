@@ -6,11 +6,12 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from kestrel.cluster import layouts
 from kestrel.counting.epoch import Epoch, Exemption, Rules
 from kestrel.epochs.orders import Order
 from kestrel.errors import Conflict
 from kestrel.fastpath.striped_counts import StripedCounts
-from kestrel.partition.partition import Partition
+from kestrel.partition.partition import EARLY_S, Partition
 from kestrel.partition.submit import Archived, Outcome, Part, Submit
 from kestrel.slowpath.untried import exempt
 from kestrel.stripes import gathering, recounting, reporting
@@ -28,7 +29,7 @@ from tests.simulator.test_named_failures import SEED, Scene
 PATIENCE_S = 40
 
 
-@pytest.mark.parametrize("seed", [1, 25])
+@pytest.mark.parametrize("seed", [0, 1, 8, 12, 25, 27, 412])
 def test_the_promises_hold_while_partitions_are_spread_and_gathered(seed):
     seen = simulate(seed, spread=True).oracle.seen
     assert seen["gathered events"] and seen["Passed"] and seen["provisional"] and seen["amendment"]
@@ -304,6 +305,27 @@ def test_events_that_arrive_just_behind_a_stripes_copy_of_a_barrier_obey_it(bug)
             simulate(SEED, story)
 
 
+def test_events_that_reach_a_new_stripe_during_the_pause_are_saved_when_it_opens():
+    async def story(world):
+        scene = SpreadScene(world)
+        await scene.send("a")
+        stripes.wish(world, scene.number, 1)
+        while not scene.timeline.spread.is_draining:
+            await asyncio.sleep(0.001)
+        (chunk,) = scene.sender._route([scene.event(name, world.start_ms) for name in "ab"])
+        (log,) = layouts.of_timeline(scene.timeline).destinations
+        part = Part(log, chunk.rows, chunk.count, chunk.min_time, chunk.max_time, chunk.size)
+        while True:
+            began = world.loop.time()
+            result = (await call(world, "client", world.routes[log].leader, Submit([part]), 2)).replies[0][1]
+            if result.status != "not_leader":
+                break
+            assert world.loop.time() - began > EARLY_S
+        assert (result.status, result.outcomes) == ("done", b"") and (await scene.window())[2] == 2
+
+    simulate(SEED, story)
+
+
 def test_a_silent_stripe_stops_as_of_and_closings_and_nothing_is_lost():
     async def story(world):
         scene = SpreadScene(world)
@@ -362,11 +384,45 @@ def test_a_resend_is_a_duplicate_after_a_stripes_index_was_rebuilt():
         await scene.send(*"abcdef")
         await scene.end_with(6)
         lost_files.lose(world, lost := next(file for file in scene.timeline.select("index") if file.share))
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(lost_files.MENDED_S):
             while lost.name in scene.timeline.files:
                 await asyncio.sleep(0.1)
         await scene.send(*"abcdef")
         assert (await scene.window())[2] == 6
+
+    simulate(SEED, story)
+
+
+def test_a_resize_waits_for_a_lost_archive_that_the_running_folds_do_without():
+    async def story(world):
+        scene = SpreadScene(world)
+        await scene.send("a", "b")
+        await scene.leader.partitions[scene.number].archive_all_written()
+        put_back = lost_files.lose(world, scene.timeline.select("archive")[0])
+        stripes.wish(world, scene.number, 2)
+        await asyncio.sleep(6)
+        assert scene.timeline.spread.resize and not scene.timeline.uncounted()
+        put_back()
+        await scene.settle()
+
+    simulate(SEED, story)
+
+
+def test_a_reader_of_old_records_waits_for_a_step_only_if_stripes_hold_late_events():
+    async def story(world):
+        scene = SpreadScene(world)
+        await scene.spread(1)
+        await scene.send("a")
+        home = scene.leader.partitions[scene.number]
+        await home.until(lambda: not scene.timeline.closings)
+        async with home.stepping:
+            await scene.window()
+            await asyncio.wait_for(home.archive_stripes(scene.timeline.position, scene.minute), 0.01)
+            sending = asyncio.create_task(scene.sender.send([scene.event("late", world.start_ms - 120_000)]))
+            await asyncio.sleep(0.5)
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(home.archive_stripes(scene.timeline.position, scene.minute), 1)
+        await sending
 
     simulate(SEED, story)
 

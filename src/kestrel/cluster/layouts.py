@@ -25,6 +25,12 @@ class Layout(Struct, frozen=True):
     """Those that are to replace them."""
     serials: int = 0
     """The highest that has been used."""
+    draining: bool = False
+
+    @property
+    def destinations(self) -> tuple[int, ...]:
+        """Where to send impressions. During a resize they wait at the new stripes, and spare the old logs."""
+        return self.planned if self.draining and self.planned else self.stripes
 
     def has_ended(self, number: int) -> bool:
         """Whether that stripe of this home will never be needed again."""
@@ -48,7 +54,9 @@ class AskLayout(Struct, frozen=True):
 def of_timeline(timeline: Prefix) -> Layout:
     spread = timeline.spread
     planned = spread.resize.stripes if spread.resize else ()
-    return Layout(timeline.position, tuple(each.number for each in spread.stripes), planned, spread.serials)
+    return Layout(
+        timeline.position, tuple(each.number for each in spread.stripes), planned, spread.serials, spread.is_draining
+    )
 
 
 def decode(stored: bytes | None) -> Layout:

@@ -47,4 +47,4 @@ class Spreading:
     def _learn(self, home: int, layout: Layout) -> None:
         if layout.version > self._layouts[home].version:
             self._layouts[home] = layout
-            self._logs = Logs(len(self._layouts), dict(enumerate(each.stripes for each in self._layouts)))
+            self._logs = Logs(len(self._layouts), dict(enumerate(each.destinations for each in self._layouts)))

@@ -31,9 +31,9 @@ from kestrel.partition.intake import Intake, Submission
 from kestrel.partition.rate import Rate
 from kestrel.partition.rounds import Rounds
 from kestrel.partition.screen import Exemptions, Scope, Screen
-from kestrel.partition.submit import Part, Result
+from kestrel.partition.submit import MOVED, Part, Result
 from kestrel.partition.witness import Witnessing
-from kestrel.settings import Change
+from kestrel.settings import END_OF_TIME, Change
 from kestrel.storage.wal import Located
 from kestrel.timeline.records import Adopted, Configure, Cutover, Expire, Record, Released, Restore, readable
 from kestrel.timeline.stripes import Barrier, is_stripe
@@ -64,6 +64,8 @@ SHUNNED_S = 1800.0
 DEFECT_S = 120.0
 REVIEW_EVERY_S = 2.0
 LOOK_EVERY_S = 0.05
+EARLY_S = 0.5
+"""A stripe that is about to open holds events this long before it sends them back, or gateways would flood it."""
 
 
 class Partition:
@@ -108,6 +110,8 @@ class Partition:
         """The last change of settings that this leader has written. It may not be committed yet."""
         self._adopting: Barrier | None = None
         """The same for a stripe's barriers."""
+        self._early: list[Submission] = []
+        """Events that have reached a stripe before it opened."""
         self._checks: list[tuple[float, int, asyncio.Future[None]]] = []
 
     @property
@@ -166,8 +170,26 @@ class Partition:
         return pressure(self.intake.bytes, state.unarchived_bytes, state.closing_lag_ms, full, ungathered)
 
     def submit(self, submission: Submission) -> None:
-        if not self.leading:
+        if self._early or self._is_about_to_open():
+            self._early.append(submission)
+        else:
+            self._submit(submission)
+
+    def _is_about_to_open(self) -> bool:
+        """Whether it leads a stripe that has yet to hear from its home for the first time."""
+        clock = self.replica.watch
+        return isinstance(clock, HomeClock) and not (clock.heard or self.log.last_time) and bool(self.replica.leader)
+
+    def _submit_early(self) -> None:
+        early, self._early = self._early, []
+        for submission in early:
+            self._submit(submission)
+
+    def _submit(self, submission: Submission) -> None:
+        if not self.leading or self._is_about_to_open():
             self.intake.answer(submission, Result("not_leader"))
+        elif isinstance(self.state, StripeState) and not self.state.following.accepting:
+            self.intake.answer(submission, Result("refused", reason=MOVED))
         elif self.node.closed:
             self.intake.answer(submission, Result("refused", reason=self.node.closed))
         elif self.intake.queued and self.intake.bytes < limits.UNCOMMITTED_BYTES:
@@ -229,9 +251,11 @@ class Partition:
         written = self.state.hurry_until = self.log.last
         await self.until(lambda: self.state.has_archived(written))
 
-    async def archive_stripes(self, position: int) -> None:
-        """Returns once the events up to the position are all in the archive or in this log's `tail`."""
+    async def archive_stripes(self, position: int, end: int = END_OF_TIME) -> None:
+        """Returns once the events up to the position, and before that minute, are in the archive or in `tail`."""
         spread = self.timeline.spread
+        if end <= self.timeline.exact_until and not any(each.late for each in spread.rounds):
+            return
         if spread.rounds and spread.rounds[0].position - spread.rounds[0].events <= position:
             last = self.state.hurry_until = max(self.state.hurry_until, spread.rounds[-1].position)
             await self.until(lambda: self.state.has_archived(last))
@@ -266,6 +290,8 @@ class Partition:
             raise Damaged("this replica has applied records that `trust-disks` has left behind")
         replica.poll(now)
         self.seen_synced = self.log.synced
+        if self._early and (now.monotonic > self._early[0].arrived + EARLY_S or not self._is_about_to_open()):
+            self._submit_early()
         if not (wholly or replica.leader or replica.candidate or self._serving or self.log.base > self.state.position):
             return False
         serving = self._serving if self.leading else None
@@ -300,6 +326,7 @@ class Partition:
         self.replica.end()
         self._stop_serving()
         self._stop_folding()
+        self._submit_early()
 
     def _join(self, route: Route) -> Replica:
         node = self.node

@@ -100,6 +100,7 @@ async def _follow(partition: Partition, state: StripeState, request: AskStretch)
         await partition.confirm()
     if isinstance(clock := partition.replica.watch, HomeClock):
         clock.heard = max(clock.heard, barrier.time, request.time)
+    partition.node.replication.wake(partition, wholly=False)
     state.gathered = max(state.gathered, stripe.gathered)
     return broken
 

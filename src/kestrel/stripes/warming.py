@@ -27,6 +27,8 @@ from kestrel.timeline.stripes import Lineage, home_of, stripe_number
 from kestrel.topics import topic
 
 ASK_EVERY_S, DRAINING_EVERY_S = 0.25, 0.02
+LEADERS_START_S = 1.0
+"""A new stripe's standby waits this long. If it were warm a moment before its leader, the leader would hand over."""
 _TIMEOUT_S = 30.0
 
 
@@ -93,7 +95,8 @@ async def fold_from_archive(node: Host, partition: Partition, state: StripeState
         try:
             await with_files(node.files, lambda: asyncio.to_thread(rebuild.compute, work))
         except Unfetchable as error:
-            if partition.replica.leader:
+            # Going on without a file hides the open windows. A resize that can still wait is not worth that.
+            if partition.replica.leader and (history.is_open or history.is_draining):
                 await ask(replace(first, unfetchable=error.names))
             raise
 
@@ -118,5 +121,7 @@ async def fold_from_archive(node: Host, partition: Partition, state: StripeState
     if first.released > lineage.opened:
         own = history.files, history.exact_until, rebuild.runs, lineage, first.released
         await in_thread(partial(restore_ids, store, fold, *own))
+    if not (partition.replica.leader or partition.log.last_time):
+        await asyncio.sleep(LEADERS_START_S)
     state.refolded = refolded
     return fold
