@@ -92,7 +92,7 @@ async def read_page(node: Host, request: ReadPage, write: Callable[..., Page] | 
         through=request.through or partition.timeline.position,
         schedule=request.schedule or between(partition.timeline.schedule, request.start, request.end),
     )
-    await partition.archive_stripes(request.through)
+    await partition.archive_stripes(request.through, request.end)
 
     async def attempt() -> Page:
         timeline = partition.timeline
