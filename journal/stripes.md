@@ -74,8 +74,23 @@ python benchmarks/stripes.py --over 8 --rate 1600000 --nodes 9 --senders 900 --b
 | 8 | 1.6 million | All | 0.34 s, 0.92 s | 2.3 s | 6.7 cores |
 | 8 | 2.8 million | 1.71 million | 16 s, over 100 s | 9 s | 8.3 of 9 cores |
 
-These are single runs, and every count was right in each. In the overloaded rows, freshness includes resends. Each node is also a gateway and holds about three replicas,
-so the last row's limit is the nine loops. It is not the home.
+After counting stopped yielding:
+
+| Run | Result |
+|---|---|
+| 2.2 million over 8 logs | 2.15 million saved and none refused. Freshness p99 1.7 s and rising, with the loops at 8.2 of 9 cores. |
+| 1.2 million over 8, with two changes of rules and a killed node | None refused. Freshness p99 0.55 s, and 1.5 s in the worst 10 s. New rules took 3.2 s. |
+| 600,000, resized from 1 log to 6, 3 and 1 | The resizes took 12.5, 6.7 and 5.0 s. Their worst 10 s had a freshness p99 of 3.3, 1.1 and 7.0 s. The longest pause was 3.6 s. |
+| 1.4 million on one log, spread by load | **A pause of 19 s.** Some events were given up after 10 s, and the rest had not quite caught up after 60 s. |
+
+The target for a pause is 3 s. In the last run the home was overloaded, and during the pause it still decoded every event in order to refuse it. That probably starved the step that ends the pause.
+Gateways now send impressions to the new stripes from `Drained` on, where they wait. **That change has not been measured.**
+
+With 15 nodes on one core each, 1.1 million events/s and half in one advertiser, three runs over 6 logs had a freshness p99 of 252 to 262 ms. Release 0.4.0 had 194 and 198 ms, and collapsed in its third run.
+Spreading cost 5.4 cores in the nodes against 4.2, and 1.8 GiB more memory.
+
+All the others are single runs, and every count was right in each. In the overloaded rows, freshness includes resends. Each node is also a gateway and holds about three replicas,
+so above 2 million the limit is the nine loops.
 
 Adding up one round of 16 stripes took the home 4 ms with 100 campaigns, and 29 ms with 5,500 rows from each stripe (on a busy machine). So rounds are spaced to keep that under a quarter of the loop.
 
@@ -99,8 +114,9 @@ Under `tests/spread.py`, these tests fail because they assume one log:
 | Test | Its assumption |
 |---|---|
 | `test_a_lost_archive_is_put_back_from_a_backup_and_another_is_given_up` | A step writes one archive. |
+| `test_compaction_replaces_objects_and_leaves_all_others_alone`, `test_a_copy_of_a_running_cluster_deletes_none_of_its_objects` | Nine small archives are enough for a merge. (By reading; they now lie in two shares.) |
 | `test_a_partition_that_went_back_before_a_list_takes_its_rules_again` | One `trust-disks` is enough. |
-| `test_a_table_follows_late_events_replays_and_takeovers_and_is_told_of_a_restore` | Different ids keep the order of their request. |
+| `test_a_table_follows_late_events_replays_and_takeovers_and_is_told_of_a_restore`, `test_the_log_is_whole_and_in_order_across_archive_and_tail` | Different ids keep the order of their request. |
 | `test_a_spend_cursor_learns_from_a_new_leader_that_a_campaign_has_vanished[True]` | A vanished campaign is absent from a first poll. It is listed with 0.00; the cause was not traced. |
 
 ## What is left
@@ -114,9 +130,13 @@ In order of importance.
    - The home's leader alone plans replays, uploads to the bucket, and tries new custom rules on the open windows. A replay task reads all shares of its minutes.
 2. **The catalog.** Shares are never merged, and every file is in the home's checkpoint. Ten times the standard load for 100 days would be about 940,000 files. Merge old archives to a larger size, and
    move closed days' lists into files.
-3. **The pause of a resize shows as refusals.** The gateway could hold those events and divide them again.
+3. **The pause of a resize** misses its target under load, so spreading by load must stay off. Measure it again first. If the backlog is still the cause, let the home refuse impressions gradually before `Drained`, and
+   give its step priority. Events that reach an old log are refused; the gateway could divide them again.
 4. **Returning to one log rebuilds the home's fold,** and reads wait for that. The home could inherit ids beforehand, as a planned stripe does.
 5. **`trust-disks` is needed for each log.** If it takes a home back to before a resize, the newer stripes are deleted with their unarchived events, although their disks are sound.
 6. **A spread partition can't defer late events,** so a slow bucket delays its closings by up to 20 s. `Timeline.deferred` would have to become a list, with all parts deferring together.
-7. Small ones. A stripe's new leader compiles long lists before its first answer. A read that waits for a stripe says that the *partition* has no leader. `kestrel cluster set` can return a moment before the stripes have a
+7. **Very many rows.** With 1.2 million campaigns in a minute, a new view took 50 s on a busy machine, and status said that the home's nodes had failed repeatedly. This was not traced. `Recounted` and the checkpoint handle a whole
+   minute's rows, or more, in one turn of the loop.
+8. **More seeds.** The aim is 5,000. A seed takes about 7 s of a core, since a round is a commit.
+9. Small ones. A stripe's new leader compiles long lists before its first answer. A read that waits for a stripe says that the *partition* has no leader. `kestrel cluster set` can return a moment before the stripes have a
    longer retention. Serving processes never forget the routes of ended stripes.

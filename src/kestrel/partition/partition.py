@@ -184,6 +184,9 @@ class Partition:
         early, self._early = self._early, []
         for submission in early:
             self._submit(submission)
+        if self.intake.queued:
+            self.write_queued(self.node.now())
+            self.node.replication.wake(self, wholly=False)
 
     def _submit(self, submission: Submission) -> None:
         if not self.leading or self._is_about_to_open():

@@ -27,8 +27,6 @@ from kestrel.timeline.stripes import Lineage, home_of, stripe_number
 from kestrel.topics import topic
 
 ASK_EVERY_S, DRAINING_EVERY_S = 0.25, 0.02
-LEADERS_START_S = 1.0
-"""A new stripe's standby waits this long. If it were warm a moment before its leader, the leader would hand over."""
 _TIMEOUT_S = 30.0
 
 
@@ -121,7 +119,5 @@ async def fold_from_archive(node: Host, partition: Partition, state: StripeState
     if first.released > lineage.opened:
         own = history.files, history.exact_until, rebuild.runs, lineage, first.released
         await in_thread(partial(restore_ids, store, fold, *own))
-    if not (partition.replica.leader or partition.log.last_time):
-        await asyncio.sleep(LEADERS_START_S)
     state.refolded = refolded
     return fold
