@@ -2,6 +2,8 @@
 
 **Status:** the takeovers are fixed. New connections from the flood's own address still wait, and get no 429.
 
+The relays and the rate below are gone. [Handshakes now get a share of the node's time](tls-in-the-node.md#handshakes).
+
 ## Who found it
 
 A model that tested the part "overload".

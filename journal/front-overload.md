@@ -4,6 +4,8 @@
 with a time-out never recovered from a spike, a flushed backlog held live events for 8 to 21 s, and 400 stalled uploads shut an
 idle gateway. The simulator ran none of the controls.
 
+[Long bodies](admitting-long-bodies.md) and [TLS](tls-in-the-node.md) were redesigned later.
+
 ## What there is now
 
 | Control | Decides | Constants |

@@ -1,7 +1,7 @@
 """Which long bodies a gateway reads, which wait unread, and which are refused. Pure: the caller supplies the time.
 
 Reading a long body costs too much to do for one that will be refused. So it is admitted by its head, and keeps a place
-in the window from then until its events are saved. See `journal/front-overload.md`.
+in the window from then until its events are saved. See `journal/admitting-long-bodies.md`.
 """
 
 import math
