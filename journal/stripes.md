@@ -137,6 +137,6 @@ In order of importance.
 6. **A spread partition can't defer late events,** so a slow bucket delays its closings by up to 20 s. `Timeline.deferred` would have to become a list, with all parts deferring together.
 7. **Very many rows.** With 1.2 million campaigns in a minute, a new view took 50 s on a busy machine, and status said that the home's nodes had failed repeatedly. This was not traced. `Recounted` and the checkpoint handle a whole
    minute's rows, or more, in one turn of the loop.
-8. **More seeds.** The aim is 5,000. A seed takes about 7 s of a core, since a round is a commit.
+8. **More seeds.** The aim is 5,000. Since the last fault that a seed found, 353 have run and passed, 79 of them on the present code. A seed takes about 7 s of a core, since a round is a commit.
 9. Small ones. A stripe's new leader compiles long lists before its first answer. A read that waits for a stripe says that the *partition* has no leader. `kestrel cluster set` can return a moment before the stripes have a
    longer retention. Serving processes never forget the routes of ended stripes.
