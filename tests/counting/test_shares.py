@@ -10,7 +10,8 @@ import pytest
 from kestrel.counting.columns import Columns
 from kestrel.counting.decode import Router, partition_of
 from kestrel.counting.definition import id_keys
-from kestrel.counting.shares import Logs, overlap, share_indexes
+from kestrel.counting.routing import Logs, share_indexes
+from kestrel.counting.shares import overlap
 from kestrel.counting.text import Text
 
 IDS = [f"{number:x}" * (1 + number % 9) for number in range(4000)]

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from kestrel.cluster.layouts import AskLayout
 from kestrel.counting.decode import Router, partition_of
 from kestrel.counting.epoch import Epoch, Rules
-from kestrel.counting.shares import share_indexes
+from kestrel.counting.routing import share_indexes
 from kestrel.counting.text import Text
 from kestrel.epochs import orders
 from kestrel.errors import KestrelError

@@ -12,8 +12,9 @@ from kestrel.archive.tally import Verdicts, caps_clicks, count_parts, prime_part
 from kestrel.counting.epoch import Schedule
 from kestrel.counting.fold import Fold
 from kestrel.counting.ids import INHERITED
+from kestrel.counting.routing import share_indexes
 from kestrel.counting.salting import Keying
-from kestrel.counting.shares import Share, share_indexes
+from kestrel.counting.shares import Share
 from kestrel.settings import END_OF_TIME
 from kestrel.storage.store import FileStore
 from kestrel.timeline.absences import outside

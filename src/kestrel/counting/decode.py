@@ -13,7 +13,7 @@ from kestrel import limits
 from kestrel.counting import _native
 from kestrel.counting.batches import TEXT_FIELDS, frame, frame_types, scan_rows
 from kestrel.counting.columns import Columns
-from kestrel.counting.shares import Logs
+from kestrel.counting.routing import Logs
 from kestrel.counting.text import INT64, UINT32
 from kestrel.counting.types import TYPE_BYTES, Types
 from kestrel.errors import Invalid

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from kestrel import metrics, times
 from kestrel.counting.decode import Chunk
-from kestrel.counting.shares import Logs
+from kestrel.counting.routing import Logs
 from kestrel.http.api import Exchange
 from kestrel.http.messages import JSON, Response
 from kestrel.ingest.dispatch import PartitionBatch

@@ -7,7 +7,7 @@ from kestrel.cluster import layouts
 from kestrel.cluster.layouts import AskLayout, Layout
 from kestrel.cluster.leaders import Leaders
 from kestrel.cluster.view import ClusterView
-from kestrel.counting.shares import Logs
+from kestrel.counting.routing import Logs
 from kestrel.errors import KestrelError
 from kestrel.partition.submit import MOVED, Result
 from kestrel.timeline.stripes import home_of, is_stripe
