@@ -104,7 +104,7 @@ Adding up one round of 16 stripes took the home 4 ms with 100 campaigns, and 29 
 | `slowpath/parts.py` | A step's parts and their join |
 | `archive/refold.py` | Inheriting ids from earlier logs' runs and archives |
 | `partition/receipts.py`, `rounds.py`, `home_clock.py` | Receipts, readers' waits, a stripe's time |
-| `counting/shares.py`, `ingest/spreading.py`, `cluster/layouts.py` | Routing |
+| `counting/routing.py`, `ingest/spreading.py`, `cluster/layouts.py` | Routing |
 | `python -m tests.simulator --spread` | Random resizes under all faults. `merging.py` is the oracle's part. |
 | `tests/simulator/test_stripes.py` | Ten planted bugs, a failure at each move of a resize, and accepted losses |
 | `python -m pytest -p tests.spread FILES` | Any cluster test, with every partition on two logs |

@@ -92,7 +92,7 @@ static PyObject *pack_rows(const Buffer *rows, const Located *located, size_t co
                                         packed.weight, count, packed.earliest, packed.latest, ordinals, type, count);
 }
 
-/* As `share_indexes` in `shares.py`. */
+/* As `share_indexes` in `routing.py`. */
 static uint32_t stripe_of(const uint8_t *row, uint32_t stripes) {
     Key key = key_of((Slice){row + ROW_HEADER, row_length(row, ID)});
     return (uint32_t)(((key.low ^ key.high) * 0x9fb21c651e98df25ull >> 32) * stripes >> 32);
