@@ -130,13 +130,13 @@ In order of importance.
    - The home's leader alone plans replays, uploads to the bucket, and tries new custom rules on the open windows. A replay task reads all shares of its minutes.
 2. **The catalog.** Shares are never merged, and every file is in the home's checkpoint. Ten times the standard load for 100 days would be about 940,000 files. Merge old archives to a larger size, and
    move closed days' lists into files.
-3. **The pause of a resize** misses its target under load, so spreading by load must stay off. Measure it again first. If the backlog is still the cause, let the home refuse impressions gradually before `Drained`, and
+3. **The pause of a resize** ([bug 392](bug-392-resize-pauses-too-long.md)) misses its target under load, so spreading by load must stay off. Measure it again first. If the backlog is still the cause, let the home refuse impressions gradually before `Drained`, and
    give its step priority. Events that reach an old log are refused; the gateway could divide them again.
 4. **Returning to one log rebuilds the home's fold,** and reads wait for that. The home could inherit ids beforehand, as a planned stripe does.
-5. **`trust-disks` is needed for each log.** If it takes a home back to before a resize, the newer stripes are deleted with their unarchived events, although their disks are sound.
+5. **`trust-disks` is needed for each log.** If it takes a home back to before a resize, the newer stripes are deleted with their unarchived events, although their disks are sound ([bug 391](bug-391-home-goes-back-before-a-resize.md)).
 6. **A spread partition can't defer late events,** so a slow bucket delays its closings by up to 20 s. `Timeline.deferred` would have to become a list, with all parts deferring together.
-7. **Very many rows.** With 1.2 million campaigns in a minute, a new view took 50 s on a busy machine, and status said that the home's nodes had failed repeatedly. This was not traced. `Recounted` and the checkpoint handle a whole
+7. **Very many rows** ([bug 393](bug-393-new-view-of-many-campaigns.md)). With 1.2 million campaigns in a minute, a new view took 50 s on a busy machine, and status said that the home's nodes had failed repeatedly. This was not traced. `Recounted` and the checkpoint handle a whole
    minute's rows, or more, in one turn of the loop.
 8. **More seeds.** The aim is 5,000. Since the last fault that a seed found, 353 have run and passed, 79 of them on the present code. A seed takes about 7 s of a core, since a round is a commit.
-9. Small ones. A stripe's new leader compiles long lists before its first answer. A read that waits for a stripe says that the *partition* has no leader. `kestrel cluster set` can return a moment before the stripes have a
+9. Small ones. A stripe's new leader compiles long lists before its first answer. A read that waits for a stripe can't say which one, since a home's silence carries no cause; status does. `kestrel cluster set` can return a moment before the stripes have a
    longer retention. Serving processes never forget the routes of ended stripes.

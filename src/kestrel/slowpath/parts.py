@@ -143,6 +143,10 @@ async def run_parts(node: Host, timeline: Timeline, step: Step, until_published:
         until_published.callback(node.files.spreading.difference_update, names)
         return done.cutover
 
+    for stripe in timeline.spread.stripes:
+        # A step would pass over those events, and their cursors and receipts would then look sound.
+        if layouts.has_ended(node.view.documents, stripe.number) and stripe.lost_with_its_log():
+            raise Unavailable(f"log {stripe.number} is gone, and the next round has yet to note its events as lost")
     return await all_of(map(run, [_part(timeline, step, index) for index, _ in _standing(node, timeline)]))
 
 

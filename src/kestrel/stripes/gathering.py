@@ -130,8 +130,8 @@ class Gatherer:
         number = request.stripe.number
         while self._partition.timeline.spread.share_of(number):
             if layouts.has_ended(self._node.view.documents, number):  # This log has lost the records of that.
-                end = request.stripe.gathered
-                return Report(Stretch(number, end, end, barrier=request.barrier.position, broken=True), True)
+                end, lost = request.stripe.gathered, request.stripe.lost_with_its_log()
+                return Report(Stretch(number, end, end, barrier=request.barrier.position, lost=lost, broken=True), True)
             try:
                 async with asyncio.timeout(REPEAT_AFTER_S):
                     return await self._node.leaders.call(number, request, Report)

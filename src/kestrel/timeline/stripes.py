@@ -87,6 +87,11 @@ class Stripe(Struct, array_like=True):
     broken: bool = False
     """It, or its home, has lost committed records. It takes no more events, and is replaced."""
 
+    def lost_with_its_log(self) -> tuple[tuple[int, int], ...]:
+        """What must still be added to `lost` if its log has been deleted: all that is gathered and not archived."""
+        is_noted = any(before > self.gathered for _, before in self.lost)
+        return () if is_noted or self.archived == self.gathered else ((self.archived, self.gathered + 1),)
+
 
 class Resize(Struct):
     position: int
