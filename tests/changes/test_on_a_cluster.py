@@ -144,6 +144,15 @@ def test_an_unavailable_partition_is_named_and_keeps_its_place(start_cluster, tm
     table.check(cluster, start, start + 2 * DAY)
 
 
+def test_the_table_takes_files_with_and_without_the_columns_of_added_types(tmp_path):
+    db, file = duckdb.connect(), tmp_path / "changes.parquet"
+    for start, version, more in (1, 1, ""), (2, 1, "7 AS sale_count,"), (3, 1, "8 AS lead_count,"), (3, 2, ""):
+        db.execute(f"COPY (SELECT 'a1' AS advertiser, {start} AS start, {more} {version} AS version) TO '{file}'")
+        db.execute(LOAD.replace("changes.parquet", str(file)))
+    rows = db.execute("SELECT start, version, sale_count, lead_count FROM counts ORDER BY start").fetchall()
+    assert rows == [(1, 1, None, None), (2, 1, 7, None), (3, 2, None, None)]
+
+
 def test_changes_that_were_not_loaded_are_not_overwritten(shared_cluster, tmp_path):
     table = Warehouse(tmp_path)
     assert table.export(shared_cluster).returncode == 0

@@ -23,6 +23,10 @@ _NAMED_IN_COMMAND = 20
 _SLOW_CLOSING_MS = 60_000
 _FLAPPING = 3
 _UPGRADE = "Stop all nodes, install one release on all, and start them again. No data is at risk."
+_STRIPES_AT_STAKE = (
+    " If the partition was resized after those copies end, its stripes' events are lost too: all that those copies "
+    "don't show as archived, even if they were saved earlier."
+)
 _NOTICES: dict[NodeState, tuple[str, str]] = {
     "starting": ("starting or catching up", ""),
     "unknown": ("not heard from yet by this coordinator", ""),
@@ -47,12 +51,16 @@ def about_everything(
     others = _other_releases(roster)
     unavailable = [partition for partition in partitions if partition.state == "unavailable"]
     awaited = {replica.node for partition in unavailable for replica in partition.replicas}
+    stopped: dict[int, list[int]] = defaultdict(list)
+    for stripe in filter(is_stripe, (each.partition for each in partitions if not each.leader)):
+        stopped[home_of(stripe)].append(stripe)
     problems = [
         *about_cluster(view, roster, others, no_coordinator),
         *about_bucket([partition.bucket for partition in partitions]),
         *about_nodes(roster, states, view.voting(), now, awaited),
-        *(problem for partition in partitions for problem in about_partition(partition, roster, others)),
     ]
+    for each in partitions:
+        problems += about_partition(each, roster, others, stopped[each.partition], each.partition in view.layouts)
     return sorted(problems, key=lambda each: (each.severity == "notice", each.symptom, each.severity != "critical"))
 
 
@@ -141,13 +149,19 @@ def _other_releases(roster: Roster) -> set[str]:
     return {name for report in heard for name in report.other_releases}
 
 
-def about_partition(partition: PartitionStatus, roster: Roster, other_releases: Set[str]) -> Iterator[Problem]:
+def about_partition(
+    partition: PartitionStatus,
+    roster: Roster,
+    other_releases: Set[str],
+    stopped_stripes: Sequence[int] = (),
+    was_spread: bool = False,
+) -> Iterator[Problem]:
     reports = {replica.node: roster.replica(replica.node, partition.partition) for replica in partition.replicas}
     leader = reports.get(partition.leader or "")
     explained = any(replica.state == "down" or replica.node in other_releases for replica in partition.replicas) or any(
         report and report.obstacle == Obstacle.STORE for report in reports.values()
     )
-    for problem in _about_replicas(partition, reports, other_releases):
+    for problem in _about_replicas(partition, reports, other_releases, stopped_stripes, was_spread):
         yield replace(problem, kind=problem.kind or _kind(problem.what), symptom=explained)
     if leader:
         yield from about_copies(partition.partition, leader.shortfall, explained)
@@ -158,7 +172,11 @@ def _kind(what: str) -> str:
 
 
 def _about_replicas(
-    partition: PartitionStatus, reports: Mapping[str, PartitionReport | None], other_releases: Set[str]
+    partition: PartitionStatus,
+    reports: Mapping[str, PartitionReport | None],
+    other_releases: Set[str],
+    stopped_stripes: Sequence[int],
+    was_spread: bool,
 ) -> Iterator[Problem]:
     subject = name_of(partition.partition)
     down = [replica.node for replica in partition.replicas if replica.state == "down"]
@@ -168,7 +186,8 @@ def _about_replicas(
     reasons += [f"{name} is catching up" for name in joining if not ((report := reports[name]) and report.waiting)]
     why = "; ".join(reasons)
     if partition.state == "unavailable":
-        action = _remedy(partition, {report.obstacle for report in reports.values() if report}, other_releases)
+        obstacles = {report.obstacle for report in reports.values() if report}
+        action = _remedy(partition, obstacles, other_releases, was_spread)
         yield Problem("critical", subject, f"has no working leader: {why or 'electing one'}", action)
     elif partition.state == "unknown" and reasons:
         yield Problem("warning", subject, f"may be unavailable, since its leader has not reported yet: {why}")
@@ -178,25 +197,29 @@ def _about_replicas(
         yield Problem("notice", subject, f"moving to {', '.join(partition.planned)}" + (f": {why}" if why else ""))
     elif reasons:
         yield Problem("warning", subject, why)
+    stripes = _some([f"stripe {number}" for number in stopped_stripes])
+    mend_stripes = stripes and f"It is waiting for {stripes}. Mend that, and not the partition's own log."
     if partition.lag_ms > limits.STALE_AFTER_MS:
         yield Problem(
             "warning",
             subject,
             f"answers are {partition.lag_ms / 1000:.0f} s old, and are marked stale",
-            f"Check the load, disks and clocks of {', '.join(reports)}.",
+            mend_stripes or f"Check the load, disks and clocks of {', '.join(reports)}.",
         )
     if partition.closing_lag_ms > _SLOW_CLOSING_MS:
         yield Problem(
             "warning",
             subject,
             f"closed windows have waited {partition.closing_lag_ms / 1000:.0f} s to become exact",
-            f"Check the log, free cores and disk of {partition.leader}.",
+            mend_stripes or f"Check the log, free cores and disk of {partition.leader}.",
         )
     for alarm in dict.fromkeys(alarm for report in reports.values() if report for alarm in report.alarms):
         yield Problem("warning", subject, alarm, kind=alarm)
 
 
-def _remedy(partition: PartitionStatus, obstacles: Collection[Obstacle | None], other_releases: Set[str]) -> str:
+def _remedy(
+    partition: PartitionStatus, obstacles: Collection[Obstacle | None], other_releases: Set[str], was_spread: bool
+) -> str:
     """Names the lossy step only where neither waiting nor mending something else would do."""
     if any(replica.node in other_releases for replica in partition.replicas):
         return _UPGRADE
@@ -210,7 +233,7 @@ def _remedy(partition: PartitionStatus, obstacles: Collection[Obstacle | None], 
         f"{start if silent else 'Put back the newest disk of one of its replicas.'} If that can't be done, "
         f"`kestrel cluster trust-disks {partition.partition} --accept-loss` goes on with the copies that are left, "
         "and may lose saved events. With `--all` in place of the number, it covers every unavailable partition."
-    )
+    ) + (_STRIPES_AT_STAKE if was_spread else "")
 
 
 def about_copies(partition: int, short: Shortfall, replica_is_down: bool = False) -> Iterator[Problem]:

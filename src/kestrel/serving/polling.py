@@ -170,7 +170,7 @@ class PollChannel(Channel):
             if overdue := [poll for poll in polls if now >= poll.arrived + _patience(poll)]:
                 polls[:] = [poll for poll in polls if now < poll.arrived + _patience(poll)]
             for poll in overdue:
-                self._give_up(poll, source.unanswered(self.partition, poll.after))
+                self._give_up(poll, source.unanswered(source.no_quorum(self._host, self.partition), poll.after))
         in_use = bool(self._arrived or self._checking or self._confirmed or self._loading or self.ready)
         if self._standby is None and not in_use and not source.is_doubted(self._host, self.partition):
             self._cache, self._memory.used[self] = None, 0  # So that it is not ahead of the replicas next time.

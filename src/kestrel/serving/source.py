@@ -18,6 +18,7 @@ from kestrel.errors import Invalid, KestrelError, NotLeader, Unavailable
 from kestrel.serving.host import Asker, Host
 from kestrel.serving.render import Watermark
 from kestrel.serving.windows import counting
+from kestrel.timeline.stripes import home_of
 from kestrel.times import uptime
 from kestrel.topics import topic
 
@@ -36,6 +37,7 @@ PATIENCE_S = 3.0
 DOUBT_S = 0.25
 """A leader that has not answered for this long is checked, and again as often."""
 _CONFIRM_TIMEOUT_S = 0.4
+_NO_QUORUM = "has no leader with a quorum"
 _checks: dict[Hashable, asyncio.Task[bool | None]] = {}
 """The checks of leaders that are under way."""
 _unconfirmed: dict[Hashable, tuple[float, float]] = {}
@@ -85,7 +87,7 @@ def is_lost(cursor: int, mark: Watermark) -> bool:
 def check_cursor(partition: int, cursor: int | None, mark: Watermark) -> None:
     """Raises unless an answer from `mark` continues what the reader has seen."""
     if cursor is not None and cursor > mark.position and mark.age_ms is None:
-        raise unanswered(partition, cursor)
+        raise unanswered(f"partition {partition} {_NO_QUORUM}", cursor)
     if cursor is not None and (cursor > mark.position or is_lost(cursor, mark)):
         raise CursorAhead(cursor)
 
@@ -150,7 +152,7 @@ async def ask(node: Asker, read: Read, reply_type: type[T], after: int | None) -
                 with contextlib.suppress(Leaderless):
                     return await ask_replicas(node, read, reply_type, after, needs_worker=True, bulk=True)
             await leaderless
-            raise unanswered(read.partition, after)
+            raise unanswered(no_quorum(node, read.partition), after)
         finally:
             leaderless.cancel()
 
@@ -175,7 +177,7 @@ async def ask_leader(
 
     async def instead() -> T:
         await _until_leaderless(node, partition, PATIENCE_S)
-        raise Leaderless(f"partition {partition} has no leader with a quorum; try again, or see /v1/status")
+        raise Leaderless(f"{no_quorum(node, partition)}; try again, or see /v1/status")
 
     return await _hedged(node.leaders.call(partition, request, reply_type, timeout, bulk=True, repeat=repeat), instead)
 
@@ -207,12 +209,19 @@ async def _hedged(call: Awaitable[T], instead: Callable[[], Coroutine[Any, Any, 
             hedge.cancel()
 
 
-def unanswered(partition: int, after: int | None) -> Unavailable:
+def no_quorum(node: Asker, partition: int) -> str:
+    """Says why a read got no answer. A reader can't tell a silent home from one that is waiting for a stripe."""
+    if any(log != partition and home_of(log) == partition for log in node.view.routes):
+        return f"partition {partition} or one of its stripes {_NO_QUORUM} (status says which)"
+    return f"partition {partition} {_NO_QUORUM}"
+
+
+def unanswered(cause: str, after: int | None) -> Unavailable:
     if after is None:
         advice = "; try again, or add after=CURSOR (after=0 if you have seen nothing) to accept an answer marked stale"
     else:
         advice = f", and no replica in reach could answer from cursor {after} on; keep what you have and try again"
-    return Unavailable(f"partition {partition} has no leader with a quorum{advice}")
+    return Unavailable(cause + advice)
 
 
 async def ask_replicas(

@@ -317,7 +317,7 @@ class StreamChannel(Channel):
         self._is_due = bool(self._streams) and (self._is_due or update)
         for stream in self._unstarted() if self._is_unanswered_for(_STALLED_S, now) else ():
             if now > stream.sent_at + source.PATIENCE_S * (1 if stream.after is None else 2):
-                stream.fail(source.unanswered(self.partition, stream.after))
+                stream.fail(source.unanswered(source.no_quorum(self._host, self.partition), stream.after))
         if self._cache is not None and now > self._beat_at:
             for stream in [stream for stream in self._streams if stream.sent_at < now - HEARTBEAT_S]:
                 stream.beat(self._cache.moment)

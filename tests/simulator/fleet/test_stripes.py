@@ -2,12 +2,15 @@
 
 import asyncio
 
+import pytest
+
 from kestrel.cluster.mirror import Mirror
 from kestrel.cluster.rebuild import newest, rebuild, versions_of
 from kestrel.cluster.records import ROUTES, SHARED
 from kestrel.control.census import find_obstacles
 from kestrel.partition.partition import Partition
 from kestrel.partition.rate import Rate
+from kestrel.serving import source
 from kestrel.timeline.stripes import is_stripe
 from tests.simulator.fleet import promises
 from tests.simulator.fleet.run import simulate
@@ -63,6 +66,11 @@ def test_a_node_that_was_down_while_its_stripe_ended_starts_again_and_never_revi
 
 
 def test_a_stripe_without_a_quorum_makes_the_cluster_unavailable_and_status_names_it():
+    async def failed_read(node):
+        with pytest.raises(source.Leaderless) as failure:
+            await source.ask_leader(node, 0, source.Confirm(0), bool)
+        return str(failure.value)
+
     async def story(world):
         await world.create(6, partitions=1)
         world.spread(0, 2)
@@ -78,6 +86,24 @@ def test_a_stripe_without_a_quorum_makes_the_cluster_unavailable_and_status_name
         )
         assert status.summary.partitions_available == 0 and status.partitions[0].state == "degraded"
         assert any(f"trust-disks {number} " in problem.action for problem in status.problems)
+        assert "partition 0 or one of its stripes has no leader" in await world.on_any_node(failed_read)
+        status = await world.until(lambda status: "marked stale" in str(status.problems), "answers are stale")
+        (stale,) = (problem for problem in status.problems if "marked stale" in problem.what)
+        assert f"stripe {number}" in stale.action and "trust-disks 0 " not in str(status.problems)
+
+    simulate(0, story)
+
+
+def test_status_warns_that_trusting_a_homes_disks_can_lose_its_stripes_events():
+    async def story(world):
+        await world.create(4, partitions=1)
+        world.spread(0, 2)
+        await resized(world, 2)
+        for name in world.routes[0].nodes[:2]:
+            world.processes[name].crash()
+        status = await world.until(lambda status: "trust-disks 0 " in str(status.problems), "it is offered")
+        for problem in status.problems:
+            assert ("its stripes' events are lost too" in problem.action) == ("trust-disks 0 " in problem.action)
 
     simulate(0, story)
 
