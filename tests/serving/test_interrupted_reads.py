@@ -41,7 +41,7 @@ class Leader:
     async def confirm(self) -> None:
         pass
 
-    async def archive_stripes(self, _: int) -> None:
+    async def archive_stripes(self, *_: int) -> None:
         pass
 
     def age_ms(self) -> int:
