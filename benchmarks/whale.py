@@ -37,6 +37,19 @@ _LOAD = f"--whale 0.5 --history 0 --no-replay --too-late 0 --give-up 3s --warm-u
 _SHOWN = 6
 
 
+def give_each_node_a_core(cluster: LocalCluster) -> None:
+    """Also moves this process, and so the generator, to the remaining cores."""
+    cores, nodes = sorted(os.sched_getaffinity(0)), cluster.description()["nodes"]
+    if len(cores) <= len(nodes):
+        sys.exit(f"the nodes take {len(nodes)} cores, which leaves none for the generator")
+    for core, node in zip(cores, nodes, strict=False):
+        for process in CpuMeter([node["pid"]]).kinds:
+            with suppress(psutil.Error, ProcessLookupError):
+                for thread in process.threads():
+                    os.sched_setaffinity(thread.id, [core])
+    os.sched_setaffinity(0, cores[len(nodes) :])
+
+
 async def watch_machine(plan: Plan, root: int) -> str:
     def cpu_by_process() -> dict[tuple[str, int], float]:
         seconds = {}
@@ -47,12 +60,13 @@ async def watch_machine(plan: Plan, root: int) -> str:
 
     await sleep_until(plan.start)
     before, cores = cpu_by_process(), defaultdict(list)
-    psutil.cpu_percent()
+    psutil.cpu_times_percent()
     await sleep_until(plan.end)
     for key, seconds in cpu_by_process().items():
         cores[key[0]].append(round((seconds - before.get(key, 0)) / plan.load.duration, 2))
     busiest = {kind: sorted(each, reverse=True)[:_SHOWN] for kind, each in cores.items() if max(each) >= 0.1}
-    return f"machine {psutil.cpu_percent():.0f}% busy; busiest processes {busiest}"
+    machine = psutil.cpu_times_percent()
+    return f"{machine.idle}% idle, {machine.iowait}% waiting for disks, {machine.steal}% stolen; busiest processes {busiest}"
 
 
 def describe(figures: Figures) -> str:
@@ -100,6 +114,8 @@ async def measure(args: argparse.Namespace, flags: list[str], folder: Path) -> b
         if args.over > 1:
             spread = [args.kestrel, "cluster", "spread", advertiser_name(0), f"--over={args.over}", "--timeout=1m"]
             await asyncio.to_thread(subprocess.run, [*spread, f"--dir={folder}"], check=True)
+        if args.apart:
+            give_each_node_a_core(cluster)
         is_right = await apply_load(args, flags, cluster)
         if args.metrics:
             print(*scrapes.lines(scrapes.scrape(list(cluster.access().gateways)), args.metrics), sep="\n")
@@ -117,6 +133,7 @@ if __name__ == "__main__":
     parser.add_argument("rate", type=int, help="events a second, of all advertisers")
     parser.add_argument("--over", type=int, default=1, help="logs for the whale's partition")
     parser.add_argument("--nodes", type=int, default=12)
+    parser.add_argument("--apart", action="store_true", help="one core for each node with its workers")
     parser.add_argument("--seconds", type=int, default=60, help="to measure for")
     parser.add_argument("--generator", default=parser.get_default("kestrel"), help="the `kestrel` that makes the load")
     with tempfile.TemporaryDirectory(prefix="kestrel-whale-") as temporary:
