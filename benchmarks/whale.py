@@ -66,7 +66,7 @@ async def watch_machine(plan: Plan, root: int) -> str:
         cores[key[0]].append(round((seconds - before.get(key, 0)) / plan.load.duration, 2))
     busiest = {kind: sorted(each, reverse=True)[:_SHOWN] for kind, each in cores.items() if max(each) >= 0.1}
     machine = psutil.cpu_times_percent()
-    return f"{machine.idle}% idle, {machine.iowait}% waiting for disks, {machine.steal}% stolen; busiest processes {busiest}"
+    return f"{machine.idle}% idle, {machine.iowait}% waiting for disks, {machine.steal}% stolen; busiest {busiest}"
 
 
 def describe(figures: Figures) -> str:

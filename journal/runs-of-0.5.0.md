@@ -1,0 +1,112 @@
+# Runs on the way to 0.5.0
+
+All runs are on 32-core AMD EPYC virtual machines of family 25. Earlier figures are mostly of the faster family 26, so compare only
+within a table. 0.4.0 is commit `5ea7be3`. Some machines often had to wait for their host's processors, and each section says how much.
+
+## Half of the events in one advertiser
+
+```sh
+python -m benchmarks.whale RATE --over 6 --apart --nodes 15 --senders 3000 --batch 250 --generator OLD/.venv/bin/kestrel
+```
+
+0.4.0 ran in turn, with `--kestrel OLD/.venv/bin/kestrel` and without `--over`. Each node and its workers have one core. The runs are in plain HTTP, without
+history, a replay or events for closed windows. The partition is spread before the load begins. "The whale" is the dominant advertiser.
+Every count was right. The generator gives up a refused event after 3 s and counts it as unseen until the run's end, which inflates 0.4.0's freshness in overload.
+
+At 1.1 million events/s, with `--seconds 40 --processes 10`, on commit `837d7064`. At most 0.3% of the processors' time was stolen.
+
+| Version | Saved a second | Refused | Freshness p99, ms | Worst 10 s: all; the whale | Acknowledgement p50; p99 | Cores of node processes | MiB |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 995,439 | 49.1% | 37,713 | 41,264; 6,050 | 95; 3,456 | 5.7 | 6,766 |
+| Spread | 1,100,019 | 0 | 252 | 270; 303 | 50; 94 | 5.3 | 7,775 |
+| 0.4.0 | 1,098,694 | 0 | 194 | 202; 253 | 56; 98 | 4.1 | 5,884 |
+| Spread | 1,098,850 | 0 | 259 | 270; 359 | 52; 102 | 5.4 | 7,698 |
+| 0.4.0 | 1,099,688 | 0 | 198 | 212; 291 | 57; 100 | 4.2 | 6,119 |
+| Spread | 1,100,000 | 0 | 262 | 278; 327 | 52; 97 | 5.4 | 8,363 |
+
+I had guessed that 0.4.0 would fail well below this rate. It is at its edge: the busiest node process takes 0.47 of a core, and the busiest step worker 0.43.
+So these runs show what spreading costs where one log is enough: 60 ms, 1.2 cores and about 2 GiB. No control ran this release without spreading.
+
+At 1.6 million, with `--seconds 25 --processes 12 --settle 15s`, on commit `0abc96d1` and another machine:
+
+| Version | Saved a second | Refused | Freshness p99, ms | Worst 10 s: all; the whale | Acknowledgement p50; p99 | Cores of node processes | Stolen |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 1,098,191 | 70.5% | 29,964 | 33,448; 10,179 | 1,462; 3,706 | 8.8 | 7.2% |
+| Spread | 1,579,560 | 0.2% | 980 | 1,139; 1,166 | 140; 795 | 8.8 | 5.1% |
+| 0.4.0 | 1,421,400 | 45.8% | 19,298 | 21,115; 11,644 | 77; 3,525 | 6.1 | 0 |
+| Spread | 1,599,720 | 0 | 278 | 289; 330 | 58; 110 | 7.1 | 0.1% |
+| 0.4.0 | 1,268,902 | 45.8% | 21,758 | 23,104; 9,393 | 82; 3,490 | 6.8 | 3.5% |
+| Spread | 1,583,030 | 0 | 869 | 1,020; 1,010 | 120; 664 | 8.6 | 6.9% |
+
+When spread, no step worker takes more than 0.14 of a core. The busiest node process takes 0.61 to 0.69, and the next 0.53 to 0.62. I presume that the busiest leads the home.
+
+### A void ladder
+
+The first attempt had 12 unpinned nodes, a connection for each 330 events/s, and 15 s a run. Its machine waited for its host for 467 to 1,062
+CPU-seconds a run, and the generator was 17 to 21 s late. It says nothing of capacity. The script has printed the stolen time since.
+
+| Offered | 0.4.0 saved | Spread saved |
+|---|---|---|
+| 1.5 million | Timed out | 380,626; every count right |
+| 2.2 million | 561,930; no score: pending events were not saved in time, and 655 groups differed | 578,819; no score: pending events were not saved in time, but no group differed |
+| 3 million | 498,117; every count right | 733,393; every count right |
+
+One lead: on that starved machine, the whale's probes took 5.0 and 7.0 s when spread, against 1.4 and 1.7 s under 0.4.0, which refused far more.
+
+## Capacity
+
+`python -m benchmarks.capacity RATE [--tls] --checkout CHECKOUT --warm-up 5s`, on commit `0abc96d1`, in turn with 0.4.0. The generator is this release's, for its TLS.
+Four points of one version ran at once, on eight cores each and one disk. A pair of rates moved down if neither was carried, and up if both were.
+The machine waited for its host for 5 to 75 CPU-seconds in each two minutes. Every count was right. Rates are thousands a second, and **bold** is carried.
+
+| Version | Offered | Rounds | Saved | Freshness p99, s | µs an event |
+|---|---|---|---|---|---|
+| 0.4.0, plain | 250 | 3 | 250 | **0.41** | 7.26 |
+| | 350 | 2, 3 | 347, 350 | 1.06, **0.50** | 7.21, 6.09 |
+| | 450 | 1, 2 | 442, 442 | 2.39, 1.26 | 6.52, 6.09 |
+| | 550 | 1 | 386 | 32 | 7.27 |
+| New, plain | 350 | 2 | 348 | **0.30** | 6.51 |
+| | 450 | 1, 2, 3 | 416, 436, 440 | 1.93, **0.70**, **0.66** | 5.84, 5.81, 5.73 |
+| | 550 | 1, 3 | 520, 539 | 2.01, 1.09 | 5.22, 5.27 |
+| 0.4.0, TLS | 50 | 2, 3 | 54, 46 | 1.31, 2.23 | 48.4, 51.5 |
+| | 100 | 1, 2, 3 | 106, 97, 96 | 40, 40, 3.32 | 22.5, 28.4, 30.0 |
+| | 150 | 1 | 144 | 40 | 19.9 |
+| New, TLS | 200 | 3 | 200 | 7.46 | 12.2 |
+| | 300 | 2, 3 | 323, 326 | 2.75, 6.62 | 8.65, 8.37 |
+| | 400 | 1, 2 | 347, 355 | 40, 40 | 8.08, 8.03 |
+| | 500 | 1 | 276 | 40 | 9.77 |
+
+**Neither version carried any rate under TLS, so these runs give no TLS capacity.** I had halved the script's warm-up to save time, and that was probably a mistake.
+Several runs saved more than was offered, so they were still draining a backlog from their start, when 5,000 connections shake hands. Repeat them with the default warm-up or a longer one.
+The target of 1.3 times 0.4.0's plain capacity is missed all the same: that is at least 455,000 here, and the most saved under TLS was 355,000.
+
+In plain HTTP, 450,000 against 350,000 is 1.3 times. The ladder is too coarse to tell that from the target of 1.4, but at 450,000 an event costs only 8% less.
+
+## The standard load
+
+`python -m benchmarks.front standard --flags="--history 3e6 --duration 40s --start-at TIME"`, under 0.4.0's generator, on commit `0abc96d1`. The versions ran
+at the same moment on 11 cores each, which they swapped after each round. The upgrade below ran on the other ten. The machine waited for its host for 721 CPU-seconds
+in 423 s. The generator fell behind in every run, so **the latencies only compare the versions.** Every count was right, and nothing was refused.
+
+| Round | Version | Events per CPU-second | Freshness p99, ms | Acknowledgement p50; p99 | Generator late, p99 | Million replayed a second | Closed to exact, p99 | MiB |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 0.4.0 | 94,772 | 638 | 68; 583 | 415 | 5.3 | 1,838 | 4,251 |
+| | New | 95,099 | 748 | 66; 712 | 472 | 5.4 | 1,665 | 4,365 |
+| 2 | 0.4.0 | 85,658 | 2,096 | 252; 2,034 | 1,665 | 2.3 | 1,994 | 4,438 |
+| | New | 84,927 | 1,804 | 237; 1,768 | 1,507 | 2.6 | 2,638 | 4,366 |
+| 3 | 0.4.0 | 98,303 | 330 | 66; 244 | 129 | 5.9 | 1,470 | 4,171 |
+| | New | 100,206 | 320 | 64; 242 | 138 | 5.8 | 1,203 | 4,281 |
+
+## An upgrade under the standard load
+
+`python -m benchmarks.upgrade OLD/.venv/bin/python --seeding 25 --seconds 80 --history 1e6 --warm-up 5s`, on ten cores of that machine. **No run is valid.**
+
+| Run | Upgrade finished after | Worst 10 s of the first 80 | Counts |
+|---|---|---|---|
+| 1 | 115 s | 1.25 s | Right, checked before the upgrade ended |
+| 2 | 135 s | 6.75 s | Likewise |
+| 3 | Stopped at my own time limit | | Not checked |
+
+I had guessed that six nodes would take about a minute. The load ended before the upgrade did, so `finish-upgrade` never ran under it.
+Both worst stretches fell where the other two clusters were starting or carrying their load. In the first 40 s of run 1, the worst second had 0.84 s.
+Whether the upgrade or the machine caused the 6.75 s is unknown. Repeat it alone on a machine, with `--seconds 180`.
