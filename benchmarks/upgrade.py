@@ -68,7 +68,7 @@ if __name__ == "__main__":
     parser.add_argument("previous", help="an interpreter with the previous release")
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--port", type=int, default=24000)
-    parser.add_argument("--seconds", type=int, default=120, help="to measure for")
+    parser.add_argument("--seconds", type=int, default=180, help="to measure for")
     parser.add_argument("--seeding", type=int, default=90, help="seconds allowed for seeding history")
     with tempfile.TemporaryDirectory() as temporary:
         sys.exit(not asyncio.run(measure(*parser.parse_known_args(), Path(temporary))))

@@ -77,3 +77,9 @@ have been simpler, but eight transfers with four chunks each would queue 96 MiB 
   counts pays a round trip for each read, so allow for that.
 - Real nodes with a region gone for longer than `--gone-after`. The simulator covers it.
 - Packet loss, TLS, and a cut of only one of the three links.
+
+## The standard load, once, without a result
+
+`python -m benchmarks.regions --lose-for 20` on an idle machine seeded its history and ran its 90 s. A replay was activated during them. 66 s after the load it was still waiting
+for pending events, closings and the replay, and was stopped to free the machine. That wait takes a few seconds without delayed links. The cause is not known: the links are emulated by
+processes, which may not carry the lost region's catching up. Run it again with `--keep`.

@@ -110,3 +110,26 @@ in 423 s. The generator fell behind in every run, so **the latencies only compar
 I had guessed that six nodes would take about a minute. The load ended before the upgrade did, so `finish-upgrade` never ran under it.
 Both worst stretches fell where the other two clusters were starting or carrying their load. In the first 40 s of run 1, the worst second had 0.84 s.
 Whether the upgrade or the machine caused the 6.75 s is unknown. Repeat it alone on a machine, with `--seconds 180`.
+
+## TLS and the upgrade again, on 8a1d2715
+
+A machine of family 25 whose host withheld almost no time. The releases ran in turn, three times, with the default warm-up of 10 s. Every count was right. The new release's TLS runs
+had cores 24 to 31 while the upgrade ran on the others, and 0.4.0's had the machine to themselves, so the comparison favours 0.4.0.
+
+| Under TLS | Saved a second | Freshness p99, s | µs an event |
+|---|---|---|---|
+| 0.4.0, offered 300,000 | 229,112; 285,375; 260,264 | 38; 39; 40 | 12.9; 10.4; 11.4 |
+| New, offered 300,000 | 282,225; 300,016; 299,618 | 1.92; 0.71; 0.67 | 10.1; 8.7; 8.7 |
+| New, offered 450,000 | 334,679; 450,897; 389,426 | 40; 3.3; 39 | 8.6; 6.5; 7.4 |
+
+The nodes' own processes took 2.1 to 2.4 of the three cores, so that is where to look next.
+
+| The upgrade, at the standard load | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Freshness p99 of the worst 10 s; of the worst second | 270; 502 ms | 307; 638 ms | 278; 507 ms |
+| Finished after | 142 s | 127 s | 146 s |
+
+The load lasted 120 s, which was too short again: each `cluster wait` takes about 20 s at this rate. The script's default is now 180 s.
+
+On the same commit, while all tests ran beside them, three history checks passed at their first try: seed 201 (`--etcd --nodes 6 --zones 3 --spread`, 15 faults), 202 (`--etcd --tls`, 19 faults)
+and 203 (`--etcd`, from 0.4.0, `--finishing power-cut`). The scripts of bugs 363 to 366 and 371 to 374 held. Shortly before, seeds 6 to 105 of `tests.simulator.upgrading` had passed.
